@@ -65,7 +65,7 @@ public final class NodeApplications {
   }
 
   public void onCommitted(Deployment deployment) {
-    newest.updateAndGet(known -> deployment.comesAfter(known) ? deployment : known);
+    newest.updateAndGet(known -> known.later(deployment));
   }
 
   /** Whether some group may name jars that this node has not loaded. */

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class DeployTest {
   private static final int GROUPS = 4;
+  private static final String BACKUP = "\nbackup = { url = 'archive', key = '${file:backup.key}' }";
 
   /** Its jar's resource {@code version} says how it behaves. */
   public static final class Versioned implements Application {
@@ -66,9 +67,11 @@ class DeployTest {
   @BeforeEach
   void start() throws Exception {
     Files.move(jar("first"), folder.resolve("app.jar"));
+    Files.createDirectory(folder.resolve("archive"));
+    Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
     cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
     cluster
-        .configure("groups = " + GROUPS + "\nloops = 1\napplications = ['app.jar']", 3)
+        .configure("groups = " + GROUPS + "\nloops = 1\napplications = ['app.jar']" + BACKUP, 3)
         .startAll();
   }
 
@@ -120,6 +123,27 @@ class DeployTest {
 
     assertEveryGroupRuns("second");
     assertThat(Run.on(cluster, "status").out()).contains("which only `semel deploy` rolls out");
+  }
+
+  @Test
+  void aRestoreBringsTheDeployedJarBack() throws Exception {
+    deploy(jar("second")).succeeded();
+    // An operator's change is answered once it is archived, and so is the switch before it.
+    Run.on(cluster, "backup", "attach").succeeded();
+    for (int node = 1; node <= 3; node++) {
+      cluster.node(node).kill();
+      Folders.delete(cluster.data(node));
+    }
+    Files.delete(folder.resolve("app.jar"));
+    for (int node = 1; node <= 3; node++) {
+      Run.on(cluster, "restore", "--take-over", "--id=" + node, "--data=" + cluster.data(node))
+          .succeeded();
+      cluster.start(node);
+    }
+    cluster.await(ClusterStatus::ready);
+    assertEveryGroupRuns("second");
+    deploy("--rollback").succeeded();
+    assertEveryGroupRuns("first");
   }
 
   private Run deploy(Object argument) {

@@ -58,6 +58,10 @@ public record Deployment(long number, List<Jar> jars, List<Jar> previous, List<J
         : number > other.number;
   }
 
+  public Deployment later(Deployment other) {
+    return other.comesAfter(this) ? other : this;
+  }
+
   /** Whether two lists hold the same code, under any names and in any order. */
   public static boolean same(List<Jar> some, List<Jar> others) {
     return some.equals(others) || digests(some).equals(digests(others));

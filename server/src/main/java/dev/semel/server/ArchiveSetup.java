@@ -10,11 +10,8 @@ import dev.semel.server.config.BackupSettings;
 import dev.semel.server.deploy.JarFiles;
 import dev.semel.server.map.ClusterMap;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +36,10 @@ final class ArchiveSetup {
             CHECKPOINT_BYTES,
             (history, groups) ->
                 new HistoryManifest.Description(
-                    backup.url(), groups, addresses(declared), jars(options.data(), history)),
+                    backup.url(),
+                    groups,
+                    addresses(declared),
+                    new JarFiles(options.data()).putInto(history)),
             Executors.newFixedThreadPool(
                 ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));
   }
@@ -72,14 +72,5 @@ final class ArchiveSetup {
   private static Map<String, String> addresses(List<Destination> declared) {
     return declared.stream()
         .collect(Collectors.toMap(Destination::name, it -> String.join(" ", it.addresses())));
-  }
-
-  private static Map<String, String> jars(Path dataFolder, ArchivedHistory history)
-      throws IOException {
-    Map<String, String> digests = new TreeMap<>();
-    for (Path jar : new JarFiles(dataFolder).all()) {
-      digests.put(jar.getFileName().toString(), history.putJar(Files.readAllBytes(jar)));
-    }
-    return digests;
   }
 }

@@ -1,18 +1,23 @@
 package dev.semel.backup.layout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The objects of one cluster. It keeps nothing in memory, so any thread may call it. */
 public final class ArchivedHistory {
@@ -87,11 +92,20 @@ public final class ArchivedHistory {
 
   /** Stores an application's jar unless it is there, and returns its digest. */
   public String putJar(byte[] jar) throws IOException {
-    String digest = vault.digest(jar);
+    String digest = nameOfJar(HexFormat.of().formatHex(Digests.sha256().digest(jar)));
     if (!vault.list(folder + "/jars").contains(digest)) {
       vault.put(folder + "/jars/" + digest, jar);
     }
     return digest;
+  }
+
+  /** The jar that a group's log names by this SHA-256, even if no manifest lists it any more. */
+  public byte @Nullable [] findJar(String sha256) throws IOException {
+    return vault.find(folder + "/jars/" + nameOfJar(sha256));
+  }
+
+  private String nameOfJar(String sha256) {
+    return vault.digest(sha256.getBytes(UTF_8));
   }
 
   public byte[] jar(String digest) throws IOException {

@@ -34,10 +34,10 @@ public final class MapAuthority implements Application {
     return Keys.groupOf(KEY, map.groups());
   }
 
-  /** The keys of the rows that hold the map. */
+  /** The keys of the rows that hold the map and the last deployment. */
   public static List<byte[]> rowKeys() {
     AppKey key = AppKey.of(APP, KEY);
-    return List.of(key.record(MAP), key.record(VERSION));
+    return List.of(key.record(MAP), key.record(VERSION), key.record(DEPLOYMENT));
   }
 
   public static boolean isFor(GroupRequest request) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.semel.base.ByteReader;
+import dev.semel.server.deploy.JarFiles;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
 import dev.semel.storage.ChecksummedFile;
@@ -139,6 +140,10 @@ public final class DataFolder implements Closeable {
   Optional<String> boundCluster() throws IOException, DamagedDisk {
     return ChecksummedFile.read(
         root.resolve(CURRENT).resolve(CLUSTER), CLUSTER_FORMAT, ByteReader::text);
+  }
+
+  public JarFiles jars() {
+    return new JarFiles(root);
   }
 
   public Path log() {

@@ -30,6 +30,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,8 +88,12 @@ public final class FolderImport {
         deleteIfPresent(copy);
       }
     }
-    // A data folder does not say which cluster file and jars its node ran with.
-    history.publish(new Description(url, plan.groups().size(), Map.of(), Map.of()), wallMillis);
+    Map<String, String> jars = new TreeMap<>();
+    for (DataFolder folder : folders) {
+      jars.putAll(folder.jars().putInto(history));
+    }
+    // A data folder does not say which cluster file its node ran with.
+    history.publish(new Description(url, plan.groups().size(), Map.of(), jars), wallMillis);
   }
 
   private void importFrom(DataFolder folder, Path copy, StreamWriter stream)

@@ -54,7 +54,7 @@ public final class Deployer {
             .map(node -> admin.addressOf(node.id(), status.map()))
             .toList();
     for (var known : onEach(nodes, node -> DeploymentCalls.newest(admin.client(), node))) {
-      current = known.deployment().comesAfter(current) ? known.deployment() : current;
+      current = current.later(known.deployment());
     }
   }
 

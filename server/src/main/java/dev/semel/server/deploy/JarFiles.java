@@ -1,5 +1,6 @@
 package dev.semel.server.deploy;
 
+import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.base.Digests;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
@@ -25,7 +26,9 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The folder of a node's jars. A file there is named by its SHA-256, and never changes. */
@@ -43,10 +46,33 @@ public final class JarFiles {
   }
 
   /** Each jar's file. */
-  public List<Path> all() throws IOException {
+  List<Path> all() throws IOException {
     try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
       return files.filter(file -> file.toString().endsWith(".jar")).toList();
     }
+  }
+
+  /** Stores each jar in an archive, and returns its digest there by its file's name. */
+  public Map<String, String> putInto(ArchivedHistory history) throws IOException {
+    Map<String, String> digests = new TreeMap<>();
+    for (Path jar : all()) {
+      digests.put(String.valueOf(jar.getFileName()), history.putJar(Files.readAllBytes(jar)));
+    }
+    return digests;
+  }
+
+  /** Fills a new folder, and returns the deployed jars that the archive lacks. */
+  public List<Jar> restore(Deployment deployment, ArchivedHistory history) throws IOException {
+    Folders.create(folder);
+    for (Jar jar :
+        Stream.concat(deployment.jars().stream(), deployment.previous().stream()).toList()) {
+      byte[] content = history.findJar(jar.sha256());
+      if (content != null) {
+        var _ = write(jar, 0, content);
+      }
+    }
+    keep(deployment);
+    return deployment.jars().stream().filter(jar -> !Files.exists(pathOf(jar.sha256()))).toList();
   }
 
   /** Describes any jar, wherever it lies. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.engine.restore.GroupRestore;
+import dev.semel.format.Deployment;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.map.StatusJson;
 import dev.semel.storage.DamagedDisk;
@@ -114,6 +115,11 @@ public final class FolderRestore {
           new StoreBuilder(archive, plan, node, store.store(), workers, findings::add);
       timer.scheduleAtFixedRate(() -> progress.accept(builder.progress()), 2, 2, SECONDS);
       List<GroupRestore.Result> groups = builder.build();
+      for (Deployment.Jar lacking :
+          folder.jars().restore(builder.deployment(), archive.history(source))) {
+        progress.accept(
+            "The archive lacks " + lacking + ", so run `semel deploy` once the nodes run");
+      }
       return new Result(
           plan.map().cluster(),
           source,

@@ -11,6 +11,7 @@ import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
+import dev.semel.format.Deployment;
 import dev.semel.format.EntryTime;
 import dev.semel.format.GroupMetadata;
 import dev.semel.rows.GroupChanges;
@@ -102,6 +103,13 @@ public final class StoreBuilder {
     }
     store.flush();
     return groups.values().stream().map(group -> requireNonNull(group.result)).toList();
+  }
+
+  /** The latest deployment that any of the groups names, once they are built. */
+  Deployment deployment() {
+    return groups.values().stream()
+        .map(group -> Deployment.of(group.metadata().fields()))
+        .reduce(Deployment.NONE, Deployment::later);
   }
 
   /**
