@@ -7,26 +7,29 @@ import dev.semel.storage.ChecksummedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
-import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
-import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Encrypts objects with AES-256-GCM. Each object has a key of its own, derived from its name and
- * from a keyed digest of its contents. No key therefore meets two texts, whatever the machine's
+ * Encrypts objects in the SIV way: an HMAC of an object's name and contents both authenticates it
+ * and selects its AES-256-CTR key. No key therefore meets two texts, whatever the machine's
  * randomness, and a repeated upload has the same bytes.
  */
 public final class ArchiveKey {
   private static final int SHORTEST_SECRET = 32;
   private static final int MAGIC = 0x53454d41;
   private static final int VERSION = 1;
-  private static final int SALT_BYTES = 24;
-  private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES + SALT_BYTES;
-  private static final int TAG_BYTES = 16;
+  private static final int TAG_BYTES = 32;
+  private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES + TAG_BYTES;
+
+  /** The JVM uses the processor's AES only after thousands of calls, so each call is short. */
+  private static final int STEP_BYTES = 2048;
+
   private static final String HMAC = "HmacSHA256";
 
   private final SecretKeySpec secret;
@@ -49,16 +52,11 @@ public final class ArchiveKey {
   }
 
   byte[] encrypt(String name, byte[] plain) {
-    byte[] salt = Arrays.copyOf(derive("salt", name, plain), SALT_BYTES);
-    int end = HEADER_BYTES + plain.length + TAG_BYTES;
+    byte[] tag = derive("tag " + VERSION, name, plain);
+    int end = HEADER_BYTES + plain.length;
     ByteBuffer out = ByteBuffer.allocate(end + Integer.BYTES);
-    out.putInt(MAGIC).put((byte) VERSION).putLong(id).put(salt);
-    try {
-      cipher(Cipher.ENCRYPT_MODE, name, salt)
-          .doFinal(plain, 0, plain.length, out.array(), HEADER_BYTES);
-    } catch (GeneralSecurityException e) {
-      throw unsupported(e);
-    }
+    out.putInt(MAGIC).put((byte) VERSION).putLong(id).put(tag);
+    crypt(tag, plain, 0, out.array(), HEADER_BYTES, plain.length);
     return out.putInt(end, ChecksummedFile.checksum(out.array(), 0, end)).array();
   }
 
@@ -66,7 +64,7 @@ public final class ArchiveKey {
   byte[] decrypt(String name, byte[] stored) throws IOException {
     ByteBuffer in = ByteBuffer.wrap(stored);
     int end = stored.length - Integer.BYTES;
-    if (end < HEADER_BYTES + TAG_BYTES || in.getInt() != MAGIC) {
+    if (end < HEADER_BYTES || in.getInt() != MAGIC) {
       throw BadArchive.object(name, "is damaged, or was not written by Semel");
     } else if (in.getInt(end) != ChecksummedFile.checksum(stored, 0, end)) {
       throw BadArchive.object(name, "is damaged: it fails its checksum");
@@ -80,24 +78,31 @@ public final class ArchiveKey {
           name,
           "was written with another key; set backup.key to the key that the archive was made with");
     }
-    byte[] salt = Arrays.copyOfRange(stored, in.position(), HEADER_BYTES);
-    try {
-      return cipher(Cipher.DECRYPT_MODE, name, salt)
-          .doFinal(stored, HEADER_BYTES, end - HEADER_BYTES);
-    } catch (AEADBadTagException e) {
+    byte[] tag = Arrays.copyOfRange(stored, in.position(), HEADER_BYTES);
+    byte[] plain = new byte[end - HEADER_BYTES];
+    crypt(tag, stored, HEADER_BYTES, plain, 0, plain.length);
+    if (!MessageDigest.isEqual(tag, derive("tag " + version, name, plain))) {
       throw BadArchive.object(name, "is foreign: it was altered, or written under another name");
+    }
+    return plain;
+  }
+
+  private void crypt(byte[] tag, byte[] in, int inOffset, byte[] out, int outOffset, int length) {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      cipher.init(
+          Cipher.ENCRYPT_MODE,
+          new SecretKeySpec(derive("key", "", tag), "AES"),
+          new IvParameterSpec(new byte[16]));
+      int written = outOffset;
+      for (int done = 0; done < length; done += STEP_BYTES) {
+        written +=
+            cipher.update(in, inOffset + done, Math.min(STEP_BYTES, length - done), out, written);
+      }
+      cipher.doFinal(out, written);
     } catch (GeneralSecurityException e) {
       throw unsupported(e);
     }
-  }
-
-  private Cipher cipher(int mode, String name, byte[] salt) throws GeneralSecurityException {
-    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    cipher.init(
-        mode,
-        new SecretKeySpec(derive("object " + VERSION, name, salt), "AES"),
-        new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[12]));
-    return cipher;
   }
 
   private byte[] derive(String purpose, String name, byte[] input) {
@@ -112,6 +117,6 @@ public final class ArchiveKey {
   }
 
   private static IllegalStateException unsupported(GeneralSecurityException cause) {
-    return new IllegalStateException("every Java platform has AES-GCM and HMAC-SHA-256", cause);
+    return new IllegalStateException("every Java platform has AES and HMAC-SHA-256", cause);
   }
 }
