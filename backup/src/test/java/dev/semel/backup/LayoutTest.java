@@ -14,13 +14,16 @@ import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.FolderStore;
 import dev.semel.backup.store.MemoryStore;
+import dev.semel.backup.store.ObjectStore;
 import dev.semel.backup.store.Vault;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +84,38 @@ class LayoutTest {
     append(second, 11, 5, 6);
     append(first, 901, 6, 9);
     assertThat(replay(1, 8)).containsExactly(2L, 3L, 4L, 5L, 6L, 7L, 8L);
+  }
+
+  @Test
+  void aStoreThatOverwritesIsRefused() {
+    ObjectStore overwriting =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("putIfAbsent")) {
+                    store.delete((String) arguments[0]);
+                  }
+                  return method.invoke(store, arguments);
+                });
+    assertThatThrownBy(
+            () -> new Archive(new Vault(overwriting, KEY)).create(new SplittableRandom(1)))
+        .hasMessageContaining("conditional writes");
+    assertThat(store.objects()).isEmpty();
+  }
+
+  @Test
+  void entriesOfAnotherLogAreAGap() throws IOException {
+    StreamWriter writer = new StreamWriter(history, 1);
+    for (long op = 1; op <= 2; op++) {
+      Entry entry = new Entry(op, 1, 1, Entry.Kind.DECISIONS, new byte[1]).chainedTo(7);
+      writer.append(
+          0,
+          List.of(new Run(0, List.of(entry))),
+          List.of(new Mark(0, op, op, op, entry.hash(), 1)));
+    }
+    assertThatThrownBy(() -> replay(0, 2)).hasMessageContaining("lacks entry 2");
   }
 
   @Test

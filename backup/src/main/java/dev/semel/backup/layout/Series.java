@@ -73,11 +73,11 @@ public final class Series<T> {
   public void deleteBefore(long first) throws IOException {
     for (long thousand : numbersIn(vault, folder)) {
       if (thousand * FOLDER_SIZE < first) {
-        for (long number : numbersIn(vault, folder + "/" + thousand)) {
-          if (number < first) {
-            vault.delete(nameOf(number));
-          }
-        }
+        vault.deleteAll(
+            numbersIn(vault, folder + "/" + thousand).stream()
+                .filter(number -> number < first)
+                .map(this::nameOf)
+                .toList());
       }
     }
   }

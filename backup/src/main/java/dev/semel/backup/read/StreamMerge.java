@@ -28,6 +28,10 @@ final class StreamMerge {
   private final ArchivedHistory history;
   private final long[] reachedOps;
   private final long[] throughOps;
+
+  /** The hash of each group's last entry that was taken, or 0. */
+  private final long[] hashes;
+
   private final PriorityQueue<Head> heads =
       new PriorityQueue<>(Comparator.comparingLong(head -> head.segment().wallMillis()));
   private final List<PriorityQueue<Early>> early = new ArrayList<>();
@@ -37,6 +41,7 @@ final class StreamMerge {
     this.history = history;
     this.throughOps = throughOps;
     reachedOps = afterOps.clone();
+    hashes = new long[afterOps.length];
     for (int group = 0; group < afterOps.length; group++) {
       early.add(new PriorityQueue<>(Comparator.comparingLong(Early::firstOp)));
     }
@@ -108,7 +113,10 @@ final class StreamMerge {
         run.entries().stream()
             .filter(entry -> entry.op() > reachedOps[group] && entry.op() <= throughOps[group])
             .toList();
-    if (!fresh.isEmpty()) {
+    // A cluster whose disks were put back goes on with other entries, which is a gap like any
+    // other.
+    if (!fresh.isEmpty() && fresh.getFirst().follows(hashes[group])) {
+      hashes[group] = fresh.getLast().hash();
       reachedOps[group] = fresh.getLast().op();
       ready.add(new Run(group, fresh));
     }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -28,6 +29,8 @@ public final class BucketStore implements ObjectStore {
   /** This also ends a write that the server has stopped reading. */
   private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(60);
 
+  private static final int DELETES_AT_ONCE = 32;
+
   /**
    * How to reach a bucket. The keys are asked for with each request, so they can be rotated.
    *
@@ -37,7 +40,24 @@ public final class BucketStore implements ObjectStore {
       @Nullable URI endpoint,
       String region,
       Supplier<String> accessKey,
-      Supplier<String> secretKey) {}
+      Supplier<String> secretKey) {
+    public S3Client connect() {
+      return S3Client.builder()
+          .defaultsMode(DefaultsMode.STANDARD)
+          .region(Region.of(region()))
+          .endpointOverride(endpoint())
+          .forcePathStyle(endpoint() != null)
+          .credentialsProvider(
+              () -> AwsBasicCredentials.create(accessKey().get(), secretKey().get()))
+          // Objects carry their own checksums, and many compatible servers refuse the SDK's.
+          .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+          .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+          .serviceConfiguration(it -> it.chunkedEncodingEnabled(false).expectContinueEnabled(false))
+          .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
+          .overrideConfiguration(it -> it.apiCallAttemptTimeout(LONGEST_ATTEMPT))
+          .build();
+    }
+  }
 
   private final S3Client client;
   private final String bucket;
@@ -47,23 +67,7 @@ public final class BucketStore implements ObjectStore {
   public BucketStore(Access access, String bucket, String prefix) {
     this.bucket = bucket;
     this.prefix = prefix;
-    client =
-        S3Client.builder()
-            .defaultsMode(DefaultsMode.STANDARD)
-            .region(Region.of(access.region()))
-            .endpointOverride(access.endpoint())
-            .forcePathStyle(access.endpoint() != null)
-            .credentialsProvider(
-                () ->
-                    AwsBasicCredentials.create(access.accessKey().get(), access.secretKey().get()))
-            // Objects carry their own checksums, and many compatible servers refuse the SDK's.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(
-                it -> it.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
-            .overrideConfiguration(it -> it.apiCallAttemptTimeout(LONGEST_ATTEMPT))
-            .build();
+    client = access.connect();
   }
 
   @Override
@@ -116,8 +120,19 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
+    deleteAll(List.of(name));
+  }
+
+  /** One node deletes what all have written, so it cannot wait for each round trip. */
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
     try {
-      client.deleteObject(it -> it.bucket(bucket).key(prefix + name));
+      names.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  DELETES_AT_ONCE,
+                  name -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name))))
+          .forEach(_ -> {});
     } catch (SdkException e) {
       throw failure(e);
     }

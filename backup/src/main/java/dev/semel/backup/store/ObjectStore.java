@@ -23,4 +23,11 @@ public interface ObjectStore {
 
   /** Does nothing if there is no such object. */
   void delete(String name) throws IOException;
+
+  /** In any order. */
+  default void deleteAll(List<String> names) throws IOException {
+    for (String name : names) {
+      delete(name);
+    }
+  }
 }

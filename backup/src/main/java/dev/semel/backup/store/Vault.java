@@ -64,6 +64,10 @@ public final class Vault {
     store.delete(name);
   }
 
+  public void deleteAll(List<String> names) throws IOException {
+    store.deleteAll(names);
+  }
+
   /** See {@link ArchiveKey#digest}. */
   public String digest(byte[] contents) {
     return key.digest(contents);
