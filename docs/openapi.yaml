@@ -481,24 +481,37 @@ paths:
         "204": { description: The node will take the map if it is newer. }
         default: { $ref: "#/components/responses/Problem" }
 
-  /v1/bars:
-    post:
-      operationId: exchangeBars
+  /v1/groups/{group}/bars:
+    get:
+      operationId: listBars
       tags: [Node]
-      summary: Give this node bars on handlers, and get all that it knows
-      description: Used between nodes and by `semel handlers`. An empty list changes nothing, and a bar with a `lift` lifts the one with its `id`.
+      summary: The oldest 200 of a group's bars on handlers that could not be stopped
+      description: The object's `bars` each have an `id`, a `handler`, a `key`, a `node` and `atMillis`.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *object
+  /v1/groups/{group}/bars/{bar}/lift:
+    post:
+      operationId: liftBar
+      tags: [Node]
+      summary: Let a barred handler run on its key again
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: bar, in: path, required: true, schema: { type: string } }
+      responses: *object
+  /v1/groups/{group}/bars/{bar}/run:
+    post:
+      operationId: reportRun
+      tags: [Node]
+      summary: Say whether the run that caused a bar has ended
+      description: Used between nodes. The bar of a run that has ended lasts one more minute.
       security: [{ operatorToken: [] }, { nodeToken: [] }]
       parameters:
-        - { name: cluster, in: query, required: true, schema: { type: string } }
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [bars]
-              properties:
-                bars: { type: array, items: { type: object, required: [id, handler, key] } }
+        - $ref: "#/components/parameters/Group"
+        - { name: bar, in: path, required: true, schema: { type: string } }
+        - { name: ended, in: query, required: true, schema: { type: boolean } }
       responses: *object
 
 components:

@@ -84,6 +84,7 @@ public abstract class WriteSet<R> implements Transaction {
   private long decidedBytes;
 
   private boolean ended;
+  private volatile boolean stopped;
   private BooleanSupplier isOnOwnThread = () -> true;
 
   /** A broken rule that fails the run, even if the handler catches it. */
@@ -118,6 +119,15 @@ public abstract class WriteSet<R> implements Transaction {
   /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
   public final boolean isInTheStore() {
     return place.get() == IN_OWNER;
+  }
+
+  /** From any thread: voids whatever the run decides, because it has gone on for too long. */
+  public final void markStopped() {
+    stopped = true;
+  }
+
+  public final boolean isStopped() {
+    return stopped;
   }
 
   /**

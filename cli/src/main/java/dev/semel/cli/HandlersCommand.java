@@ -1,23 +1,20 @@
 package dev.semel.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.cli.GroupRequests.Request;
+import dev.semel.cli.GroupRequests.Round;
 import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
-import dev.semel.server.admin.ClusterAdmin;
-import dev.semel.server.admin.OperatorClient;
-import dev.semel.server.apps.bars.Bar;
-import dev.semel.server.apps.bars.BarClient;
-import dev.semel.server.apps.bars.BarList;
-import dev.semel.server.map.ClusterMap;
-import dev.semel.server.map.NodeEntry;
+import dev.semel.primary.report.BarReport;
+import dev.semel.primary.request.GroupReply.BarList;
+import dev.semel.server.map.StatusJson;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,72 +27,86 @@ final class HandlersCommand {
   @Mixin private Output output;
 
   @Command(name = "list", description = "Lists the bars in force.")
-  void list() throws IOException {
-    try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
-      show(exchange(admin, admin.clusterStatus().map(), BarList.EMPTY));
+  int list() throws IOException {
+    try (GroupRequests primaries = new GroupRequests(config.read())) {
+      return show(askForBars(primaries));
     }
   }
 
   @Command(
       name = "lift",
       description = {
-        "Lets barred handlers run again. A node that is down hears of it when it starts.",
-        "Mend the cause first: a run that sticks again halts another node."
+        "Lets barred handlers run again.",
+        "Mend the cause first: each run that sticks keeps a thread until its node restarts."
       })
-  void lift(
+  int lift(
       @Parameters(paramLabel = "ID", arity = "1..*", description = "A bar, as `list` shows it.")
           List<String> ids)
       throws IOException {
-    try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
-      ClusterMap map = admin.clusterStatus().map();
-      BarList known = exchange(admin, map, BarList.EMPTY);
-      Bar.Lift lift = new Bar.Lift(System.currentTimeMillis(), true);
-      List<Bar> lifted = ids.stream().map(id -> find(known, id).lifted(lift)).toList();
-      BarList after = exchange(admin, map, new BarList(lifted));
+    try (GroupRequests primaries = new GroupRequests(config.read())) {
+      Round<Integer> known = askForBars(primaries);
+      Map<String, Integer> groups = new TreeMap<>();
+      for (String id : ids) {
+        groups.put(id, groupOf(id, known));
+      }
+      // Another operator may have lifted one since it was listed.
+      Round<String> lifts =
+          primaries
+              .askEach(
+                  groups.keySet(),
+                  id -> Request.post("/v1/groups/" + groups.get(id) + "/bars/" + id + "/lift"))
+              .withoutAbsent();
+      if (!lifts.failures().isEmpty()) {
+        throw new IOException("not every bar was lifted" + lifts.describeFailures("for"));
+      }
       output.progress("Lifted " + String.join(", ", ids) + ".");
-      show(after);
+      show(askForBars(primaries));
+      return 0;
     }
   }
 
-  /** Gives the bars to every node, and merges what they answer. One answer is enough. */
-  private BarList exchange(ClusterAdmin admin, ClusterMap map, BarList given) throws IOException {
-    BarClient client = new BarClient(admin.client(), map.cluster());
-    Map<NodeEntry, CompletableFuture<BarList>> calls = new LinkedHashMap<>();
-    map.nodes().forEach(node -> calls.put(node, client.exchange(node, given)));
-    List<BarList> answers = new ArrayList<>();
-    calls.forEach(
-        (node, call) -> {
-          try {
-            answers.add(call.join());
-          } catch (CompletionException e) {
-            output.progress("Node " + node.id() + " gave no answer: " + OperatorClient.reason(e));
-          }
-        });
-    return answers.stream()
-        .reduce(BarList::merge)
-        .orElseThrow(() -> new IOException("no node answered"));
+  private static Round<Integer> askForBars(GroupRequests primaries) {
+    return primaries.askEach(
+        primaries.groups(List.of()), group -> Request.get("/v1/groups/" + group + "/bars"));
   }
 
-  private static Bar find(BarList known, String id) {
-    return known.bars().stream()
-        .filter(bar -> bar.id().equals(id))
-        .findAny()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "there is no bar " + Columns.plain(id) + "; see `semel handlers list`"));
+  private static List<BarReport> barsIn(JsonNode answer) {
+    return StatusJson.read(StatusJson.write(answer), BarList.class).bars();
   }
 
-  private void show(BarList list) {
-    output.result(new BarList(list.inForce()), describe(list));
+  private static int groupOf(String id, Round<Integer> known) throws IOException {
+    for (var answer : known.answers().entrySet()) {
+      if (barsIn(answer.getValue()).stream().anyMatch(bar -> bar.id().equals(id))) {
+        return answer.getKey();
+      }
+    }
+    String absent = "there is no bar " + Columns.plain(id);
+    if (known.failures().isEmpty()) {
+      throw new IllegalArgumentException(absent + "; see `semel handlers list`");
+    }
+    throw new IOException(
+        absent + " in the groups that answered" + known.describeFailures("in groups"));
   }
 
-  private static String describe(BarList list) {
-    if (list.inForce().isEmpty()) {
+  private int show(Round<Integer> round) {
+    List<BarReport> bars =
+        round.answers().values().stream()
+            .flatMap(answer -> barsIn(answer).stream())
+            .sorted(Comparator.comparingLong(BarReport::atMillis))
+            .toList();
+    if (!round.failures().isEmpty()) {
+      output.progress("Some bars may be missing." + round.describeFailures("in groups"));
+    }
+    output.result(new BarList(bars), describe(bars));
+    return round.exitCode();
+  }
+
+  private static String describe(List<BarReport> bars) {
+    if (bars.isEmpty()) {
       return "No handler is barred.";
     }
     Columns table = new Columns("ID", "HANDLER", "KEY", "NODE", "SINCE");
-    for (Bar bar : list.inForce()) {
+    for (BarReport bar : bars) {
       table.add(
           bar.id(),
           bar.handler(),

@@ -181,7 +181,8 @@ class SecurityTest extends ProcessTest {
     wipe(3);
     cluster.start(3);
     cluster.await(ClusterStatus::healthy);
-    assertThat(status(files, "POST", "/v1/bars", files.tokenToShow())).isEqualTo(409);
+    assertThat(status(files, "POST", "/v1/groups/0/bars/0/run", files.tokenToShow()))
+        .isEqualTo(400);
     assertThat(status(files, "POST", "/v1/cluster", files.tokenToShow())).isEqualTo(403);
     assertThat(status(files, "POST", "/v1/cluster", next.operatorToken())).isEqualTo(400);
   }

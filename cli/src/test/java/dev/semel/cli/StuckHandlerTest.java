@@ -10,11 +10,11 @@ import dev.semel.client.SemelException;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.report.BarReport;
+import dev.semel.primary.request.GroupReply.BarList;
 import dev.semel.processes.LocalCluster;
 import dev.semel.receiver.Outcome;
 import dev.semel.server.admin.ClusterStatus;
-import dev.semel.server.apps.bars.Bar;
-import dev.semel.server.apps.bars.BarList;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.fixtures.FencedService;
 import dev.semel.server.fixtures.Jars;
@@ -87,7 +87,7 @@ class StuckHandlerTest extends ProcessTest {
     assertThat(cluster.node(stuck).output())
         .contains("The command match of sticker cannot be stopped", "java.util.regex");
     client.send(command("good", "match")).join();
-    Bar bar = theBar();
+    BarReport bar = theBar();
     assertThat(deadNodes()).isEmpty();
     assertThat(Run.on(cluster, "handlers", "list").out())
         .contains(bar.id(), "command match of sticker", "bad", "semel handlers lift");
@@ -97,6 +97,8 @@ class StuckHandlerTest extends ProcessTest {
     cluster.startAll();
     assertFails(command("bad", "match"));
     assertThat(deadNodes()).isEmpty();
+
+    assertThat(runsLeftBehind()).isOne();
 
     // A node that is down during the lift must not bring the bar back.
     Files.createFile(folder.resolve("cure"));
@@ -109,7 +111,8 @@ class StuckHandlerTest extends ProcessTest {
     cluster.start(stuck);
     cluster.await(
         it -> it.healthy() && it.answers().values().stream().allMatch(n -> n.warnings().isEmpty()));
-    assertThat(cluster.node(stuck).output()).contains("is lifted, because an operator said so");
+    assertThat(Run.on(cluster, "handlers", "list").out()).contains("No handler is barred");
+    client.send(command("bad", "match")).join();
   }
 
   @Test
@@ -122,15 +125,9 @@ class StuckHandlerTest extends ProcessTest {
     eventually(() -> assertThat(Run.on(cluster, "effects", "list").out()).contains("is barred"));
     assertThat(deadNodes()).isEmpty();
 
-    // A node with no copy of the bar must get one from the others.
-    for (int id : NODES) {
-      eventually(() -> assertThat(cluster.data(id).resolve("barred-handlers")).exists());
-    }
     cluster.node(stuck).kill();
-    Files.delete(cluster.data(stuck).resolve("barred-handlers"));
     cluster.start(stuck);
     ClusterStatus whole = cluster.await(ClusterStatus::healthy);
-    eventually(() -> assertThat(cluster.data(stuck).resolve("barred-handlers")).exists());
     int primary = whole.groups().getFirst().primary();
     cluster.node(primary).kill();
     client.send(command("good", "call")).join();
@@ -139,6 +136,7 @@ class StuckHandlerTest extends ProcessTest {
     assertThat(deadNodes()).containsExactly(primary);
     assertThat(answered("bad")).isFalse();
 
+    assertThat(runsLeftBehind()).isOne();
     Files.createFile(folder.resolve("cure"));
     Run.on(cluster, "handlers", "lift", theBar().id()).succeeded();
     eventually(() -> assertThat(answered("bad")).isTrue());
@@ -167,6 +165,33 @@ class StuckHandlerTest extends ProcessTest {
     eventually(() -> assertThat(answered("good")).isTrue());
   }
 
+  @Test
+  void aRunThatEndsAfterItsGroupHasMovedChangesNothingAndNeedsNoLift() throws Exception {
+    start(1);
+    assertFails(command("bad", "pause"));
+    int stuck = theStuckNode();
+    cluster.node(stuck).pause();
+    cluster.await(it -> it.serving() && it.ledBy(stuck) == 0);
+    Files.createFile(folder.resolve("cure"));
+    cluster.node(stuck).resume();
+
+    eventually(
+        () ->
+            assertThat(Run.on(cluster, "handlers", "list").succeeded().out())
+                .contains("No handler is barred"));
+    assertThat(answered("bad")).isFalse();
+    assertThat(deadNodes()).isEmpty();
+  }
+
+  private long runsLeftBehind() throws IOException {
+    long count = 0;
+    for (int id : NODES) {
+      count +=
+          cluster.node(id).output().lines().filter(it -> it.contains("and is left behind")).count();
+    }
+    return count;
+  }
+
   private int nodesThatLeftARunBehind() throws IOException {
     int count = 0;
     for (int id : NODES) {
@@ -193,10 +218,10 @@ class StuckHandlerTest extends ProcessTest {
     return NODES.stream().filter(id -> !cluster.node(id).process().isAlive()).toList();
   }
 
-  private Bar theBar() {
+  private BarReport theBar() {
     String json = Run.on(cluster, "handlers", "list", "--json").succeeded().out();
-    List<Bar> bars = StatusJson.read(json.getBytes(UTF_8), BarList.class).bars();
-    assertThat(bars).extracting(Bar::key).containsExactly("bad");
+    List<BarReport> bars = StatusJson.read(json.getBytes(UTF_8), BarList.class).bars();
+    assertThat(bars).extracting(BarReport::key).containsExactly("bad");
     return bars.getFirst();
   }
 

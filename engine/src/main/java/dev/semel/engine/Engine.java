@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
 import dev.semel.app.NodeApplications;
+import dev.semel.engine.bars.Bars;
+import dev.semel.engine.bars.Hangs;
 import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.operator.Operations;
 import dev.semel.format.Applier;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupMetadata;
+import dev.semel.format.SystemTable;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.limit.RateLimiter;
 import dev.semel.primary.port.Destination;
@@ -59,6 +62,7 @@ public final class Engine {
 
   private final Limits limits;
   private final Counters counters = new Counters();
+  private final Hangs hangs = new Hangs();
   private final MemoryBudget memory;
 
   /** How many of the node's destination queues are draining a backlog. */
@@ -201,6 +205,7 @@ public final class Engine {
     Outbox outbox =
         new Outbox(
             group, primaryLog, rows, ports, limits, counters, memory, drains, log, clock, pending);
+    Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
     HandlerRunner runner =
         new HandlerRunner(
             group,
@@ -214,6 +219,7 @@ public final class Engine {
             pending,
             outbox,
             turn,
+            bars,
             new GroupApplications(applications, log));
     Operations operations =
         new Operations(group, primaryLog, ports, log, gate, clock, outbox, runner);
@@ -271,6 +277,10 @@ public final class Engine {
   /** What the node's primaries hold of their memory now. */
   long memoryBytes() {
     return memory.usedBytes();
+  }
+
+  public Hangs hangs() {
+    return hangs;
   }
 
   public Counters counters() {

@@ -20,6 +20,7 @@ import dev.semel.primary.state.Turn;
 import dev.semel.primary.state.ViewFailures;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -336,7 +337,8 @@ public final class GroupEngine {
         parts == null ? 0 : parts.runner.commandCount(),
         requests.size() + begun(),
         parts == null ? 0 : parts.outbox.pendingOutcomes(),
-        parts == null ? List.of() : parts.outbox.report());
+        parts == null ? List.of() : parts.outbox.report(),
+        parts == null ? Map.of() : parts.runner.bars().barredKeys());
   }
 
   private int begun() {

@@ -10,7 +10,9 @@ import dev.semel.api.Records;
 import dev.semel.api.Transaction;
 import dev.semel.app.WriteSet;
 import dev.semel.base.ThreadAbandoned;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +62,10 @@ class StuckRunsTest {
           }
         };
     app.run(tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, "")));
+    group.runSeconds(180);
+    assertThat(group.services.get("ship").actions).isEmpty();
+    var listed = (GroupReply.BarList) group.ask(new GroupRequest.ListBars());
+    group.ask(new GroupRequest.LiftBar(listed.bars().getFirst().id()));
     group.runSeconds(180);
 
     assertThat(group.services.get("ship").actions).containsExactly("1");

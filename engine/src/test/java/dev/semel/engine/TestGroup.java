@@ -378,6 +378,11 @@ final class TestGroup {
     }
 
     @Override
+    public int node() {
+      return 1;
+    }
+
+    @Override
     public long wallMillis() {
       return wallMillis;
     }

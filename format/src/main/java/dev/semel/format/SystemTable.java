@@ -7,6 +7,8 @@ import dev.semel.base.ByteWriter;
  * records, permanently or with a lifetime, and checkpoints and snapshots carry them.
  */
 public enum SystemTable {
+  /** Each {@link Bar}, by its ID. */
+  BARS(6, Access.WHOLE),
   /** For each command, its {@link LedgerCall}s. */
   LEDGER(4, Access.BY_KEY),
   ;

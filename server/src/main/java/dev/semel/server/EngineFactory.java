@@ -6,7 +6,6 @@ import dev.semel.engine.Engine;
 import dev.semel.primary.port.Sender;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.apps.Applications;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.destinations.Destinations;
@@ -28,13 +27,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 record EngineFactory(
     Engine engine, Applications applications, List<Sender> senders, Runnable startProbes) {
-  static EngineFactory open(
-      NodeOptions options, Budget budget, Threads threads, Ports ports, Bars bars) {
+  static EngineFactory open(NodeOptions options, Budget budget, Threads threads, Ports ports) {
     ClusterFile file = options.file();
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
     options.checkExposures(destinations.exposures());
-    Applications applications = new Applications(bars, threads::replace);
+    Applications applications = new Applications(threads::replace);
     List<Application> all = new ArrayList<>(applications.builtIn());
     Map<String, Settings> settings = new TreeMap<>();
     for (Application app : all) {

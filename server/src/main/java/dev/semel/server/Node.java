@@ -3,6 +3,7 @@ package dev.semel.server;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.app.NodeApplications;
+import dev.semel.engine.bars.Hangs;
 import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.http.server.HttpServer;
@@ -13,13 +14,11 @@ import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.admin.StuckRunReporter;
 import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
-import dev.semel.server.apps.bars.BarKeeper;
-import dev.semel.server.apps.bars.BarRoutes;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.DataFolder.MapFile;
@@ -85,8 +84,7 @@ public final class Node {
   private final MapKeeper maps;
   private final NodeJars jars;
   private final DeploymentKeeper deployments;
-  private final Bars bars;
-  private final BarKeeper barKeeper;
+  private final StuckRunReporter stuckRuns;
   private final StatusReporter reporter;
   private final Monitor monitor;
   private final Runnable startProbes;
@@ -102,8 +100,7 @@ public final class Node {
     tokens = credentials == null ? Tokens.NONE : new Tokens(credentials);
     threads = Threads.start(options.file().loops());
     loops = threads.loops();
-    bars = new Bars(self.id(), ports::wallMillis);
-    EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports, bars);
+    EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports);
     ArchivePorts archive = ArchiveSetup.portsFor(options, engineFactory.engine().destinations());
     folder = DataFolder.open(options.data());
     if (Files.exists(folder.unfinishedRestore())) {
@@ -116,14 +113,10 @@ public final class Node {
     SecureRandom random = new SecureRandom();
     OperatorClient calls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     maps = new MapKeeper(self, listed, calls, threads.maintenance(), random, hostAccess);
-    barKeeper =
-        new BarKeeper(
-            self.id(),
-            bars,
-            options.data(),
-            new OperatorClient(threads.bulk(), credentials, tokens::forPeers),
-            Threads.asLoop(threads.bulk()),
-            threads.maintenance());
+    Hangs hangs = engineFactory.engine().hangs();
+    OperatorClient reports = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
+    stuckRuns =
+        new StuckRunReporter(hangs, hostAccess::map, reports, Threads.asLoop(threads.bulk()));
     HostFolder hostFolder =
         new RealHostFolder(
             () -> requireNonNull(maps.map()).drill() ? null : archive,
@@ -162,7 +155,7 @@ public final class Node {
             Threads.blocking("jars"),
             random);
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
-    reporter = new StatusReporter(self, expiry, supervisor, network, bars);
+    reporter = new StatusReporter(self, expiry, supervisor, network, hangs);
     monitor = new Monitor(this::status, engineFactory.engine().counters(), threads.bulk());
   }
 
@@ -192,6 +185,7 @@ public final class Node {
     node.threads.maintenance().execute(() -> node.maps.start(stored));
     node.threads.maintenance().execute(node::reloadTokens);
     node.deployments.start();
+    node.stuckRuns.start();
     return node;
   }
 
@@ -249,7 +243,6 @@ public final class Node {
     new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 
-    new BarRoutes(bars, maps::map, threads.bulk()).addTo(router);
     HttpServer.start(
         threads.workers(),
         address,
@@ -358,7 +351,6 @@ public final class Node {
     public void follow(ClusterMap map) {
       ClusterMap local = map.seenFrom(self, listed);
       localMap = local;
-      barKeeper.follow(local);
       if (!map.drill()) {
         startProbes.run();
       }

@@ -1,6 +1,7 @@
 package dev.semel.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.semel.engine.bars.Hangs;
 import dev.semel.format.Deployment;
 import dev.semel.host.Host;
 import dev.semel.host.status.ArchiveStatus;
@@ -9,7 +10,6 @@ import dev.semel.host.status.HostStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.NodeStatus;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.peer.PeerNetwork;
@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,7 @@ final class StatusReporter {
   private final Instant certificateExpiry;
   private final HostSupervisor supervisor;
   private final PeerNetwork network;
-  private final Bars bars;
+  private final Hangs hangs;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -44,12 +46,12 @@ final class StatusReporter {
       Instant certificateExpiry,
       HostSupervisor supervisor,
       PeerNetwork network,
-      Bars bars) {
+      Hangs hangs) {
     this.self = self;
     this.certificateExpiry = certificateExpiry;
     this.supervisor = supervisor;
     this.network = network;
-    this.bars = bars;
+    this.hangs = hangs;
   }
 
   NodeStatus status(
@@ -88,8 +90,8 @@ final class StatusReporter {
         archive,
         deployment,
         Stream.concat(archive.warnings().stream(), warnings(now, ofJars, map).stream()).toList(),
-        bars.barredHandlers(),
-        bars.handlersBarredOnEveryKey());
+        barred(now).size(),
+        hangs.closedHandlers().size());
   }
 
   private static NodeStatus.Group group(GroupStatus replica) {
@@ -111,8 +113,27 @@ final class StatusReporter {
         replica.divergence());
   }
 
+  /** Where each handler is barred in the groups led here. Only operators may see the keys. */
+  private Map<String, String> barred(HostStatus now) {
+    Map<String, Integer> keys = new TreeMap<>();
+    for (GroupStatus group : now.groups()) {
+      if (group.report() != null) {
+        group.report().barredKeys().forEach((handler, n) -> keys.merge(handler, n, Integer::sum));
+      }
+    }
+    Map<String, String> extents = new TreeMap<>();
+    keys.forEach((handler, n) -> extents.put(handler, n == 1 ? "one key" : n + " keys"));
+    hangs.closedHandlers().forEach(handler -> extents.put(handler, "every key of this node"));
+    return extents;
+  }
+
   private List<String> warnings(HostStatus now, List<String> ofJars, @Nullable ClusterMap map) {
-    List<String> warnings = new ArrayList<>(bars.warnings());
+    List<String> warnings = new ArrayList<>();
+    barred(now)
+        .forEach(
+            (handler, extent) ->
+                warnings.add(
+                    "the " + handler + " is barred on " + extent + "; see `semel handlers list`"));
     warnings.addAll(ofJars);
     if (now.nodeHealth().hasSlowDisk()) {
       warnings.add("its disk is slow");

@@ -40,7 +40,6 @@ class MisbehavingHandlerTest {
           assertThat(failure(client, spins.at(node))).isIn(500, 503);
           assertThat(failure(client, blocks.at(node))).isIn(500, 503);
         }
-        // The successor has not barred the key, so it meets the same hang afresh.
         ClusterStatus clusterStatus = cluster.await(ClusterStatus::healthy);
         int primary =
             Stream.of(1, 2, 3).filter(id -> clusterStatus.ledBy(id) == 1).findAny().orElseThrow();

@@ -188,7 +188,7 @@ final class Commands {
       RowRef recordRef = recordRefs.getFirst();
       Fingerprint fingerprint = Fingerprint.of(request.name(), body);
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
-      switch (run.run(declared::run, this::failRun)) {
+      switch (run.run("command", request.name(), declared::run, this::failRun)) {
         case HandlerRun.NeedsRow(RowRef ref) ->
             pending.whenLoaded(ref, run.rowsWith(recordRefs), this, then);
         case HandlerRun.Threw(MalformedInput malformed) ->

@@ -7,6 +7,7 @@ import dev.semel.app.OverLimit;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.base.ThreadAbandoned;
+import dev.semel.engine.bars.Bars;
 import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
@@ -54,7 +55,12 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   /** What a primary's runs read from and decide into. */
   record Factory(
-      DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox, Turn turn) {
+      DecisionLog log,
+      GroupClock clock,
+      PendingState pending,
+      Outbox outbox,
+      Turn turn,
+      Bars bars) {
     /** Null unless a history that a restore left behind may have handled this effect too. */
     @Nullable FollowOns followOnsOf(EffectRow effect) {
       return outbox.doubts().covers(effect.commandId())
@@ -103,6 +109,10 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private int rowsReadInPlace;
   private boolean wasAbandoned;
+
+  /** Whether the run has ended after it was left behind. */
+  private volatile boolean hasWoken;
+
   private @Nullable RuntimeException storeFailure;
 
   /** The size of the stored values of the records that it has used. */
@@ -121,15 +131,39 @@ final class HandlerRun extends WriteSet<RowRef> {
     waitedBeforeNanos = primary.pending.waitedNanos();
   }
 
-  /** If the handler sticks, this never returns, and the loop's new thread calls {@code ifStuck}. */
-  End run(Function<Transaction, Object> handler, Consumer<Throwable> ifStuck) {
+  /**
+   * Runs a handler, unless it is barred. If it sticks, this never returns, and the loop's new
+   * thread calls {@code ifStuck}.
+   *
+   * @param kind such as "query"
+   */
+  End run(
+      String kind,
+      String name,
+      Function<Transaction, Object> handler,
+      Consumer<Throwable> ifStuck) {
+    Supplier<String> which = () -> kind + " " + name + " of " + appKey.app();
+    String whyNot = primary.bars.mayRefuse() ? primary.bars.whyNot(which.get(), key()) : null;
+    if (whyNot != null) {
+      return new Threw(new Hung(which.get(), whyNot));
+    }
     End end =
         primary.turn.call(
             () -> attempt(handler),
-            () -> ifStuck.accept(new Hung("the handler could not be stopped, and is barred")));
+            () -> {
+              primary.bars.onLeftBehind(which.get(), key(), () -> hasWoken);
+              ifStuck.accept(new Hung(which.get(), "could not be stopped, and is barred"));
+            });
     if (storeFailure != null) {
       throw storeFailure;
+    } else if (isStopped()) {
+      primary.bars.onStopped(which.get(), key());
+      return new Threw(new Hung(which.get(), "ran for too long and was stopped"));
     }
+    return withRowsChecked(end);
+  }
+
+  private End withRowsChecked(End end) {
     if (loadedBytes > primary.pending.mostRunBytes()) {
       return new Threw(
           new OverLimit(
@@ -291,6 +325,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   private End attempt(Function<Transaction, Object> handler) {
     End end = endOf(handler);
     if (isLeftBehind()) {
+      hasWoken = true;
       ThreadAbandoned.raise();
     }
     return end;

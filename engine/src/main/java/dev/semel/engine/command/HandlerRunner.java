@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
+import dev.semel.engine.bars.Bars;
 import dev.semel.format.AppKey;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
@@ -54,13 +55,14 @@ public final class HandlerRunner {
       PendingState pending,
       Outbox outbox,
       Turn turn,
+      Bars bars,
       GroupApplications apps) {
     this.counters = counters;
     this.log = log;
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
-    runs = new HandlerRun.Factory(log, clock, pending, outbox, turn);
+    runs = new HandlerRun.Factory(log, clock, pending, outbox, turn, bars);
     settlements = new SettlementWaits(ports, log, outbox);
     failures = new HandlerFailures(group, ports, counters);
     answers =
@@ -115,7 +117,12 @@ public final class HandlerRunner {
     return outbox.isBehind() && log.hasRoom();
   }
 
+  public Bars bars() {
+    return runs.bars();
+  }
+
   public void tick() {
+    bars().tick();
     apps.follow();
     settlements.tick();
   }
@@ -147,7 +154,7 @@ public final class HandlerRunner {
     Consumer<Throwable> fail =
         cause ->
             log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
-    switch (run.run(handler, fail)) {
+    switch (run.run("query", request.name(), handler, fail)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(
               ref, run.rowsWith(List.of()), () -> run(request, restarts, then), then);

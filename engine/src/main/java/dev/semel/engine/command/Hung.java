@@ -1,11 +1,11 @@
 package dev.semel.engine.command;
 
-/** Why a run that hung has failed. */
+/** Why a run has failed whose handler hung, now or earlier. */
 final class Hung extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  Hung(String why) {
-    super(why, null, false, false);
+  Hung(String handler, String what) {
+    super("the " + handler + " " + what, null, false, false);
   }
 
   @Override

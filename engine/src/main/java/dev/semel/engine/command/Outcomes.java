@@ -126,7 +126,8 @@ final class Outcomes {
     HandlerRun run =
         runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
     run.follows(row);
-    switch (run.run(handler, cause -> fail(effect, cause))) {
+    switch (run.run(
+        "outcome handler", row.intent().handler(), handler, cause -> fail(effect, cause))) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(ref, run.rowsWith(ledger), () -> resume(effect, restarts), null);
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);

@@ -77,6 +77,7 @@ public final class Operations {
         decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
       }
       case GroupRequest.ListEffects list -> list(list, then);
+      case GroupRequest.BarOperation onBars -> runner.bars().serve(onBars, then);
       case GroupRequest.ShowEffect show -> show(show.id(), then);
       case GroupRequest.EffectChange change -> fetchAndChange(change, then);
       case GroupRequest.SetPaused pause -> setPaused(pause, then);

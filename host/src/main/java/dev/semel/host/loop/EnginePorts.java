@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** What a group's engine sees of its node. */
 record EnginePorts(
+    int node,
     LongSupplier nanoClock,
     LongSupplier wallClock,
     Executor readers,

@@ -129,6 +129,7 @@ public final class HostedReplica {
     room = new GroupRoom(logPosition);
     enginePorts =
         new EnginePorts(
+            cluster.self.node(),
             ports.log().nanoTime(),
             ports.wallMillis(),
             readers,

@@ -208,7 +208,7 @@ class BalancerTest {
             false,
             false,
             "");
-    return new PrimaryReport(0, 1, true, 0, 0, 0, 0, List.of(pay));
+    return new PrimaryReport(0, 1, true, 0, 0, 0, 0, List.of(pay), Map.of());
   }
 
   private void node(int id, int groups) {

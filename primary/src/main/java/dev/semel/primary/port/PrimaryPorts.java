@@ -12,6 +12,9 @@ public interface PrimaryPorts {
 
   long wallMillis();
 
+  /** The number of the node that the primary is on. */
+  int node();
+
   /** The time that the primary's loop has spent working. It jumps if the group changes loops. */
   long busyNanos();
 

@@ -1,6 +1,7 @@
 package dev.semel.primary.report;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * A primary at one moment.
@@ -8,6 +9,7 @@ import java.util.List;
  * @param opened whether the view is open; until it is, no status may show it
  * @param deployment the number of the deployment whose jars it runs, or 0
  * @param commands those run in this view, by which load can be compared
+ * @param barredKeys on how many keys each handler is barred until an operator lifts the bar
  */
 public record PrimaryReport(
     int group,
@@ -17,4 +19,5 @@ public record PrimaryReport(
     long commands,
     int waitingRequests,
     long pendingOutcomes,
-    List<DestinationReport> destinations) {}
+    List<DestinationReport> destinations,
+    Map<String, Integer> barredKeys) {}

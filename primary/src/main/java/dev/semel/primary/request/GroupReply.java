@@ -1,6 +1,7 @@
 package dev.semel.primary.request;
 
 import dev.semel.format.EffectId;
+import dev.semel.primary.report.BarReport;
 import dev.semel.primary.report.EffectReport;
 import java.util.List;
 
@@ -62,6 +63,9 @@ public sealed interface GroupReply {
 
   /** The effects that an operation listed, showed or changed; none for a pause or resume. */
   record Effects(int group, long view, long op, List<EffectReport> effects) implements GroupReply {}
+
+  /** The bars that an operation listed or changed. */
+  record BarList(List<BarReport> bars) implements GroupReply {}
 
   /** This node does not lead the group, and did nothing. {@code node} may, unless it is unknown. */
   record NotPrimary(int node) implements GroupReply {

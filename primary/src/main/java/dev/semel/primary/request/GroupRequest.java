@@ -93,4 +93,15 @@ public sealed interface GroupRequest {
    * @param destination null for all
    */
   record Release(@Nullable String destination) implements Operation {}
+
+  /** Concerns the bars on handlers that have hung. Answered by {@link GroupReply.BarList}. */
+  sealed interface BarOperation extends Operation {}
+
+  /** The oldest bars that need a lift. */
+  record ListBars() implements BarOperation {}
+
+  record LiftBar(String id) implements BarOperation {}
+
+  /** From the node that holds the run which caused the bar. */
+  record ReportRun(String id, boolean hasEnded) implements BarOperation {}
 }

@@ -26,8 +26,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls nodes, for the command line and for a node that fetches the map or exchanges bars with its
- * peers. It has a method for each of the {@link AdminRoutes}, and {@link #send} for the rest of the
+ * Calls nodes, for the command line and for a node that fetches the map or reports its stuck runs.
+ * It has a method for each of the {@link AdminRoutes}, and {@link #send} for the rest of the
  * operator's API. Thread-safe.
  */
 public final class OperatorClient {

@@ -10,7 +10,7 @@ public enum Access {
   MONITOR,
   /** Commands and queries. */
   CLIENT,
-  /** What nodes tell each other over HTTP, which is their bars on handlers. */
+  /** What nodes tell each other over HTTP, such as that a stuck run has ended. */
   NODE,
   OPERATOR
 }

@@ -51,6 +51,7 @@ public final class Api {
   public void addTo(Router router) {
     new AppRoutes(gateway).addTo(router);
     new OperatorRoutes(gateway).addTo(router);
+    new BarRoutes(gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
   }

@@ -45,6 +45,7 @@ final class ReplyJson {
     return switch (reply) {
       case GroupReply.Done done -> done(done);
       case GroupReply.Effects effects -> ok(effects);
+      case GroupReply.BarList bars -> ok(bars);
       case GroupReply.Failure failure -> prepared(failure);
       case GroupReply.NotPrimary _ ->
           Problem.NOT_PRIMARY.response("the request asked not to be forwarded");

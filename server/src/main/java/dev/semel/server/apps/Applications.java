@@ -1,7 +1,6 @@
 package dev.semel.server.apps;
 
 import dev.semel.api.Application;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import java.util.function.Consumer;
 /** The applications that a node runs: those on its class path and those in jars. */
 public final class Applications implements AutoCloseable {
   private final HandlerThreads threads = new HandlerThreads();
-  private final Bars bars;
   private final Consumer<Thread> replaceThread;
 
   /**
@@ -24,8 +22,7 @@ public final class Applications implements AutoCloseable {
    *
    * @param replaceThread has the loop of a thread that is stuck in a handler go on in a new one
    */
-  public Applications(Bars bars, Consumer<Thread> replaceThread) {
-    this.bars = bars;
+  public Applications(Consumer<Thread> replaceThread) {
     this.replaceThread = replaceThread;
   }
 
@@ -69,7 +66,7 @@ public final class Applications implements AutoCloseable {
     for (Application found : ServiceLoader.load(Application.class, loader)) {
       all.add(
           new GuardedApplication(
-              found, loader, handler -> new Guard(handler, loader, threads, bars, replaceThread)));
+              found, loader, handler -> new Guard(handler, loader, threads, replaceThread)));
     }
     return all;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
-import dev.semel.server.apps.bars.BarRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
@@ -42,7 +41,6 @@ class OpenApiTest {
     new DeploymentRoutes(null, null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
 
-    new BarRoutes(null, null, null).addTo(router);
     new Monitor(() -> null, new Counters(), Runnable::run).watch(router);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.semel.api.Application;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.fixtures.Backtracker;
 import dev.semel.server.fixtures.Blocker;
 import dev.semel.server.fixtures.Jars;
@@ -25,7 +24,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +40,6 @@ class ApplicationsTest {
   private static final int GOOD_RUNS = 30;
 
   @TempDir Path folder;
-  private final Bars bars = new Bars(1, System::currentTimeMillis);
   private final CompletableFuture<Thread> replaced = new CompletableFuture<>();
   private Applications applications;
 
@@ -65,8 +62,7 @@ class ApplicationsTest {
 
   @ParameterizedTest
   @CsvSource({"loop, false", "recurse, false", "greet, true"})
-  void aHandlerThatSpinsIsStoppedAndQuarantinedOnThatKey(String command, boolean inConstructor)
-      throws IOException {
+  void aHandlerThatSpinsIsStopped(String command, boolean inConstructor) throws IOException {
     Sandbox semel = new Sandbox(load(Spinner.class, "spinner"));
     String input = "{\"hang\":" + inConstructor + "}";
 
@@ -74,7 +70,6 @@ class ApplicationsTest {
         .hasMessage("the command " + command + " of spinner ran for too long and was stopped");
     assertThat(Thread.interrupted()).as("the loop's thread is left as it was").isFalse();
 
-    assertThatThrownBy(() -> semel.command("key", command, input)).hasMessageContaining("not run");
     assertThat(semel.command("other", "greet", CALM).as(String.class)).isEqualTo("hello");
     assertThat(replaced).isNotDone();
   }
@@ -103,7 +98,7 @@ class ApplicationsTest {
 
     assertThatThrownBy(() -> semel.command("key", command, '"' + "a".repeat(60) + '"'))
         .hasMessageContaining("ran for too long");
-    assertThat(bars.warnings()).as("it was stopped, not left behind").isEmpty();
+    assertThat(replaced).as("it was stopped, not left behind").isNotDone();
   }
 
   @Test
@@ -113,34 +108,21 @@ class ApplicationsTest {
       assertThatThrownBy(() -> semel.command("key", "receive", "\"" + silent.getLocalPort() + '"'))
           .hasMessageContaining("ran for too long");
       assertThat(replaced).isNotDone();
-      awaitNoBars();
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"write", "lock", "join", "initialize", "lock-records"})
-  void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command) throws IOException {
+  void aRunThatCannotBeStoppedIsLeftBehind(String command) throws IOException {
     Sandbox semel = blockerAfter(command, GOOD_RUNS);
 
     CompletableFuture<?> run;
     synchronized (Blocker.LOCK) {
       run = CompletableFuture.runAsync(() -> semel.command("key", command, "\"late\""));
       replaced.join();
-      assertThat(bars.find("command " + command + " of blocker", "key")).isNotNull();
     }
 
     assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
-    awaitNoBars();
-    assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
-    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
-  }
-
-  @Test
-  void aBarKeepsOneHandlerFromOneKey() throws IOException {
-    Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
-    bars.add("command write of blocker", "key");
-
-    assertThatThrownBy(() -> semel.command("key", "write", "\"x\"")).hasMessageContaining("barred");
     assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
     assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
   }
@@ -192,7 +174,6 @@ class ApplicationsTest {
     String input = '"' + which + '"';
     assertThatThrownBy(() -> semel.command("key", "use", input))
         .hasMessageContaining("ran for too long");
-    awaitNoBars();
     assertThat(semel.command("other", "use", input).as(Integer.class)).isEqualTo(1);
   }
 
@@ -259,14 +240,9 @@ class ApplicationsTest {
     return semel;
   }
 
-  /** A run that ends takes its bar back. */
-  private void awaitNoBars() {
-    Awaitility.await().forever().until(() -> bars.warnings().isEmpty());
-  }
-
   private Application load(Class<? extends Application> type, String name) throws IOException {
     close();
-    applications = new Applications(bars, replaced::complete);
+    applications = new Applications(replaced::complete);
     return applications
         .load(name, Jars.of(Files.createTempDirectory(folder, name), type))
         .getFirst();

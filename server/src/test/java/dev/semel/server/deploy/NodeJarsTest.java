@@ -11,7 +11,6 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
 import dev.semel.server.apps.Applications;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.fixtures.Spinner;
@@ -35,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeJarsTest {
   @TempDir private Path folder;
 
-  private final Applications loader = new Applications(new Bars(1, () -> 0), _ -> {});
+  private final Applications loader = new Applications(_ -> {});
   private NodeApplications applications;
 
   @AfterEach

@@ -26,7 +26,6 @@ import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.server.apps.Applications;
-import dev.semel.server.apps.bars.Bars;
 import dev.semel.vsr.port.PrimaryLog;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -87,7 +86,7 @@ final class PrimaryCost {
 
   public static void main(String[] arguments) throws IOException {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
-    try (Applications apps = new Applications(new Bars(1, () -> 0), _ -> {})) {
+    try (Applications apps = new Applications(_ -> {})) {
       List<Destination> destinations =
           Stream.of("payment", "stock", "courier", "store", "notification")
               .map(PrimaryCost::destination)
@@ -327,6 +326,11 @@ final class PrimaryCost {
     @Override
     public long nanos() {
       return wallMillis() * 1_000_000;
+    }
+
+    @Override
+    public int node() {
+      return 1;
     }
 
     @Override
