@@ -72,12 +72,12 @@ class Run:
     def address(self, offset: int) -> str:
         return f"127.0.0.1:{self.port + offset}"
 
-    def configure(self, name: str, settings: str) -> None:
+    def configure(self, config: str, settings: str) -> None:
         for index, name in enumerate(SERVICES):
             settings += f'destinations.{name} = {{ kind = "fenced", url = "http://{self.address(index)}" }}\n'
         for n in NODES:
             settings += f'[[nodes]]\nid = {n}\nhttp = "{self.address(HTTP + n)}"\npeer = "{self.address(PEER + n)}"\n'
-        (self.folder / name).write_text(settings)
+        (self.folder / config).write_text(settings)
 
     def start(self, name: str, program: str, arguments: str) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(
