@@ -22,6 +22,7 @@ import dev.semel.simulator.check.LogBeforeStore;
 import dev.semel.simulator.check.NothingInvented;
 import dev.semel.simulator.check.NothingSentAgain;
 import dev.semel.simulator.check.OldViewsRejected;
+import dev.semel.simulator.check.OneJar;
 import dev.semel.simulator.check.OneMap;
 import dev.semel.simulator.check.OperatorInformed;
 import dev.semel.simulator.check.OperatorWaits;
@@ -35,6 +36,7 @@ import dev.semel.simulator.check.TrueVerdicts;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.FakeHttp;
+import dev.semel.simulator.cluster.JarOperator;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
@@ -78,6 +80,7 @@ public final class Simulation {
   private final Clients clients;
   private final FakeOperator operator;
   private final StatusWatcher watcher;
+  private final JarOperator deployer;
   private final Nemesis nemesis;
 
   private Simulation(World world, boolean archives) {
@@ -92,6 +95,9 @@ public final class Simulation {
     CommittedLogs logs = new CommittedLogs(world, history, catalogues, cluster.founders());
     FakeClient client =
         new FakeClient(world, history, catalogues, cluster.machines(), shape.groups());
+    cluster.loadJarsWith(
+        (engine, jar) -> new ChainApp(world, catalogues, engine.destinations(), jar.name()));
+    deployer = new JarOperator(cluster);
     cluster.recordWith(client::recording);
     cluster.http().setBreakChance(world.prng().oneOf(0.0, 0.0, 0.01, 0.1));
     List<URI> urls = cluster.machines().stream().map(it -> FakeHttp.urlOf(it.node())).toList();
@@ -126,6 +132,7 @@ public final class Simulation {
             new Expiry(world),
             new AnsweredOnce(world),
             new TrueVerdicts(world),
+            new OneJar(world, logs),
             new OneMap(cluster))
         .forEach(history::add);
     if (archives) {
@@ -172,8 +179,10 @@ public final class Simulation {
     clients.start((double) world.prng().scaled(10, 100));
     operator.start();
     watcher.start();
+    deployer.start();
     nemesis.start();
     await("faults stop", () -> unless(nemesis.hasStopped(), "they go on"));
+    deployer.stop();
     clients.finish();
     await("P7 an old disk is given up", () -> unless(nemesis.hasHealed(), "it is still in use"));
 
@@ -200,9 +209,7 @@ public final class Simulation {
 
   private Engine newEngine(Catalogues catalogues, FakeServices services, ClusterShape shape) {
     List<Destination> destinations = services.configure(shape.destinations());
-    ChainApp app = new ChainApp(world, catalogues, destinations);
-    Engine engine =
-        new Engine(List.of(app, new MapAuthority()), Map.of(), destinations, shape.limits());
+    Engine engine = new Engine(List.of(new MapAuthority()), Map.of(), destinations, shape.limits());
     counters.add(engine.counters());
     return engine;
   }

@@ -2,8 +2,10 @@ package dev.semel.simulator.cluster;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.engine.Engine;
+import dev.semel.format.Deployment;
 import dev.semel.host.Host;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Network;
@@ -26,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -60,6 +63,9 @@ public final class Cluster {
   private @Nullable FakeArchive archive;
   private FakeClient.Recorder recorder = (_, handler) -> handler;
   private boolean mayDiverge;
+
+  /** Makes the application of a jar. Null if nodes have only built-in ones. */
+  @Nullable BiFunction<Engine, Deployment.Jar, Application> jarLoader;
 
   public Cluster(
       World world,
@@ -174,6 +180,10 @@ public final class Cluster {
 
   public boolean isAssignmentAccepted() {
     return operator.isDone();
+  }
+
+  public void loadJarsWith(BiFunction<Engine, Deployment.Jar, Application> loader) {
+    jarLoader = loader;
   }
 
   public void recordWith(FakeClient.Recorder next) {

@@ -13,6 +13,8 @@ import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Member;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ public final class Machine implements FakeClient.NodeEndpoint {
   private final World world;
   private final int node;
   private final Drive drive;
+
+  /** The jars in its data folder, by digest. */
+  final Map<String, byte[]> jars = new HashMap<>();
+
   private FakeDataFolder data;
   private Member member;
   private boolean powered = true;
@@ -234,6 +240,9 @@ public final class Machine implements FakeClient.NodeEndpoint {
 
   private void takeBlankData(@Nullable ClusterMap map, long disk) {
     data = blankData().withMap(map);
+    if (map == null) {
+      jars.clear();
+    }
     member = new Member(node, disk);
     tampered = false;
     copied = false;

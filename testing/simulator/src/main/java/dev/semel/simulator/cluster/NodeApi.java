@@ -53,7 +53,7 @@ final class NodeApi implements ClusterAccess {
   private final HostSupervisor supervisor;
   private final MapKeeper maps;
   private final List<FakeEventLoop> loops;
-  private final Router router = new Router(Tokens.NONE);
+  final Router router = new Router(Tokens.NONE);
   private final Set<FakeHttp.Exchange> unanswered = new LinkedHashSet<>();
 
   NodeApi(

@@ -3,8 +3,11 @@ package dev.semel.simulator.cluster;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 
+import dev.semel.api.Application;
+import dev.semel.app.NodeApplications;
 import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
+import dev.semel.format.Deployment;
 import dev.semel.host.Host;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.port.Assignment;
@@ -24,6 +27,8 @@ import dev.semel.server.HostFolder;
 import dev.semel.server.HostSupervisor;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.deploy.DeploymentKeeper;
+import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Drive;
@@ -45,6 +50,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +91,8 @@ public final class NodeProcess {
     loops = Stream.generate(this::newLoop).limit(loopCount).toList();
     WorkerLoop maintenance = fakeProcess.relay(this::drawLagNanos);
     int node = machine.node();
-    supervisor = new HostSupervisor(node, new Folder(), maintenance, this::drawDisk);
+    Folder folder = new Folder();
+    supervisor = new HostSupervisor(node, folder, maintenance, this::drawDisk);
     OperatorClient calls =
         new OperatorClient(cluster.http().loopOf(node, fakeProcess, maintenance));
     maps =
@@ -93,6 +100,24 @@ public final class NodeProcess {
             cluster.nodes.get(node - 1), cluster.nodes, calls, maintenance, prng, new MapOwner());
     api = new NodeApi(machine, fakeProcess, loops, supervisor, maps);
     maintenance.execute(() -> maps.start(machine.data().map()));
+    var loader = cluster.jarLoader;
+    if (loader != null) {
+      keepJars(folder.engine.applications(), jar -> loader.apply(folder.engine, jar));
+    }
+  }
+
+  /** Now and then a node's cluster file names another jar than the rest. */
+  private void keepJars(
+      NodeApplications applications, Function<Deployment.Jar, Application> loader) {
+    FakeJars jars = new FakeJars(machine, applications, loader);
+    jars.start(FakeJars.named(prng.chance(0.1) ? "stray " + prng.nextInt(100) : "first"));
+    WorkerLoop loop = fakeProcess.relay(this::drawLagNanos);
+    OperatorClient calls =
+        new OperatorClient(cluster.http().loopOf(machine.node(), fakeProcess, loop));
+    var keeper =
+        new DeploymentKeeper(applications, jars, maps, calls, supervisor::submit, loop, prng);
+    new DeploymentRoutes(keeper, jars, maps).addTo(api.router);
+    keeper.start();
   }
 
   public FakeProcess fakeProcess() {

@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * One run of a handler of the test application. A run that writes puts its number in its key's head
  * record, so the runs that commit form one chain for each key. That chain is the key's history.
  *
+ * @param jar the name of the jar whose handler ran
  * @param parent the decision that it found in the head record
  * @param noteSeen the decision that it found in the key's note, a record that may expire
  * @param note what the note is once this decision has been applied
  */
 public record Decision(
     int number,
+    String jar,
     String key,
     long nanos,
     Cause cause,

@@ -1,5 +1,6 @@
 package dev.semel.simulator.history;
 
+import dev.semel.format.Deployment;
 import dev.semel.format.Range;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.request.GroupReply;
@@ -62,6 +63,9 @@ public sealed interface Event {
 
   /** An operator has been told that a proposed cluster map is in force. */
   record MapAccepted(ClusterMap map) implements Event {}
+
+  /** An operator has been told that a deployment is committed. */
+  record Deployed(Deployment deployment) implements Event {}
 
   /** A node has written a cluster map to its disk. */
   record MapStored(int node, ClusterMap map) implements Event {}

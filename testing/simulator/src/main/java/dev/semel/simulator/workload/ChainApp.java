@@ -43,12 +43,14 @@ public final class ChainApp implements Application {
   private static final Duration SHORT_LIFETIME = Duration.ofSeconds(1);
 
   private final World world;
+  private final String jar;
   private final Prng prng;
   private final Catalogues catalogues;
   private final List<Destination> destinations;
 
   /** It emits effects only to the destinations that its node declares. */
-  public ChainApp(World world, Catalogues catalogues, List<Destination> destinations) {
+  public ChainApp(World world, Catalogues catalogues, List<Destination> destinations, String jar) {
+    this.jar = jar;
     this.world = world;
     this.prng = world.prng();
     this.catalogues = catalogues;
@@ -108,6 +110,7 @@ public final class ChainApp implements Application {
             number ->
                 new Decision(
                     number,
+                    jar,
                     records.key(),
                     world.now(),
                     cause,
@@ -130,6 +133,7 @@ public final class ChainApp implements Application {
                 number ->
                     new Decision(
                         number,
+                        jar,
                         transaction.key(),
                         world.now(),
                         cause,

@@ -178,7 +178,8 @@ class EffectCheckersTest {
 
   private static Event.Committed committed(Decision.Cause cause, List<EmittedEffect> intents) {
     return new Event.Committed(
-        new Decision(1, "k", 0, cause, null, 1, Decision.NONE, Decision.Note.ABSENT, intents));
+        new Decision(
+            1, "jar", "k", 0, cause, null, 1, Decision.NONE, Decision.Note.ABSENT, intents));
   }
 
   private static Event reported(GroupRequest request, State state, boolean mayHaveActed) {

@@ -1,0 +1,84 @@
+package dev.semel.simulator.check;
+
+import dev.semel.client.Keys;
+import dev.semel.format.Deployment;
+import dev.semel.format.GroupMetadata;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group commits only what the jar that its log names has decided, and never returns to an earlier
+ * deployment. No two accepted deployments share a number, and every group comes to run the last.
+ */
+public final class OneJar implements Checker {
+  private final World world;
+  private final CommittedLogs logs;
+  private final NavigableMap<Long, Deployment> accepted = new TreeMap<>();
+  private final Map<Integer, Deployment> named = new HashMap<>();
+
+  public OneJar(World world, CommittedLogs logs) {
+    this.world = world;
+    this.logs = logs;
+  }
+
+  @Override
+  public void observe(Event event) {
+    switch (event) {
+      case Event.Committed(Decision decision) -> checkJar(decision);
+      case Event.Learnt learnt -> checkOrder(learnt.group());
+      case Event.Deployed(Deployment made) -> {
+        if (!accepted.computeIfAbsent(made.number(), _ -> made).equals(made)) {
+          throw new Violation("a deployment's number has one meaning", made.toString());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public @Nullable String unfinished() {
+    Deployment last = accepted.isEmpty() ? Deployment.NONE : accepted.lastEntry().getValue();
+    boolean isDone =
+        named.values().stream().map(Deployment::jars).distinct().count() == 1
+            && named.values().stream().noneMatch(last::comesAfter);
+    return isDone ? null : "groups run " + named + " after " + last;
+  }
+
+  /** The entry that has just committed may hold decisions from before and after its switch. */
+  private void checkJar(Decision decision) {
+    List<CommittedLogs.Point> log = logs.of(Keys.groupOf(decision.key(), logs.groups()));
+    if (log.subList(log.size() - 2, log.size()).stream()
+        .flatMap(point -> deploymentAt(point).jars().stream())
+        .noneMatch(jar -> jar.name().equals(decision.jar()))) {
+      throw new Violation(
+          "a group runs only the jar that its log names",
+          decision + " is by " + decision.jar() + ", under " + deploymentAt(log.getLast()));
+    }
+  }
+
+  private void checkOrder(int group) {
+    Deployment now = deploymentAt(logs.of(group).getLast());
+    Deployment before = Objects.requireNonNullElse(named.put(group, now), Deployment.NONE);
+    if (now.number() < before.number()) {
+      throw new Violation(
+          "a group never returns to an earlier deployment", now + " follows " + before);
+    } else if (now.number() > Math.max(1, before.number())) {
+      world.reached(Rare.JAR_SWITCHED);
+    }
+  }
+
+  private static Deployment deploymentAt(CommittedLogs.Point point) {
+    return Deployment.of(GroupMetadata.read(point.image()).fields());
+  }
+}
