@@ -73,6 +73,14 @@ class LayoutTest {
     assertThatThrownBy(() -> new StreamWriter(history, 1)).isInstanceOf(StreamWriter.Sealed.class);
     assertThatThrownBy(() -> new StreamWriter(history, 2)).isInstanceOf(StreamWriter.Sealed.class);
     assertThat(replay(0, 2)).containsExactly(1L, 2L);
+
+    history.expire();
+    assertThat(new Archive(vault).histories()).isEmpty();
+    assertThat(store.objects().keySet())
+        .map(name -> name.split("/", 3)[2])
+        .containsExactly("expired", "sealed", "streams/1/0/3");
+    assertThatThrownBy(() -> append(running, 0, 3, 3)).isInstanceOf(StreamWriter.Sealed.class);
+    assertThatThrownBy(() -> new StreamWriter(history, 1)).isInstanceOf(StreamWriter.Sealed.class);
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,69 @@ class BackupTest extends ProcessTest {
             assertThat(semel("status").exitedWith(1).out().lines())
                 .filteredOn(line -> line.contains("a restore has taken over"))
                 .hasSize(3));
+  }
+
+  @Test
+  void disksThatWereAllPutBackUnmarkedSendNothingUntilAnOperatorAcceptsTheLoss() throws Exception {
+    cluster.startAll();
+    emitAndAwait();
+    cluster.close();
+    for (int node = 1; node <= 3; node++) {
+      snapshot(cluster.data(node), folder.resolve("old-" + node));
+    }
+    cluster.startAll();
+    emitAndAwait();
+    cluster.close();
+    for (int node = 1; node <= 3; node++) {
+      wipe(node);
+      move("old-" + node, "node-" + node);
+    }
+    cluster.startAll();
+    for (int round = 0; round < 5; round++) {
+      emit();
+    }
+    awaitStatus(3, "commands that their disks have lost");
+    assertThat(actions).hasSize(16);
+
+    semel("backup", "detach").succeeded();
+    awaitActions();
+    semel("backup", "attach").succeeded();
+    eventually(() -> semel("status").succeeded());
+    emitAndAwait();
+    semel("backup", "verify").succeeded();
+  }
+
+  @Test
+  void aRestoredClusterDeletesItsParentsHistoryOnceTheRetentionHasPassed() throws Exception {
+    edit("url = \"archive\"", "url = \"archive\", retention = \"4s\"");
+    String parent = cluster.startAll().map().cluster();
+    emitAndAwait();
+    for (int restores = 0; restores < 2; restores++) {
+      cluster.close();
+      for (int node = 1; node <= 3; node++) {
+        wipe(node);
+        semel("restore", "--take-over", "--id=" + node, "--data=" + cluster.data(node)).succeeded();
+      }
+      String name = cluster.startAll().map().cluster();
+      eventually(
+          () -> assertThat(cluster.file().backup().open().histories()).containsExactly(name));
+    }
+    assertThat(folder.resolve("archive/histories/" + parent + "/groups/0/parts"))
+        .isEmptyDirectory();
+    semel("backup", "verify").succeeded();
+  }
+
+  /** A volume's snapshot keeps the file by which a node tells a copy, as a hard link does. */
+  private static void snapshot(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        if (file.endsWith("stamp")) {
+          Files.createLink(to.resolve(from.relativize(file)), file);
+        } else {
+          Files.copy(file, to.resolve(from.relativize(file)));
+        }
+      }
+    }
   }
 
   @Test

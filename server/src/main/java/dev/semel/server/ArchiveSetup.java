@@ -1,5 +1,6 @@
 package dev.semel.server;
 
+import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.host.Host;
@@ -9,6 +10,7 @@ import dev.semel.primary.port.Destination;
 import dev.semel.server.config.BackupSettings;
 import dev.semel.server.deploy.JarFiles;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.restore.Planner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -26,22 +28,25 @@ final class ArchiveSetup {
   /** Null if the file names no archive. */
   static @Nullable ArchivePorts portsFor(NodeOptions options, List<Destination> declared) {
     BackupSettings backup = options.file().backup();
-    return backup == null
-        ? null
-        : new ArchivePorts(
-            backup.open(),
-            backup.url(),
-            backup.effectsWait(),
-            backup.retention(),
-            CHECKPOINT_BYTES,
-            (history, groups) ->
-                new HistoryManifest.Description(
-                    backup.url(),
-                    groups,
-                    addresses(declared),
-                    new JarFiles(options.data()).putInto(history)),
-            Executors.newFixedThreadPool(
-                ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));
+    if (backup == null) {
+      return null;
+    }
+    Archive archive = backup.open();
+    return new ArchivePorts(
+        archive,
+        backup.url(),
+        backup.effectsWait(),
+        backup.retention(),
+        CHECKPOINT_BYTES,
+        (history, groups) ->
+            new HistoryManifest.Description(
+                backup.url(),
+                groups,
+                addresses(declared),
+                new JarFiles(options.data()).putInto(history)),
+        history -> Planner.ancestorsOf(history, archive),
+        Executors.newFixedThreadPool(
+            ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));
   }
 
   /**

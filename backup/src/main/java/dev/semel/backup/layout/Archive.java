@@ -5,6 +5,7 @@ import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -39,8 +40,15 @@ public record Archive(Vault vault) {
     return vault.read(IDENTITY, ByteReader::int64);
   }
 
+  /** Those that have not expired. */
   public List<String> histories() throws IOException {
-    return vault.list(HISTORIES).stream().filter(name -> name.matches("[0-9a-f]{12}")).toList();
+    List<String> names = new ArrayList<>();
+    for (String name : vault.list(HISTORIES)) {
+      if (name.matches("[0-9a-f]{12}") && !history(name).hasExpired()) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   public ArchivedHistory history(String cluster) {

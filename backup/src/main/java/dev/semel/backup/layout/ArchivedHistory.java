@@ -85,6 +85,24 @@ public final class ArchivedHistory {
     return vault.find(folder + "/import") != null;
   }
 
+  /** Deletes a sealed history, apart from the seals, which must shut its nodes out for ever. */
+  public void expire() throws IOException {
+    vault.put(folder + "/expired", new byte[0]);
+    for (long node : Series.numbersIn(vault, folder + "/streams")) {
+      stream((int) node).deleteBefore(stream((int) node).last());
+    }
+    for (long group : Series.numbersIn(vault, folder + "/groups")) {
+      checkpoints((int) group).deleteBefore(Long.MAX_VALUE, List.of());
+    }
+    vault.deleteAll(
+        vault.list(folder + "/jars").stream().map(jar -> folder + "/jars/" + jar).toList());
+    manifests().deleteBefore(Long.MAX_VALUE);
+  }
+
+  boolean hasExpired() throws IOException {
+    return vault.find(folder + "/expired") != null;
+  }
+
   /** Whether {@link #seal} has begun. */
   public boolean isSealed() throws IOException {
     return vault.find(folder + "/sealed") != null;

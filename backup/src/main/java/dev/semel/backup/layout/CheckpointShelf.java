@@ -83,12 +83,15 @@ public final class CheckpointShelf {
     return vault.get(nameOf(part));
   }
 
-  /** Deletes the checkpoints before this one, and the parts that only they needed. */
-  public void deleteBefore(ArchivedCheckpoint first) throws IOException {
-    series.deleteBefore(first.number());
-    Set<String> needed = first.parts().stream().map(this::nameOf).collect(Collectors.toSet());
+  /**
+   * Deletes the checkpoints before the one with this number and these parts, and all that only they
+   * needed.
+   */
+  void deleteBefore(long first, List<Part> parts) throws IOException {
+    series.deleteBefore(first);
+    Set<String> needed = parts.stream().map(this::nameOf).collect(Collectors.toSet());
     for (long owner : Series.numbersIn(vault, partsFolder)) {
-      if (owner <= first.number()) {
+      if (owner <= first) {
         for (String digest : vault.list(partsFolder + "/" + owner)) {
           String name = nameOf(new Part(owner, digest, 0));
           if (!needed.contains(name)) {

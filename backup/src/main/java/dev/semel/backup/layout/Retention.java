@@ -18,8 +18,10 @@ public final class Retention {
   /**
    * Stores a manifest, and deletes what it leaves out. Each group keeps its last checkpoint from
    * before the cut-off and all that follows, and so always its latest, whatever the clocks say.
+   *
+   * @return whether the history reaches back to the cut-off, so that its ancestors may expire
    */
-  public static void prune(
+  public static boolean prune(
       ArchivedHistory history,
       HistoryManifest.Description description,
       long wallMillis,
@@ -57,14 +59,18 @@ public final class Retention {
     if (history.isSealed()
         || !history.publish(
             new HistoryManifest(whole.number(), wallMillis, description, streams, checkpoints))) {
-      return;
+      return false;
     }
     for (Map.Entry<Integer, Span> stream : streams.entrySet()) {
       history.stream(stream.getKey()).deleteBefore(stream.getValue().first());
     }
     for (Map.Entry<Integer, ArchivedCheckpoint> first : firsts.entrySet()) {
-      history.checkpoints(first.getKey()).deleteBefore(first.getValue());
+      history
+          .checkpoints(first.getKey())
+          .deleteBefore(first.getValue().number(), first.getValue().parts());
     }
     history.manifests().deleteBefore(whole.number() - SPARE_MANIFESTS);
+    return firsts.values().stream().filter(it -> it.wallMillis() <= cutOffMillis).count()
+        == firstOps.length;
   }
 }

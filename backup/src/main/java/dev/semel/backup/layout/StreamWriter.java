@@ -36,7 +36,9 @@ public final class StreamWriter {
           "the archive has an import of this cluster's folders, to which the cluster cannot add; set backup.url to another place");
     }
     stream = history.stream(node);
-    if (stream.last() == 0) {
+    if (history.isSealed()) {
+      throw new Sealed();
+    } else if (stream.last() == 0) {
       stream.put(1, StreamSegment.EMPTY.encode(new ByteWriter()));
     }
     StreamEnd end = StreamEnd.of(stream);

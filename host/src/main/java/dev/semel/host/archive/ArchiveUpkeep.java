@@ -18,6 +18,7 @@ import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -108,11 +109,13 @@ final class ArchiveUpkeep {
       long now = wallMillis.getAsLong();
       tasks.run(
           () -> {
-            Retention.prune(
-                history,
-                ports.describer().describe(history, cluster.groupCount()),
-                now,
-                now - ports.retention().toMillis());
+            var description = ports.describer().describe(history, cluster.groupCount());
+            if (Retention.prune(history, description, now, now - ports.retention().toMillis())) {
+              for (String ancestor :
+                  ports.ancestry().before(HexFormat.of().toHexDigits(cluster.id, 12))) {
+                ports.archive().history(ancestor).expire();
+              }
+            }
             return true;
           },
           _ -> {

@@ -13,6 +13,7 @@ import dev.semel.host.wire.ArchiveNews.Reached;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.vsr.Replica;
+import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
@@ -255,10 +256,17 @@ public final class GroupArchiver {
       return archiver == null ? State.ELSEWHERE : State.HELD;
     } else if (attachment.archive() != known.id) {
       return State.ELSEWHERE;
-    } else if (attachment.mode() == Attachment.Mode.FORKED || known.of(group).op() > log.commit()) {
+    } else if (attachment.mode() == Attachment.Mode.FORKED
+        || (known.of(group).op() > log.commit() && leadsAMajority())) {
       return State.FORKED;
     }
     return progress.stalled() || progress.archivedOp() < gapOp ? State.HELD : State.ATTACHED;
+  }
+
+  /** The archive is also ahead of a primary that was deposed, which has lost nothing. */
+  private boolean leadsAMajority() {
+    Primary primary = replica.primaryRole();
+    return primary != null && primary.inContact();
   }
 
   private static boolean isFor(Attachment attachment, KnownArchive known) {

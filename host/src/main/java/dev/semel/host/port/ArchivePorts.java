@@ -5,6 +5,7 @@ import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -21,11 +22,17 @@ public record ArchivePorts(
     Duration retention,
     long checkpointBytes,
     Describer describer,
+    Ancestry ancestry,
     Executor workers) {
   /**
    * One for the stream, one to check the archive, one to prune it, and the rest for checkpoints.
    */
   public static final int WORKERS = 5;
+
+  /** Names the histories that restores have led from to this one, oldest first. */
+  public interface Ancestry {
+    List<String> before(String history) throws IOException;
+  }
 
   /** Says what a manifest lists of the cluster, and first stores the jars that it names. */
   public interface Describer {

@@ -20,8 +20,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +104,18 @@ public final class Planner {
       throw new IOException(
           "another folder has just been restored as node " + node + "; check each machine's --id");
     }
+  }
+
+  /** The histories that take-overs have led from to this one, oldest first. */
+  public static List<String> ancestorsOf(String history, Archive archive) throws IOException {
+    Map<String, String> parents = new HashMap<>();
+    for (String parent : archive.vault().list("restores")) {
+      RestorePlan plan = find(archive.vault(), successorOf(parent));
+      if (plan != null) {
+        parents.put(plan.map().cluster(), parent);
+      }
+    }
+    return Stream.iterate(parents.get(history), Objects::nonNull, parents::get).toList().reversed();
   }
 
   /** Whether a plan was made for the same request. */

@@ -74,6 +74,7 @@ public final class FakeArchive {
         retention,
         checkpointBytes,
         (_, groups) -> new Description("simulated", groups, Map.of(), Map.of()),
+        _ -> List.of(),
         task ->
             world.after(
                 suffers(node, Trouble.SLOW)
