@@ -71,6 +71,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Runnable ending;
 
   private long turnStartNanos;
+  private double busyShare;
   private long intervalNanos;
   private long windowStartNanos;
   private long windowBusyNanos;
@@ -105,6 +106,11 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   public long busyNanos() {
     long sheet = timeSheet;
     return sheet >= 0 ? sheet : nanos() - ~sheet;
+  }
+
+  /** On the loop: the share of its time that it has lately spent working. */
+  public double busyShare() {
+    return busyShare;
   }
 
   /** On the loop: the time spent working in the last turn, and in this one so far. */
@@ -171,8 +177,8 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     timeSheet = busyNanos;
     long now = nanos();
     if (now - windowStartNanos >= WINDOW_NANOS) {
-      intervalNanos =
-          intervalFor((double) (busyNanos - windowBusyNanos) / (now - windowStartNanos));
+      busyShare = (double) (busyNanos - windowBusyNanos) / (now - windowStartNanos);
+      intervalNanos = intervalFor(busyShare);
       windowStartNanos = now;
       windowBusyNanos = busyNanos;
     }

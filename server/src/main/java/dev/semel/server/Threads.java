@@ -108,6 +108,11 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
     }
 
     @Override
+    public double busyShare() {
+      return loop.busyShare();
+    }
+
+    @Override
     public long queueingNanos() {
       return loop.queueingNanos();
     }

@@ -37,6 +37,7 @@ final class GroupLoop implements Loop {
   private final LongSupplier nanoTime;
   private final WorkerLoop worker;
   private final Admission admission;
+  private final SealPace sealPace;
   private final List<Resident> residents = new ArrayList<>();
 
   /** The groups to be sealed at the end of this turn. */
@@ -65,6 +66,7 @@ final class GroupLoop implements Loop {
     this.nanoTime = nanoTime;
     output = new LoopOutput(log, frames, this::requestEndOfTurn, index);
     admission = new Admission(nanoTime.getAsLong(), worker.busyNanos());
+    sealPace = new SealPace(nanoTime.getAsLong());
     ticker = new Ticker(this, nanoTime, this::tick);
   }
 
@@ -173,7 +175,8 @@ final class GroupLoop implements Loop {
       sealing.finishSeal();
     } else {
       output.releaseDurable();
-      for (int waiting = unsealed.size(); waiting > 0; waiting--) {
+      boolean seals = !unsealed.isEmpty() && sealPace.take(worker.busyShare(), nanoTime());
+      for (int waiting = seals ? unsealed.size() : 0; waiting > 0; waiting--) {
         sealing = unsealed.remove();
         sealing.seal();
       }

@@ -54,6 +54,21 @@ public interface Policy {
     int TYPICAL_OVER = 64;
   }
 
+  /**
+   * How often a loop runs handlers and seals their batches. Their code and data leave the
+   * processor's caches between two turns, and each seal costs every backup a message and a write.
+   */
+  interface Seals {
+    /** A loop that works for less than this share of its time seals in every turn. */
+    double PROMPT_SHARE = 0.3;
+
+    /** The share at which the gap between seals has grown to its longest. */
+    double SLOWEST_SHARE = 0.7;
+
+    /** Three turns. A request that has waited so long is not yet late, even in an overload. */
+    long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(5);
+  }
+
   /** How a node's primaries are spread over its loops. */
   interface Placement {
     /** The node uses the fewest loops that keeps each busy for less than this share of its time. */

@@ -20,6 +20,9 @@ public interface WorkerLoop extends Loop {
   /** From any thread: the time that the loop has spent working, the present turn included. */
   long busyNanos();
 
+  /** The share of its time that the loop has lately spent working. Call it on the loop. */
+  double busyShare();
+
   /**
    * How long input that is handled now may have waited for the loop: its work in the last turn, and
    * in this one so far. It must be called on the loop.

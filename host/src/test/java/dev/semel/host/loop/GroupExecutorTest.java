@@ -252,6 +252,11 @@ class GroupExecutorTest implements Resident.Work {
     }
 
     @Override
+    public double busyShare() {
+      return 0;
+    }
+
+    @Override
     public long queueingNanos() {
       return 0;
     }
