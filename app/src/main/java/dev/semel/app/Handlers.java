@@ -11,6 +11,7 @@ import dev.semel.api.Transaction;
 import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
+import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
 import dev.semel.format.Intent;
 import dev.semel.format.ServiceAnswer;

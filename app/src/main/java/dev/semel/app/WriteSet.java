@@ -7,6 +7,7 @@ import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Unicode;
+import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
 import dev.semel.format.Intent;
 import java.time.Duration;
@@ -193,7 +194,7 @@ public abstract class WriteSet<R> implements Transaction {
 
   @Override
   public final <T> Optional<T> get(String name, Class<T> type) {
-    HandlerStack.requireRoom();
+    HandlerStack.requireSomeRoom();
     byte[] stored = copyOf(name);
     if (stored == null) {
       return Optional.empty();
@@ -224,19 +225,23 @@ public abstract class WriteSet<R> implements Transaction {
 
   @Override
   public final void delete(String name) {
-    HandlerStack.requireRoom();
+    HandlerStack.requireSomeRoom();
     write(name, null, null);
   }
 
   @Override
   public final void emit(Effect effect) {
-    HandlerStack.requireRoom();
+    HandlerStack.requireSomeRoom();
     add(effect, effect.body() instanceof byte[] own ? own : Codecs.writeMessage(effect.body()));
   }
 
   @Override
   public final void check(Effect effect) {
-    HandlerStack.requireRoom();
+    HandlerStack.requireSomeRoom();
+    checkEffect(effect);
+  }
+
+  private void checkEffect(Effect effect) {
     checkRunning();
     enterOwner();
     try {
@@ -259,7 +264,7 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   private void add(Effect effect, byte[] json) {
-    check(effect);
+    checkEffect(effect);
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
     if (emitted.size() == most) {
       throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
@@ -290,12 +295,12 @@ public abstract class WriteSet<R> implements Transaction {
 
   @Override
   public final byte[] toJson(Object value) {
-    HandlerStack.requireRoom();
+    HandlerStack.requireSomeRoom();
     return Codecs.writeMessage(value);
   }
 
   private byte[] toRecord(Object value) {
-    HandlerStack.requireRoom();
+    HandlerStack.requireSomeRoom();
     checkRunning();
     return Codecs.write(value);
   }

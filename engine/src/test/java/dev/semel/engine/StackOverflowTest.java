@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.app.HandlerStack;
+import dev.semel.app.stack.HandlerStack;
 import dev.semel.primary.request.GroupReply.Problem;
 import org.junit.jupiter.api.Test;
 

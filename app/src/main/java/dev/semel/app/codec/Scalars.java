@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.util.ClassUtil;
 import dev.semel.app.json.NumberBounds;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Verbatim;
+import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -108,6 +109,7 @@ final class Scalars {
   }
 
   private static byte[] readBack(Object value, Class<?> type, ObjectMapper mapper, String cure) {
+    HandlerStack.requireRoom();
     try {
       byte[] json = mapper.writeValueAsBytes(value);
       Object copy = mapper.readValue(json, type);

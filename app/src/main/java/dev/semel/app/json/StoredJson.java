@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -27,6 +28,7 @@ public final class StoredJson {
   private StoredJson() {}
 
   public static <T> Bound<T> read(byte[] json, Class<T> type) {
+    HandlerStack.requireRoom();
     try {
       try {
         return bind(json, Mappers.RECORDS.reader(type));
@@ -44,6 +46,7 @@ public final class StoredJson {
 
   /** A mapper with the rules for records, which tells how a class's values would be read. */
   public static ObjectMapper newMapper() {
+    HandlerStack.requireRoom();
     return Mappers.RECORDS.newMapper();
   }
 

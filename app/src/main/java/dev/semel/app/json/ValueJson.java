@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonRootName;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ public final class ValueJson {
     if (type == byte[].class) {
       return type.cast(json);
     }
+    HandlerStack.requireRoom();
     refuseRootName(type);
     try {
       T input = JsonSource.INPUT.bind(json, Mappers.INPUTS.reader(type));
@@ -80,6 +82,10 @@ public final class ValueJson {
 
   /** Writes a reply or an effect's body. */
   public static byte[] write(@Nullable Object value) {
+    if (value instanceof byte[] bytes) {
+      return bytes.clone();
+    }
+    HandlerStack.requireRoom();
     if (value != null) {
       refuseRootName(value.getClass());
     }

@@ -2,10 +2,10 @@ package dev.semel.engine.command;
 
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
-import dev.semel.app.HandlerStack;
 import dev.semel.app.OverLimit;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
+import dev.semel.app.stack.HandlerStack;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.engine.bars.Bars;
 import dev.semel.format.Action;
@@ -373,7 +373,9 @@ final class HandlerRun extends WriteSet<RowRef> {
       throw new Abandoned();
     } else if (ref.isLoaded()) {
       return primary.pending.read(ref);
-    } else if (HandlerStack.isInInitialiser()) {
+    }
+    HandlerStack.requireRoom();
+    if (HandlerStack.isInInitialiser()) {
       return fromStore(() -> primary.pending.readFromStore(ref));
     } else if (readsInPlace(rowsReadInPlace + 1)
         && fromStore(() -> primary.pending.tryLoadNow(ref))) {
@@ -387,7 +389,11 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   @Override
   protected RowRef find(String name) {
-    RowRef ref = fromStore(() -> primary.pending.find(appKey.record(name)));
+    RowRef ref = primary.pending.refOf(appKey.record(name));
+    if (!fromStore(() -> primary.pending.findInIndex(ref))) {
+      HandlerStack.requireRoom();
+      fromStore(() -> primary.pending.load(ref));
+    }
     loadedBytes += ref.valueBytes();
     return ref;
   }

@@ -105,7 +105,12 @@ public final class PendingState {
     return ref;
   }
 
-  private RowRef refOf(byte[] key) {
+  /** The first half of {@link #find}. If it returns false, {@link #load} must follow. */
+  public boolean findInIndex(RowRef ref) {
+    return index.find(ref);
+  }
+
+  public RowRef refOf(byte[] key) {
     return new RowRef(key, KeyHash.of(key, 0, key.length, salt));
   }
 
@@ -271,7 +276,7 @@ public final class PendingState {
 
   /** Looks for a row that the index lacks. */
   @SuppressWarnings("ReferenceEquality")
-  private RowRef load(RowRef ref) {
+  public RowRef load(RowRef ref) {
     boolean mayPeek =
         !fetcher.isFetching(ref) && peekedBytes < MOST_PEEKED_BYTES && index.hasRoomForStored();
     Row row = mayPeek ? find(ref.key, inherited, rows::peek) : Rows.NOT_IN_MEMORY;

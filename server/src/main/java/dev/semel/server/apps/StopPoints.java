@@ -1,6 +1,6 @@
 package dev.semel.server.apps;
 
-import dev.semel.app.HandlerStack;
+import dev.semel.app.stack.HandlerStack;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;

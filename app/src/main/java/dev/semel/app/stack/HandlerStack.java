@@ -1,4 +1,4 @@
-package dev.semel.app;
+package dev.semel.app.stack;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
@@ -13,10 +13,11 @@ import java.lang.invoke.MethodHandles;
 
 /** The stack that a handler shares with the engine's code that it calls. */
 public final class HandlerStack {
-  /** Far more than a look-up takes, even one that loads and initialises classes. */
-  private static final int ROOM_BYTES = 128 << 10;
+  /** Far more than the store or Jackson takes, even where it loads and initialises classes. */
+  private static final Runnable LARGE_FRAME = frameOf(128 << 10);
 
-  private static final Runnable LARGE_FRAME = largeFrame();
+  /** Several times what the index of rows or a class's codec takes. */
+  private static final Runnable SMALL_FRAME = frameOf(32 << 10);
 
   private HandlerStack() {}
 
@@ -28,6 +29,11 @@ public final class HandlerStack {
     LARGE_FRAME.run();
   }
 
+  /** The same, at less cost, for code that enters neither the store nor Jackson. */
+  public static void requireSomeRoom() {
+    SMALL_FRAME.run();
+  }
+
   /** A class whose static initialiser throws can never be used again, so nothing may unwind one. */
   public static boolean isInInitialiser() {
     return StackWalker.getInstance()
@@ -37,15 +43,15 @@ public final class HandlerStack {
   }
 
   /**
-   * A method with {@link #ROOM_BYTES} of local variables, which Java source cannot well express. On
-   * entry the JVM checks that they would fit, even in compiled code, since that may have to go back
-   * to the interpreter at a call. It takes 40 ns, where a recursion as deep takes 9 µs.
+   * A method with so many bytes of local variables, which Java source cannot well express. On entry
+   * the JVM checks that they would fit, even in compiled code, since that may have to go back to
+   * the interpreter at a call. It touches one word in each page.
    */
-  private static Runnable largeFrame() {
+  private static Runnable frameOf(int roomBytes) {
     byte[] bytes =
         ClassFile.of()
             .build(
-                ClassDesc.of(HandlerStack.class.getPackageName(), "LargeFrame"),
+                ClassDesc.of(HandlerStack.class.getPackageName(), "Frame" + roomBytes),
                 type ->
                     type.withInterfaceSymbols(ClassDesc.of(Runnable.class.getName()))
                         .withMethodBody(
@@ -62,7 +68,7 @@ public final class HandlerStack {
                             ClassFile.ACC_PUBLIC,
                             code ->
                                 code.iconst_0()
-                                    .istore(ROOM_BYTES / Long.BYTES)
+                                    .istore(roomBytes / Long.BYTES)
                                     // This is a cheap call that no compiler can leave out.
                                     .aload(0)
                                     .invokestatic(
