@@ -26,12 +26,13 @@ final class ArchiveSetup {
   private ArchiveSetup() {}
 
   /** Null if the file names no archive. */
-  static @Nullable ArchivePorts portsFor(NodeOptions options, List<Destination> declared) {
+  static @Nullable ArchivePorts portsFor(
+      NodeOptions options, Ports ports, List<Destination> declared) {
     BackupSettings backup = options.file().backup();
     if (backup == null) {
       return null;
     }
-    Archive archive = backup.open();
+    Archive archive = backup.open(ports::archive);
     return new ArchivePorts(
         archive,
         backup.url(),

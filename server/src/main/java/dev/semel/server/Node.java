@@ -101,7 +101,8 @@ public final class Node {
     threads = Threads.start(options.file().loops());
     loops = threads.loops();
     EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports);
-    ArchivePorts archive = ArchiveSetup.portsFor(options, engineFactory.engine().destinations());
+    ArchivePorts archive =
+        ArchiveSetup.portsFor(options, ports, engineFactory.engine().destinations());
     folder = DataFolder.open(options.data());
     if (Files.exists(folder.unfinishedRestore())) {
       throw new BadSetting(

@@ -1,5 +1,6 @@
 package dev.semel.server;
 
+import dev.semel.backup.store.ObjectStore;
 import dev.semel.host.port.Network;
 import dev.semel.primary.port.Sender;
 import dev.semel.storage.Disk;
@@ -21,6 +22,11 @@ public interface Ports {
 
   /** The state store. Called again for a new disk identity. */
   default StateStore store(StateStore real) {
+    return real;
+  }
+
+  /** Where the archive is kept. */
+  default ObjectStore archive(ObjectStore real) {
     return real;
   }
 

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,10 @@ public final class BackupSettings {
 
   /** Reads the secrets, but does not yet touch the store. */
   public Archive open() {
+    return open(UnaryOperator.identity());
+  }
+
+  public Archive open(UnaryOperator<ObjectStore> wrap) {
     String text = secret("key", key);
     ArchiveKey archiveKey;
     try {
@@ -78,7 +83,7 @@ public final class BackupSettings {
     } catch (IllegalArgumentException e) {
       throw new BadSetting("backup.key is not valid: " + e.getMessage());
     }
-    return new Archive(new Vault(store(), archiveKey));
+    return new Archive(new Vault(wrap.apply(store()), archiveKey));
   }
 
   private ObjectStore store() {

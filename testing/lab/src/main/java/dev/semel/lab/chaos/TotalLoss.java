@@ -41,10 +41,13 @@ final class TotalLoss implements Scenario {
 
   @Override
   public void play(ScenarioContext context) throws Exception {
+    List<Integer> nodes = context.nodes.all();
     reach(context, RestoreStep.REMEMBER);
+    // A nearby archive lags by about 10 ms, in which a call that left too early would seldom show.
+    context.nodes.inject(
+        nodes, (_, faults) -> faults.archiveMillis = context.random.nextInt(50, 250));
     Thread.sleep(REMEMBERED.plusMillis(context.random.nextInt(1000)));
     context.trial.mark("destroyed every node and its disk");
-    List<Integer> nodes = context.nodes.all();
     context.nodes.killAll();
     reach(context, RestoreStep.HOLD);
     for (int node : nodes) {

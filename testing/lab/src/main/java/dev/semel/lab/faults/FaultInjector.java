@@ -2,6 +2,7 @@ package dev.semel.lab.faults;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.backup.store.ObjectStore;
 import dev.semel.host.port.Network;
 import dev.semel.primary.port.Sender;
 import dev.semel.server.Halt;
@@ -54,6 +55,11 @@ public final class FaultInjector implements Ports {
   @Override
   public StateStore store(StateStore real) {
     return new FaultyStore(real, this);
+  }
+
+  @Override
+  public ObjectStore archive(ObjectStore real) {
+    return new FaultyArchive(real, this);
   }
 
   @Override

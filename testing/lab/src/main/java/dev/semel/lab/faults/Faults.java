@@ -18,6 +18,9 @@ public final class Faults {
   /** How long each read of a stored row takes, as if none were in the page cache. */
   public long readMicros;
 
+  /** How long each write takes to reach the archive. */
+  public long archiveMillis;
+
   /** The most free space that the disk has. At 0, writes fail. */
   public long freeBytes = Long.MAX_VALUE;
 

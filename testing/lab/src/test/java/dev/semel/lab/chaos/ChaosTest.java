@@ -3,13 +3,18 @@ package dev.semel.lab.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.lab.testbed.ArchiveOptions;
+import dev.semel.processes.BucketServer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +24,7 @@ class ChaosTest {
   private static final int SCENARIOS_A_RUN = 4;
 
   private final StringWriter output = new StringWriter();
+  private final ArchiveOptions archive = new ArchiveOptions();
 
   /** Starting eleven JVMs is much of a short run, so the scenarios that can share one do. */
   static Stream<List<String>> everyScenario() {
@@ -39,6 +45,21 @@ class ChaosTest {
   @Execution(ExecutionMode.CONCURRENT)
   @MethodSource("everyScenario")
   void shortRunShowsItsClaimsWithACleanAudit(List<String> scenarios) throws Exception {
+    assertPasses(scenarios);
+  }
+
+  @Test
+  @Tag("external")
+  @Execution(ExecutionMode.CONCURRENT)
+  void restoreFromABucketShowsItsClaimsWithACleanAudit(@TempDir Path folder) throws Exception {
+    try (BucketServer bucket = new BucketServer(folder)) {
+      archive.url = "s3://" + BucketServer.BUCKET + "/archive";
+      archive.settings = bucket.settings().lines().filter(it -> !it.startsWith("url")).toList();
+      assertPasses(List.of("restore"));
+    }
+  }
+
+  private void assertPasses(List<String> scenarios) throws Exception {
     Chaos.Outcome outcome = run(scenarios);
     assertThat(outcome.passed())
         .as(
@@ -78,6 +99,7 @@ class ChaosTest {
     options.scenarios = scenarios;
     options.brief = true;
     options.seed = 1;
+    options.archive = archive;
     return Chaos.run(options, new PrintWriter(output, true));
   }
 }
