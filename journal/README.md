@@ -17,6 +17,8 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [What the log holds](what-the-log-holds.md). *Its entry format was replaced* by [blocks in entries](blocks-in-entries.md).
 - [Entries that a backup does not unpack](blocks-in-entries.md)
 - [Upgrades that roll](feature-levels.md)
+- [One format for many features](one-format.md)
+- [Dictionaries without text](dictionaries-without-text.md)
 - [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
 - [Five modules in place of the engine](modules-of-the-engine.md)
 - [Fewer mechanisms](fewer-mechanisms.md)
