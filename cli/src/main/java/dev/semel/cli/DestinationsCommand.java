@@ -5,6 +5,8 @@ import static dev.semel.cli.GroupRequests.escape;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.terminal.Output;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.Hold;
 import dev.semel.server.admin.ClusterStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -158,12 +160,30 @@ final class DestinationsCommand {
       })
   int release(
       @Parameters(paramLabel = "NAME", arity = "0..1", description = NAME) @Nullable String name,
-      @Option(names = "--all", description = "Every destination, in place of NAME.") boolean all)
+      @Option(names = "--all", description = "Every destination, in place of NAME.") boolean all,
+      @Option(
+              names = "--addresses-checked",
+              description =
+                  "After a restore from an incomplete archive: the old cluster called no other url than this one.")
+          boolean checked)
       throws IOException {
     if (all == (name != null)) {
       throw new IllegalArgumentException("give either a destination's name or --all");
     }
     try (GroupRequests primaries = new GroupRequests(config.read())) {
+      List<String> unchecked =
+          DestinationText.names(
+              primaries.latestStatus(),
+              it ->
+                  (all || it.name().equals(name))
+                      && it.kind() == DestinationKind.IDEMPOTENCY_KEY
+                      && String.valueOf(it.hold()).startsWith(Hold.ADDRESS_UNCHECKED));
+      if (!checked && !unchecked.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the archive was incomplete, and a key protects an effect only at one address. Give "
+                + unchecked
+                + " the url and account that the old cluster used last, and then add --addresses-checked");
+      }
       List<Integer> groups = primaries.groups(chosen);
       GroupRequests.Round<Integer> round =
           primaries.askEach(

@@ -42,6 +42,7 @@ class RestoreCommandTest extends ProcessTest {
   private final List<LocalCluster> restored = new ArrayList<>();
   private FencedService service;
   private String settings;
+  private String url;
 
   @BeforeEach
   void configure() throws IOException {
@@ -62,15 +63,16 @@ class RestoreCommandTest extends ProcessTest {
               service.handle(request, responder);
             });
     Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
+    url = "http://127.0.0.1:" + server.address().getPort();
     settings =
         """
         groups = 4
         loops = 1
         settings.outbox.destinations = "pay"
-        destinations.pay = { kind = "fenced", url = "http://127.0.0.1:%d", headers.authorization = "Bearer %s" }
+        destinations.pay = { kind = "fenced", url = "%s", headers.authorization = "Bearer %s" }
         backup = { url = "%3$s/archive", key = "${file:%3$s/backup.key}" }
         """
-            .formatted(server.address().getPort(), FencedService.TOKEN, folder);
+            .formatted(url, FencedService.TOKEN, folder);
     cluster.configure(settings, 3);
   }
 
@@ -187,6 +189,29 @@ class RestoreCommandTest extends ProcessTest {
     restoreNode(next, 2, "--take-over").succeeded();
 
     next.startAll(); // The third node is empty, and copies from the others.
+  }
+
+  @Test
+  void aCopyOfTheArchiveIsIncompleteAndItsAddressesMustBeConfirmed() throws Exception {
+    settings +=
+        "destinations.cards = { kind = \"idempotency-key\", provider = \"stripe\", url = \""
+            + url
+            + "\" }";
+    cluster.configure(settings, 3).startAll();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    cluster.close();
+    Files.move(folder.resolve("archive"), folder.resolve("copy"));
+    settings = settings.replace("/archive", "/copy");
+    assertThat(restoreNode(newMachines(), 1, "--moved").succeeded().out())
+        .doesNotContain("incomplete");
+    assertThat(restoreNode(newMachines(), 1).succeeded().out()).contains("may be a stale copy");
+
+    LocalCluster next = restore("--take-over");
+    next.startAll();
+
+    assertThat(semel(next, "destinations", "release", "--all").exitedWith(2).err())
+        .contains("[cards]");
+    semel(next, "destinations", "release", "--all", "--addresses-checked").succeeded();
   }
 
   @ParameterizedTest

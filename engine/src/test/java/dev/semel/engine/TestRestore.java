@@ -1,5 +1,6 @@
 package dev.semel.engine;
 
+import dev.semel.engine.restore.Cut;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
 import dev.semel.format.EntryTime;
@@ -58,7 +59,7 @@ final class TestRestore {
     long history = group.historyOf(source.getLast());
     GroupRestore restore =
         new GroupRestore(
-            new GroupRestore.Cut(
+            new Cut(
                 0, history, lastHybrid, provedOp, complete, drill, Duration.ofDays(1), List.of()),
             rows,
             entries -> {

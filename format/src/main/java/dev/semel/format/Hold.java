@@ -15,6 +15,10 @@ public enum Hold {
   /** The cluster is a trial restore, whose fences would stop the live cluster. It never ends. */
   DRILL(Scope.ALL);
 
+  /** Starts the reason of a {@link #RESTORE} that needs an operator's word on an address. */
+  public static final String ADDRESS_UNCHECKED =
+      "the archive was incomplete, so check that the old cluster called ";
+
   /** The calls that a hold stops. Each scope includes those before it. */
   public enum Scope {
     NOTHING,

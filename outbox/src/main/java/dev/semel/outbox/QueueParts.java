@@ -205,7 +205,7 @@ public abstract class QueueParts {
     protocol =
         fence != null
             ? fence
-            : new ThirdPartyProtocol(primaryLog, ports, log, clock, destinationState, unanswered);
+            : new ThirdPartyProtocol(primaryLog, ports, clock, destinationState, unanswered);
     dispatcher =
         new Dispatcher(
             ports,

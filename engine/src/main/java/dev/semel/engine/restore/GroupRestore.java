@@ -15,7 +15,6 @@ import dev.semel.format.Range;
 import dev.semel.rows.Change;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,25 +28,6 @@ import org.jspecify.annotations.Nullable;
  * history. Use it from one thread at a time.
  */
 public final class GroupRestore {
-  /**
-   * Where a group is restored to, and how.
-   *
-   * @param history the one that the state is taken from
-   * @param lastHybrid entries with a later {@link EntryTime#hybrid} are dropped
-   * @param provedOp later entries may never have committed
-   * @param complete whether no history has acted on anything that the archive lacks
-   * @param idempotencyRetention for how long the retry of a dropped command is refused
-   * @param obsoleteRows the keys of rows that describe the old cluster
-   */
-  public record Cut(
-      int group,
-      long history,
-      long lastHybrid,
-      long provedOp,
-      boolean complete,
-      boolean drill,
-      Duration idempotencyRetention,
-      List<byte[]> obsoleteRows) {}
 
   /**
    * What a group was restored to.
@@ -84,7 +64,7 @@ public final class GroupRestore {
     entries.forEach(entry -> highestView = Math.max(highestView, entry.view()));
     int kept = afterCut != null ? 0 : (int) entries.stream().takeWhile(this::isKept).count();
     int certain =
-        (int) entries.stream().limit(kept).takeWhile(it -> it.op() <= cut.provedOp).count();
+        (int) entries.stream().limit(kept).takeWhile(it -> it.op() <= cut.provedOp()).count();
     store.accept(entries.subList(0, certain));
     entries.subList(certain, kept).forEach(this::keepUnproved);
     entries.subList(kept, entries.size()).forEach(this::drop);
@@ -112,14 +92,14 @@ public final class GroupRestore {
     AfterCut after = afterCut();
     after.ledger.finish();
     GroupMetadata restored = after.start.restored();
-    after.start.write(after.ledger, cut.complete && !droppedAny && proved == null, proved);
+    after.start.write(after.ledger, cut.complete() && !droppedAny && proved == null, proved);
     long open = restored.destinations().stream().mapToLong(it -> it.sequences().open()).sum();
     return new Result(restored.time().wallMillis(), open, droppedCommands, highestView);
   }
 
   private boolean isKept(Entry entry) {
     EntryTime time = EntryTime.of(entry);
-    return time == null || time.hybrid() <= cut.lastHybrid;
+    return time == null || time.hybrid() <= cut.lastHybrid();
   }
 
   private AfterCut afterCut() {
@@ -128,7 +108,7 @@ public final class GroupRestore {
       afterCut =
           new AfterCut(
               new HistoryStart(cut, rows, metadata, store),
-              new Ledger(cut.group, cut.history, metadata, findings));
+              new Ledger(cut.group(), cut.history(), metadata, findings));
     }
     return afterCut;
   }
@@ -155,8 +135,8 @@ public final class GroupRestore {
           && (record.kind() != DestinationKind.FENCED
               || !destination.sequences().excused().within(only).isEmpty())) {
         EffectRow row = new PageCursor(rows, step.destination()).find(step.sequence());
-        long history = record.history(cut.history);
-        EffectId id = new EffectId(history, cut.group, step.destination(), step.sequence());
+        long history = record.history(cut.history());
+        EffectId id = new EffectId(history, cut.group(), step.destination(), step.sequence());
         if (row != null && !(row.progress() instanceof EffectProgress.Answered) && listed.add(id)) {
           findings.accept(new Finding(Finding.Kind.UNPROVED_OUTCOME, id, record.name(), row, fate));
         }

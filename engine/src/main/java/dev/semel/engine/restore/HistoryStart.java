@@ -33,15 +33,14 @@ final class HistoryStart {
   /** A surviving cluster may go on calling for this long after its history was sealed. */
   private static final long SEAL_UNNOTICED_MILLIS = 5_000;
 
-  private final GroupRestore.Cut cut;
+  private final Cut cut;
   private final Rows rows;
   private final GroupMetadata restored;
   private final Consumer<List<Entry>> store;
   private final EntryWriter writer;
   private long op;
 
-  HistoryStart(
-      GroupRestore.Cut cut, Rows rows, GroupMetadata restored, Consumer<List<Entry>> store) {
+  HistoryStart(Cut cut, Rows rows, GroupMetadata restored, Consumer<List<Entry>> store) {
     this.cut = cut;
     this.rows = rows;
     this.restored = restored;
@@ -125,11 +124,11 @@ final class HistoryStart {
     String address = record.calls().address();
     return record.withHold(
         Hold.RESTORE,
-        cut.complete() || record.kind() == DestinationKind.FENCED
-            ? "the cluster was restored"
-            : "the cluster was restored from an incomplete archive; check that the lost one called"
-                + " no other address"
-                + (address.isEmpty() ? "" : " than " + address));
+        cut.complete() || record.kind() != DestinationKind.IDEMPOTENCY_KEY
+            ? record.holds().reasons().getOrDefault(Hold.RESTORE, "the cluster was restored")
+            : Hold.ADDRESS_UNCHECKED
+                + record.name()
+                + (address.isEmpty() ? " at its present url" : " only at " + address));
   }
 
   /** Gives each open effect the progress that the ledger has for it. */

@@ -125,7 +125,8 @@ final class Ledger {
         call.progress = new EffectProgress.Answered(step.answer());
       }
       if (call.dropped) {
-        report(calls.remove(call.id));
+        calls.remove(call.id);
+        report(call);
       }
       return;
     }

@@ -14,7 +14,6 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
-import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Set;
@@ -49,7 +48,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private final PrimaryPorts ports;
   private final PrimaryLog primaryLog;
-  private final DecisionLog log;
+
   private final GroupClock clock;
   private final DestinationState destinationState;
   private final Destination destination;
@@ -68,14 +67,13 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public ThirdPartyProtocol(
       PrimaryLog primaryLog,
       PrimaryPorts ports,
-      DecisionLog log,
       GroupClock clock,
       DestinationState destinationState,
       UnansweredCalls unanswered) {
     this.unanswered = unanswered;
     this.ports = ports;
     this.primaryLog = primaryLog;
-    this.log = log;
+
     this.clock = clock;
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();

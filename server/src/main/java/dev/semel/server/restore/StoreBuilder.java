@@ -9,6 +9,7 @@ import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
+import dev.semel.engine.restore.Cut;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
 import dev.semel.format.Deployment;
@@ -215,8 +216,8 @@ public final class StoreBuilder {
       Long atMillis = planned.atMillis();
       lastHybrid = atMillis == null ? Long.MAX_VALUE : EntryTime.lastHybridAt(atMillis);
       founders = plan.map().firstMembers().get(number);
-      GroupRestore.Cut cut =
-          new GroupRestore.Cut(
+      Cut cut =
+          new Cut(
               number,
               HexFormat.fromHexDigitsToLong(planned.source().history()),
               lastHybrid,
