@@ -53,6 +53,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 
 ## Storage
 
+- [The archive, and why effects wait for it](archive.md)
 - [The shared log](shared-log.md)
 - [What a sync costs the log writer](log-writer-cost.md)
 - [Freeing a log that 64 groups share](checkpoint-rounds.md). *Its shares of the log were replaced* by [catching up](catching-up.md).

@@ -29,6 +29,27 @@ groups:
         annotations:
           summary: "{{ $value }} handlers are barred on every key of this node, so all their requests there fail. Run semel handlers list."
 
+      - alert: SemelEffectsWaitForArchive
+        expr: sum(semel_archive_groups{state=~"held|elsewhere|forked"}) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The effects of {{ $value }} groups wait for the archive. Run semel status."
+
+      - alert: SemelArchiveBehind
+        expr: max(semel_archive_lag_seconds) > 5 or max(semel_archive_failing) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive fails or falls behind, so a restore would lose commands. Run semel status."
+
+      - alert: SemelArchiveIncomplete
+        expr: sum(semel_archive_groups{state=~"attaching|detached"}) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The effects of {{ $value }} groups do not wait for the archive, so a restore could repeat them. Run semel status."
+
       - alert: SemelEffectsUnknown
         expr: sum by (destination) (semel_destination_effects_unknown) > 0
         labels: { severity: page }

@@ -18,6 +18,9 @@ tests:
       - { series: 'semel_destination_outdated_receiver{destination="sms"}', values: "0x5 1x15" }
       - { series: 'semel_replicas{instance="a",state="diverged"}', values: "0x5 1x15" }
       - { series: 'semel_replicas{instance="a",state="copy"}', values: "0x5 1x15" }
+      - { series: 'semel_archive_groups{state="held"}', values: "0x5 1x15" }
+      - { series: 'semel_archive_groups{state="detached"}', values: "0x5 1x15" }
+      - { series: 'semel_archive_failing{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_short_of_room{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_disk_slow{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_handlers_barred{instance="a"}', values: "0x5 1x15" }
@@ -31,7 +34,7 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 21 }]
   # Every node stops at once, which leaves no series of Semel's own.
   - interval: 1m
     input_series:
