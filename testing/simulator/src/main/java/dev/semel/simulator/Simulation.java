@@ -10,6 +10,7 @@ import dev.semel.simulator.check.AcknowledgementsKept;
 import dev.semel.simulator.check.AnsweredOnce;
 import dev.semel.simulator.check.ArchiveRestores;
 import dev.semel.simulator.check.ArchivedFirst;
+import dev.semel.simulator.check.BarsHold;
 import dev.semel.simulator.check.CommittedLogs;
 import dev.semel.simulator.check.Durability;
 import dev.semel.simulator.check.ExactlyOnce;
@@ -96,7 +97,8 @@ public final class Simulation {
     FakeClient client =
         new FakeClient(world, history, catalogues, cluster.machines(), shape.groups());
     cluster.loadJarsWith(
-        (engine, jar) -> new ChainApp(world, catalogues, engine.destinations(), jar.name()));
+        (engine, jar) ->
+            new ChainApp(world, history, catalogues, engine.destinations(), jar.name()));
     deployer = new JarOperator(cluster);
     cluster.recordWith(client::recording);
     cluster.http().setBreakChance(world.prng().oneOf(0.0, 0.0, 0.01, 0.1));
@@ -131,6 +133,7 @@ public final class Simulation {
             new RestoreNoticed(world),
             new Expiry(world),
             new AnsweredOnce(world),
+            new BarsHold(world),
             new TrueVerdicts(world),
             new OneJar(world, logs),
             new OneMap(cluster))

@@ -12,8 +12,10 @@ import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A live node answers each request once, and "certainly not applied" is true when it says so. */
@@ -27,6 +29,8 @@ public final class AnsweredOnce implements Checker {
    */
   private final Map<ClientCommand, Integer> slack = new HashMap<>();
 
+  private final Set<Event.LeftBehind> stuck = new HashSet<>();
+
   public AnsweredOnce(World world) {
     this.world = world;
   }
@@ -39,6 +43,7 @@ public final class AnsweredOnce implements Checker {
         adjust(attempt.clientCommand(), 1);
       }
       case Event.Answered answered -> onAnswered(answered.attempt(), answered.reply());
+      case Event.LeftBehind run -> stuck.add(run);
       case Event.Ended(int node) -> open.values().removeIf(attempt -> attempt.node() == node);
       case Event.Committed(Decision decision)
           when decision.cause() instanceof Decision.Command command -> {
@@ -82,7 +87,10 @@ public final class AnsweredOnce implements Checker {
       case KEY_REUSED -> world.reached(Rare.KEY_REUSE_REFUSED);
       case NO_MAJORITY -> {}
       default -> {
-        if (!(attempt.request() instanceof GroupRequest.Operation)) {
+        boolean isBarred =
+            failure.problem() == GroupReply.Problem.HANDLER_FAILED
+                && stuck.contains(BarsHold.runFor(attempt.request()));
+        if (!isBarred && !(attempt.request() instanceof GroupRequest.Operation)) {
           throw new Violation("a valid request does not fail", attempt + " got " + failure);
         }
       }

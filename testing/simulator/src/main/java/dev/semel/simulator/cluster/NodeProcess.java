@@ -84,6 +84,7 @@ public final class NodeProcess {
     world = cluster.world;
     prng = world.prng();
     fakeProcess = new FakeProcess(world, this::onFatal);
+    fakeProcess.onStuck(this::recordHindrance);
     sockets = fakeProcess.relay(this::drawLagNanos);
     // The nodes of one cluster need not have equally many loops.
     boolean odd = cluster.shape.moveGapNanos() > 0 && prng.chance(0.2);
@@ -147,12 +148,16 @@ public final class NodeProcess {
 
   public void pause(long nanos) {
     fakeProcess.pause(nanos);
-    cluster.history.record(new Event.Paused(machine.node(), fakeProcess.hinderedUntilNanos()));
+    recordHindrance();
   }
 
   /** For so long, each task costs this much. Like a pause, it excuses late answers. */
   public void slowDown(long taskNanos, long nanos) {
     fakeProcess.slowDown(taskNanos, nanos);
+    recordHindrance();
+  }
+
+  private void recordHindrance() {
     cluster.history.record(new Event.Paused(machine.node(), fakeProcess.hinderedUntilNanos()));
   }
 

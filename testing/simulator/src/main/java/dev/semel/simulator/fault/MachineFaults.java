@@ -71,7 +71,7 @@ record MachineFaults(FaultContext context) {
     }
   }
 
-  private void rollingRestart(Machine victim) {
+  void rollingRestart(Machine victim) {
     NodeProcess process = victim.process();
     if (process != null && context.mayHarm(victim)) {
       process.withHost(Host::handOverAll);

@@ -14,6 +14,7 @@ import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -68,6 +69,7 @@ public final class Nemesis {
     serviceFaults = new ServiceFaults(context, services, clients);
     RollingUpgrade upgrade = new RollingUpgrade(context, badDisks::needsCalm);
     Fault upgradeAll = new Fault("upgrade every node", _ -> upgrade.begin());
+    Fault stick = new Fault("stick handlers", new StuckHandlers(context, clients)::begin);
     List<Fault> all =
         Stream.of(
                 new NetworkFaults(context).all(),
@@ -79,6 +81,7 @@ public final class Nemesis {
                     new Fault(
                         "read from a deposed primary",
                         new ReadFromDeposed(context, clients)::begin),
+                    stick,
                     new Fault("lose view starts", _ -> LoseViewStarts.begin(context, clients))),
                 copiedFolders.all(),
                 new Moves(context, budget).all())
@@ -91,6 +94,10 @@ public final class Nemesis {
     }
     if (faults.contains(upgradeAll)) {
       upgrade.prepare();
+    }
+    if (prng.chance(0.1)) {
+      // A bar is tried only if another fault changes the primary before it is lifted.
+      faults.addAll(Collections.nCopies(faults.size() / 3, stick));
     }
     awaited = prng.shuffled(TRIGGERS).subList(0, prng.between(1, 3));
   }

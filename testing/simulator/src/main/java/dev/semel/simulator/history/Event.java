@@ -76,6 +76,9 @@ public sealed interface Event {
   /** A process has ended, and its unanswered requests with it. */
   record Ended(int node) implements Event {}
 
+  /** A run of a handler, such as "command extend of chain", has been left behind. */
+  record LeftBehind(String handler, String key) implements Event {}
+
   /** A process is frozen. */
   record Paused(int node, long untilNanos) implements Event {}
 

@@ -16,9 +16,12 @@ import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Decision.Cause;
 import dev.semel.simulator.history.Decision.Note;
 import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,14 +47,21 @@ public final class ChainApp implements Application {
 
   private final World world;
   private final String jar;
+  private final History history;
   private final Prng prng;
   private final Catalogues catalogues;
   private final List<Destination> destinations;
 
   /** It emits effects only to the destinations that its node declares. */
-  public ChainApp(World world, Catalogues catalogues, List<Destination> destinations, String jar) {
+  public ChainApp(
+      World world,
+      History history,
+      Catalogues catalogues,
+      List<Destination> destinations,
+      String jar) {
     this.jar = jar;
     this.world = world;
+    this.history = history;
     this.prng = world.prng();
     this.catalogues = catalogues;
     this.destinations = destinations;
@@ -65,7 +75,7 @@ public final class ChainApp implements Application {
   @Override
   public void register(Registry registry, Settings settings) {
     registry.command(COMMAND, byte[].class, registry.destinations(), this::onCommand);
-    registry.query(QUERY, (records, _) -> json(tag(observe(records, new Decision.Read()))));
+    registry.query(QUERY, (records, _) -> onQuery(records));
     registry.outcome(OUTCOME, this::onOutcome);
   }
 
@@ -83,7 +93,30 @@ public final class ChainApp implements Application {
     if (decision.intents().stream().anyMatch(EmittedEffect::handled)) {
       transaction.put(SHORT_LIVED + decision.number(), json(""), SHORT_LIFETIME);
     }
+    maybeStick("command " + COMMAND, transaction);
     return json(tag(decision));
+  }
+
+  private Object onQuery(Records records) {
+    Decision decision = observe(records, new Decision.Read());
+    maybeStick("query " + QUERY, records);
+    return json(tag(decision));
+  }
+
+  /** A run sticks when it has decided everything, and wakes to return that. */
+  private void maybeStick(String handler, Records records) {
+    if (!world.stuckRuns().strikes(records)) {
+      return;
+    }
+    history.record(new Event.LeftBehind(handler + " of " + NAME, records.key()));
+    world.reached(Rare.RUN_LEFT_BEHIND);
+    for (StackWalker.StackFrame frame : CatchAlls.framesOfTheLoop()) {
+      if (CatchAlls.encloses(frame)) {
+        history.fail(new Violation("a thread that wakes runs none of its loop's code", frame + ""));
+      } else if (frame.getMethodName().equals("runAgain")) {
+        world.reached(Rare.RUN_LEFT_BEHIND_AFTER_A_FETCH);
+      }
+    }
   }
 
   private void onOutcome(Transaction transaction, Outcome outcome) {
@@ -97,6 +130,7 @@ public final class ChainApp implements Application {
     Cause cause =
         new Decision.Outcome(intent, outcome.status(), outcome.succeeded(), foundShortLived);
     extend(transaction, cause, prng.chance(0.3) ? 1 : 0);
+    maybeStick("outcome handler " + OUTCOME, transaction);
   }
 
   /** A decision that changes nothing. */

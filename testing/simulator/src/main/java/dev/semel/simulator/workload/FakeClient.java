@@ -205,6 +205,8 @@ public final class FakeClient {
   }
 
   private static boolean isTransient(GroupReply.Problem problem) {
-    return problem == GroupReply.Problem.OVERLOADED || problem == GroupReply.Problem.NO_MAJORITY;
+    return problem == GroupReply.Problem.OVERLOADED
+        || problem == GroupReply.Problem.NO_MAJORITY
+        || problem == GroupReply.Problem.HANDLER_FAILED;
   }
 }

@@ -94,7 +94,17 @@ public final class FakeOperator {
                 .forEach(seen -> world.after(prng.millis(1, 1_500), () -> handle(seen)));
           }
         });
+    if (world.stuckRuns().hasStruck()) {
+      client.send(group, new GroupRequest.ListBars(), null, TRIES, reply -> lift(group, reply));
+    }
     listLater(group);
+  }
+
+  private void lift(int group, GroupReply reply) {
+    if (reply instanceof GroupReply.BarList(var bars) && !bars.isEmpty() && prng.chance(0.2)) {
+      GroupRequest lift = new GroupRequest.LiftBar(prng.pick(bars).id());
+      client.send(group, lift, null, TRIES, _ -> world.reached(Rare.BAR_LIFTED));
+    }
   }
 
   private void handle(EffectReport seen) {

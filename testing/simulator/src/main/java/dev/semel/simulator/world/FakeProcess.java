@@ -1,5 +1,6 @@
 package dev.semel.simulator.world;
 
+import dev.semel.base.ThreadAbandoned;
 import dev.semel.host.port.WorkerLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class FakeProcess {
   private final double claimedBusyShare;
   private final long usualTaskNanos;
   private final List<FakeThread> threads = new ArrayList<>();
+  private Runnable onStuck = () -> {};
   private boolean alive = true;
   private long pausedUntilNanos;
   private long slowTaskNanos;
@@ -76,6 +78,11 @@ public final class FakeProcess {
     return world.now() < pausedUntilNanos;
   }
 
+  /** The listener runs when a stuck handler begins to hold up a thread. */
+  public void onStuck(Runnable listener) {
+    onStuck = listener;
+  }
+
   /** Freezes every thread. The clock runs on, and work piles up. */
   public void pause(long nanos) {
     pausedUntilNanos = Math.max(pausedUntilNanos, world.now() + nanos);
@@ -110,7 +117,9 @@ public final class FakeProcess {
 
   /** When the process ran, or will run, at its usual speed again. */
   public long hinderedUntilNanos() {
-    return Math.max(pausedUntilNanos, slowUntilNanos);
+    return Math.max(
+        Math.max(pausedUntilNanos, slowUntilNanos),
+        threads.stream().mapToLong(it -> it.stuckUntilNanos).max().orElse(0));
   }
 
   /** No task of this process starts after this. */
@@ -138,6 +147,7 @@ public final class FakeProcess {
     private long turnEndNanos;
     private long busyNanos;
     private long freeAtNanos;
+    private long stuckUntilNanos;
     private long queueingNanos;
 
     FakeThread(LongSupplier lagNanos, boolean costs) {
@@ -204,7 +214,7 @@ public final class FakeProcess {
       long taskNanos = !costs ? 0 : world.now() < slowUntilNanos ? slowTaskNanos : usualTaskNanos;
       freeAtNanos = world.now();
       for (int turn = world.prng().between(1, 4); turn > 0; turn--) {
-        if (!tasks.isEmpty() && !isPaused()) {
+        if (!tasks.isEmpty() && !isPaused() && world.now() >= stuckUntilNanos) {
           Queued next = tasks.remove();
           queueingNanos = freeAtNanos - next.sinceNanos();
           freeAtNanos += taskNanos;
@@ -219,10 +229,22 @@ public final class FakeProcess {
       }
     }
 
+    /** A handler has stuck. The new thread starts late, and with the same task. */
+    private void replaceAfterStall(Runnable task) {
+      tasks.addFirst(new Queued(task, world.now()));
+      long nanos = world.prng().millis(5, 1_300);
+      busyNanos += nanos;
+      freeAtNanos = world.now() + nanos;
+      stuckUntilNanos = freeAtNanos;
+      onStuck.run();
+    }
+
     private void run(Runnable task) {
       running = this;
       try {
-        task.run();
+        if (ThreadAbandoned.ends(task::run)) {
+          replaceAfterStall(task);
+        }
       } catch (Killed expected) {
         // The rest of the task never ran, which is the point.
       } catch (RuntimeException uncaught) {

@@ -27,6 +27,7 @@ public final class World {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Coverage coverage = new Coverage();
   private final Prng prng;
+  private final StuckRuns stuckRuns;
   private final @Nullable PrintWriter trace;
   private long now;
   private long scheduled;
@@ -37,6 +38,7 @@ public final class World {
   public World(long seed, @Nullable PrintWriter trace) {
     this.prng = new Prng(seed);
     this.trace = trace;
+    stuckRuns = new StuckRuns(prng);
   }
 
   /** Nanoseconds since the run began. */
@@ -46,6 +48,10 @@ public final class World {
 
   public Prng prng() {
     return prng;
+  }
+
+  public StuckRuns stuckRuns() {
+    return stuckRuns;
   }
 
   public Coverage coverage() {
