@@ -28,13 +28,22 @@ import picocli.CommandLine.Parameters;
 /** The commands that look after the archive. */
 @Command(
     name = "backup",
-    subcommands = ImportCommand.class,
     description = "Looks after the archive that [backup] names in the cluster file.")
 public final class BackupCommand {
   private static final int KEY_BYTES = 32;
 
-  @Mixin ConfigOption config;
-  @Mixin Output output;
+  @Mixin private ConfigOption config;
+  @Mixin private Output output;
+
+  @Command(
+      name = "import",
+      description = {
+        "Makes an archive at backup.url from the data folders of stopped nodes, and changes none of them.",
+        "One whole node's folder is enough, but give all that you have. If it is interrupted, run it again."
+      })
+  void importFolders(@Mixin ImportCommand command) throws IOException {
+    command.run(config.read(), output);
+  }
 
   @Command(
       name = "status",

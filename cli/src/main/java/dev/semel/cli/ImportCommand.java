@@ -5,6 +5,7 @@ import dev.semel.backup.layout.Archive;
 import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.config.BackupSettings;
+import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.FolderImport;
 import dev.semel.server.data.ImportPlan;
@@ -15,21 +16,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.ParentCommand;
 
-@Command(
-    name = "import",
-    description = {
-      "Makes an archive at backup.url from the data folders of stopped nodes, and changes none of them.",
-      "One whole node's folder is enough, but give all that you have. If it is interrupted, run it again."
-    })
-final class ImportCommand implements Callable<Integer> {
-  @ParentCommand private BackupCommand parent;
+/** The options and the work of {@code semel backup import}. */
+final class ImportCommand {
 
   @Parameters(
       paramLabel = "DIR",
@@ -61,10 +53,9 @@ final class ImportCommand implements Callable<Integer> {
 
   private record Result(String cluster, String url, List<Group> groups) {}
 
-  @Override
-  public Integer call() throws IOException {
-    Output output = parent.output;
-    BackupSettings backup = parent.config.read().backup();
+  void run(ClusterFile file, Output output) throws IOException {
+
+    BackupSettings backup = file.backup();
     if (backup == null) {
       throw new IllegalArgumentException(
           "the cluster file has no [backup] table; see docs/backup.md");
@@ -84,7 +75,7 @@ final class ImportCommand implements Callable<Integer> {
       new FolderImport(plan, archive, output::progress).run(folders, backup.url(), scratch);
       Result result = resultOf(plan, backup.url());
       output.result(result, describe(result));
-      return 0;
+
     } finally {
       for (DataFolder folder : opened.values()) {
         folder.close();
@@ -94,15 +85,16 @@ final class ImportCommand implements Callable<Integer> {
 
   /** Opens a data folder, or those just inside the path, unless they are open under other names. */
   private static void open(Path path, Map<Path, DataFolder> opened) throws IOException {
-    List<Path> roots = List.of(path);
-    if (Files.isDirectory(path) && !DataFolder.isAt(path)) {
-      try (Stream<Path> inside = Files.list(path)) {
-        roots = inside.filter(DataFolder::isAt).sorted().toList();
-      }
-    }
-    if (roots.isEmpty() || !DataFolder.isAt(roots.getFirst())) {
+    if (!Files.isDirectory(path)) {
       throw new IllegalArgumentException(
           path + " is not a node's data folder; name the folder that has `current` in it");
+    }
+    List<Path> roots;
+    try (Stream<Path> inside = Files.list(path)) {
+      roots = inside.filter(DataFolder::isAt).sorted().toList();
+    }
+    if (roots.isEmpty() || DataFolder.isAt(path)) {
+      roots = List.of(path);
     }
     for (Path root : roots) {
       if (!opened.containsKey(root.toRealPath())) {
@@ -170,7 +162,7 @@ final class ImportCommand implements Callable<Integer> {
     return """
         Cluster %s is now in the archive at %s.
         %s%s
-        The archive counts as incomplete, since the cluster may have run on. Go on with `semel restore --incomplete`."""
+        The archive counts as incomplete, since the cluster may have run on. Go on with `semel restore`."""
         .formatted(
             result.cluster(),
             result.url(),

@@ -9,11 +9,13 @@ import dev.semel.client.SemelClient;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.StalledGroup;
+import dev.semel.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Tests in which data folders are copied, and a counter shows which commands survive. */
 abstract class CopiedFoldersTest extends ProcessTest {
@@ -46,6 +48,36 @@ abstract class CopiedFoldersTest extends ProcessTest {
     for (int node : nodes) {
       cluster.start(node);
     }
+  }
+
+  /** Writes the file of a new cluster, at other addresses, and imports into its archive. */
+  Run importFolders(String settings, int nodes, Object... arguments) throws IOException {
+    cluster.configure(
+        settings
+            + "\nbackup = { url = 'archive', key = 'a key of at least thirty-two characters' }",
+        nodes);
+    return Run.on(
+        cluster,
+        Stream.concat(Stream.of("backup", "import", "--scratch", folder), Stream.of(arguments))
+            .map(Object::toString)
+            .toArray(String[]::new));
+  }
+
+  void restore(int... nodes) throws Exception {
+    for (int node : nodes) {
+      Folders.delete(cluster.data(node));
+      Run.on(
+              cluster,
+              "restore",
+              "--take-over",
+              "--id",
+              "" + node,
+              "--data",
+              "" + cluster.data(node))
+          .succeeded();
+    }
+    start(nodes);
+    cluster.await(ClusterStatus::healthy);
   }
 
   Path backup(int node) {

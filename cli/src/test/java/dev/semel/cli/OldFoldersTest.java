@@ -65,7 +65,7 @@ class OldFoldersTest extends CopiedFoldersTest {
   }
 
   @Test
-  void aLossThatIsProvedStopsTheGroup() throws Exception {
+  void aLossThatIsProvedStopsTheGroupUntilOneHistoryIsRestored() throws Exception {
     cluster.configure(ONE_GROUP + "restart-wait = '1s'", 3).startAll();
     commitAtTwoAndPutOneBack();
     hideThatItIsACopy(2);
@@ -77,6 +77,14 @@ class OldFoldersTest extends CopiedFoldersTest {
     cluster.await(it -> isStoppedAt(it, 1) && isStoppedAt(it, 3));
     assertThat(Run.on(cluster, "status").exitedWith(1).out())
         .contains("a commit was lost", "node 1 has committed entries", "semel backup import");
+
+    cluster.close();
+    assertThat(importFolders(ONE_GROUP, 3, folder).exitedWith(2).err())
+        .contains("--keep " + cluster.data(1));
+    assertThat(importFolders(ONE_GROUP, 3, folder, "--keep", cluster.data(1)).succeeded().out())
+        .containsPattern("node-3 .*another history");
+    restore(1, 2, 3);
+    assertThat(add().text()).isEqualTo("4");
   }
 
   /** Nodes 1 and 2 alone commit three commands. Then all are down, and node 2 has old files. */

@@ -61,6 +61,16 @@ public class FrozenDataTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("releases")
+  void whatAReleaseWroteCanBeImportedAndRestored(Path release) throws Exception {
+    unpack(release, folder);
+
+    try (Specimen specimen = new Specimen(folder, nodeFolders().size())) {
+      specimen.checkImported();
+    }
+  }
+
   @Test
   void whatThisVersionWritesOpensWhole() throws Exception {
     Path written = folder.resolve("written");

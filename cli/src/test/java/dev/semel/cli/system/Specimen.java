@@ -21,10 +21,12 @@ import dev.semel.http.server.ServerOptions;
 import dev.semel.processes.JavaProcess;
 import dev.semel.processes.LocalCluster;
 import dev.semel.receiver.Outcome;
+import dev.semel.server.Ports;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.fixtures.FencedService;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.storage.Folders;
 import dev.semel.storage.rocks.StoreFolder;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -162,10 +164,7 @@ final class Specimen implements AutoCloseable {
       readdress(cluster, id);
       cluster.start(id);
     }
-    for (int page = 0; page < PAGES; page++) {
-      assertThat(query("page " + page, "record", "text").path("value").asText())
-          .isEqualTo(text(page));
-    }
+    checkPages();
     for (String key : KEYS) {
       Answer repeat = send(transact(key, "order", ORDER).awaitSettled(Duration.ofSeconds(60)));
       assertThat(repeat.status()).isEqualTo(200);
@@ -190,6 +189,59 @@ final class Specimen implements AutoCloseable {
     for (int id : nodes) {
       assertThat(cluster.node(id).output()).doesNotContain("new disk identity");
     }
+  }
+
+  /**
+   * Goes on from an import of what {@link #write} left. Follow-ons and third parties' effects then
+   * wait for an operator, since the archive is incomplete.
+   */
+  void checkImported() throws Exception {
+    Files.writeString(
+        cluster.config(),
+        "\n[backup]\nurl = 'archive'\nkey = 'a key of at least thirty-two characters'\n",
+        APPEND);
+    run("backup", "import", folder.toString(), "--scratch", folder.toString());
+    for (int id : nodes) {
+      Folders.delete(cluster.data(id));
+      run("restore", "--take-over", "--id", "" + id, "--data", cluster.data(id).toString());
+      cluster.start(id);
+    }
+    checkPages();
+    assertThat(actions).isEmpty();
+
+    run("destinations", "release", "--all", "--addresses-checked");
+    for (String key : KEYS) {
+      assertThat(result(send(transact(key, "order", ORDER))).path("version").asInt())
+          .as("the first answer")
+          .isEqualTo(1);
+      for (String effect : List.of("closed", "unanswered", "unsent")) {
+        await()
+            .atMost(LocalCluster.PATIENCE)
+            .until(
+                () -> query(key, "outcome", effect).path("text").asText(),
+                ("/" + effect + " " + key)::equals);
+      }
+    }
+    assertThat(actions)
+        .containsExactlyInAnyOrderElementsOf(KEYS.stream().map(key -> "/unsent " + key).toList());
+    if (Files.exists(folder.resolve(CARD_CALLS))) {
+      assertThat(cardCalls).isSubsetOf(Files.readAllLines(folder.resolve(CARD_CALLS)));
+    }
+  }
+
+  private void checkPages() {
+    for (int page = 0; page < PAGES; page++) {
+      assertThat(query("page " + page, "record", "text").path("value").asText())
+          .isEqualTo(text(page));
+    }
+  }
+
+  private void run(String... words) {
+    Stream<String> config = Stream.of("--config", cluster.config().toString());
+    assertThat(
+            Semel.execute(
+                Ports.REAL, Stream.concat(Stream.of(words), config).toArray(String[]::new)))
+        .isZero();
   }
 
   @Override

@@ -83,14 +83,14 @@ public final class DataFolder implements Closeable {
     return new DataFolder(root, lock);
   }
 
-  /** Whether a node has used this folder. */
+  /** Whether this folder has a node's map or data. */
   public static boolean isAt(Path root) {
-    return Stream.of(LOCK, MAP, CURRENT).map(root::resolve).anyMatch(Files::exists);
+    return Stream.of(MAP, CURRENT).map(root::resolve).anyMatch(Files::exists);
   }
 
   /** Opens a folder that a node has used, for reading only. No node can start on it meanwhile. */
   public static DataFolder openExisting(Path root) throws IOException {
-    if (!isAt(root)) {
+    if (!isAt(root) && !Files.exists(root.resolve(LOCK))) {
       throw new IOException(root + " is not a node's data folder");
     }
     Path lock = root.resolve(LOCK);
