@@ -53,7 +53,6 @@ final class ControlLoop {
   private final GroupLoops groupLoops;
   private final Loop loop;
   private final FailureDetector failureDetector;
-  private final PositionRecorder recorder;
   private final HealthMonitor healthMonitor;
   private final CapacityMeter capacity;
   private final CapacityCeiling ceiling = new CapacityCeiling();
@@ -83,7 +82,6 @@ final class ControlLoop {
       RandomGenerator random) {
     this.cluster = cluster;
     this.groupLoops = groupLoops;
-    this.recorder = recorder;
     this.random = random;
     counters = engine.counters();
     nanoTime = ports.log().nanoTime();
