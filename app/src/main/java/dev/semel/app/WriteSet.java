@@ -3,6 +3,8 @@ package dev.semel.app;
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.app.Decision.Emitted;
+import dev.semel.app.Decision.Touched;
 import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.StoredJson;
@@ -44,22 +46,6 @@ public abstract class WriteSet<R> implements Transaction {
    * The loop writes this, so it shares no class, and thus no lock, with an application's values.
    */
   record RefusalReply(String detail) {}
-
-  /** An effect that the handler has emitted. */
-  public record Emitted(String destination, Intent intent) {}
-
-  /**
-   * A record that the handler has read or written.
-   *
-   * @param value what was written; null for a delete
-   * @param lifetime null if what was written never expires
-   */
-  public record Touched<R>(
-      String name,
-      R row,
-      boolean isWritten,
-      byte @Nullable [] value,
-      @Nullable Duration lifetime) {}
 
   // Where the run is.
   private static final int IN_HANDLER = 0;
@@ -153,12 +139,12 @@ public abstract class WriteSet<R> implements Transaction {
     place.setRelease(IN_HANDLER);
   }
 
-  /** Runs the handler, and returns its reply as JSON. */
-  public final byte[] decide(Function<Transaction, Object> handler) {
+  /** Runs the handler, and returns what it has decided. */
+  public final Decision<R> decide(Function<Transaction, Object> handler) {
     try {
       byte[] reply = Codecs.writeMessage(handler.apply(this));
       spend(reply.length);
-      return reply;
+      return new Decision<>(records, reply, emitted);
     } finally {
       endAndCheck();
     }
@@ -179,12 +165,8 @@ public abstract class WriteSet<R> implements Transaction {
     return reply;
   }
 
-  public final List<Touched<R>> records() {
+  protected final List<Touched<R>> records() {
     return records;
-  }
-
-  public final List<Emitted> emitted() {
-    return emitted;
   }
 
   @Override
@@ -313,12 +295,12 @@ public abstract class WriteSet<R> implements Transaction {
 
   private byte @Nullable [] copyOf(String name) {
     Touched<R> record = records.get(touch(name));
-    if (record.isWritten) {
-      return record.value == null ? null : record.value.clone();
+    if (record.isWritten()) {
+      return record.value() == null ? null : record.value().clone();
     }
     enterOwner();
     try {
-      return read(record.row);
+      return read(record.row());
     } finally {
       leaveOwner();
     }
@@ -332,13 +314,13 @@ public abstract class WriteSet<R> implements Transaction {
           "this run cannot replace or delete the record " + name + ", because " + lacks);
     }
     spend(value == null ? 0 : value.length);
-    records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
+    records.set(index, new Touched<>(name, records.get(index).row(), true, value, lifetime));
   }
 
   /** The record's place in {@link #records}, or the next one if the run has not used it. */
   private int placeOf(String name) {
     for (int i = 0; i < Math.min(records.size(), USUAL_RECORDS); i++) {
-      if (records.get(i).name.equals(name)) {
+      if (records.get(i).name().equals(name)) {
         return i;
       }
     }

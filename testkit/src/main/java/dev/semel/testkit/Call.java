@@ -2,7 +2,7 @@ package dev.semel.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.app.WriteSet;
+import dev.semel.app.Decision;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.ServiceAnswer;
 import java.util.Optional;
@@ -12,13 +12,13 @@ import java.util.Optional;
  * KiB is cut, as on a node.
  */
 public final class Call {
-  final WriteSet.Emitted effect;
+  final Decision.Emitted effect;
 
   private final Sandbox sandbox;
 
   private final String key;
 
-  Call(Sandbox sandbox, String key, WriteSet.Emitted effect) {
+  Call(Sandbox sandbox, String key, Decision.Emitted effect) {
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a handler over the sandbox's records, which change only in {@link #commit}. */
+/** One run of a handler over the sandbox's records. */
 final class Run extends WriteSet<Store.Name> {
   private final Store store;
   private final Set<String> destinations;
@@ -38,13 +38,5 @@ final class Run extends WriteSet<Store.Name> {
   @Override
   protected boolean hasDestination(String name) {
     return destinations.contains(name);
-  }
-
-  void commit() {
-    for (Touched<Store.Name> record : records()) {
-      if (record.isWritten()) {
-        store.set(record.row(), record.value(), record.lifetime());
-      }
-    }
   }
 }

@@ -6,8 +6,8 @@ import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
-import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.Intent;
@@ -62,9 +62,9 @@ public final class Sandbox {
     Handlers.Command<?> command = found(handlers.command(name), "command", name);
     Run run = start(key, ValueJson.normalize(body), command.destinations());
     try {
-      Reply reply = new Reply(decide(run, command::run));
-      commit(run);
-      return reply;
+      Decision<Store.Name> decision = decide(run, command::run);
+      apply(key, decision);
+      return new Reply(decision.reply());
     } catch (MalformedInput e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
     }
@@ -77,7 +77,7 @@ public final class Sandbox {
   public Reply query(String key, String name, Map<String, String> parameters) {
     check(key, NOTHING);
     Run run = start(key, NOTHING, List.of());
-    return new Reply(decide(run, found(handlers.query(name, parameters), "query", name)));
+    return new Reply(decide(run, found(handlers.query(name, parameters), "query", name)).reply());
   }
 
   /** The open calls, oldest first. */
@@ -133,8 +133,10 @@ public final class Sandbox {
     Intent intent = call.effect.intent();
     if (intent.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
-      decide(run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler()));
-      commit(run);
+      apply(
+          call.key(),
+          decide(
+              run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler())));
     }
     open.remove(call);
     expire();
@@ -162,7 +164,7 @@ public final class Sandbox {
     return new Run(store, destinations, handlers.appKey(key), input, allowedDestinations);
   }
 
-  private static byte[] decide(Run run, Function<Transaction, Object> handler) {
+  private static Decision<Store.Name> decide(Run run, Function<Transaction, Object> handler) {
     try {
       return run.decide(handler);
     } catch (Refusal refusal) {
@@ -171,11 +173,13 @@ public final class Sandbox {
     }
   }
 
-  private void commit(Run run) {
-    run.commit();
-    for (WriteSet.Emitted effect : run.emitted()) {
-      open.add(new Call(this, run.key(), effect));
+  private void apply(String key, Decision<Store.Name> decision) {
+    for (Decision.Touched<Store.Name> record : decision.records()) {
+      if (record.isWritten()) {
+        store.set(record.row(), record.value(), record.lifetime());
+      }
     }
+    decision.effects().forEach(effect -> open.add(new Call(this, key, effect)));
   }
 
   /** An open call with a handler keeps every record of its key. */

@@ -1,6 +1,6 @@
 package dev.semel.engine.command;
 
-import dev.semel.app.WriteSet.Emitted;
+import dev.semel.app.Decision.Emitted;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.app.Handlers;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
+import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.EffectId;
@@ -47,6 +48,7 @@ final class Commands {
   private final PendingState pending;
   private final Outbox outbox;
   private final HandlerRun.Factory runs;
+  private final DecisionWriter writer;
   private final SettlementWaits settlements;
   private final Answers answers;
   private final HandlerFailures failures;
@@ -75,6 +77,7 @@ final class Commands {
     this.pending = pending;
     this.outbox = outbox;
     this.runs = runs;
+    this.writer = new DecisionWriter(log, pending, outbox);
     this.settlements = settlements;
     this.answers = answers;
     this.failures = failures;
@@ -195,20 +198,25 @@ final class Commands {
             fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
         case HandlerRun.Threw(Throwable cause) -> failRun(cause);
         case HandlerRun.Refused _ when lacksRoom(false) -> answers.refuse(SHORT_OF_ROOM, then);
-        case HandlerRun.Returned _ when ports.shortOfRoom() && lacksRoom(run.makesRoom()) ->
+        case HandlerRun.Returned(var decision)
+            when ports.shortOfRoom() && lacksRoom(writer.makesRoom(decision)) ->
             answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(
                 recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
-        case HandlerRun.Returned(byte[] reply) -> {
-          long commandId = nextCommandId(run.hasEffects());
-          if (run.hasEffects()) {
-            run.belongsTo(
-                ActionKeys.rootOf(log.secret(), recordRef.key, fingerprint, earlierCommandId));
+        case HandlerRun.Returned(var decision) -> {
+          long commandId = nextCommandId(decision.hasEffects());
+          ActionKeys keys = null;
+          if (decision.hasEffects()) {
+            Action root =
+                ActionKeys.rootOf(log.secret(), recordRef.key, fingerprint, earlierCommandId);
+            keys = new ActionKeys(pending, outbox, appKey, root, false, decision.effects());
           }
           List<EffectId> ids = new ArrayList<>();
-          run.commit(commandId, null).forEach(effect -> ids.add(effect.id()));
-          decide(recordRef, fingerprint, commandId, OK, ids, reply);
+          writer
+              .write(appKey, decision, commandId, keys, null)
+              .forEach(effect -> ids.add(effect.id()));
+          decide(recordRef, fingerprint, commandId, OK, ids, decision.reply());
         }
       }
     }

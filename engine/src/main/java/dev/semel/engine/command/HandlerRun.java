@@ -2,6 +2,8 @@ package dev.semel.engine.command;
 
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.app.Decision;
+import dev.semel.app.Decision.Touched;
 import dev.semel.app.OverLimit;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
@@ -11,25 +13,17 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectField;
-import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
-import dev.semel.format.Fields;
 import dev.semel.format.LedgerCall;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
-import dev.semel.rows.Row;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,14 +31,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of one handler on a primary. What it decides reaches the pending state only in {@link
- * #commit}.
+ * One run of one handler on a primary. What it decides reaches the pending state only through a
+ * {@link DecisionWriter}.
  */
 final class HandlerRun extends WriteSet<RowRef> {
   /** How a run ended. */
   sealed interface End {}
 
-  record Returned(byte[] reply) implements End {}
+  record Returned(Decision<RowRef> decision) implements End {}
 
   record Refused(Refusal refusal, byte[] reply) implements End {}
 
@@ -91,9 +85,6 @@ final class HandlerRun extends WriteSet<RowRef> {
     }
   }
 
-  /** Outcome handlers mostly read the records that the run before them used: its first few. */
-  private static final int MOST_EXPECTED_ROWS = 4;
-
   private final Factory primary;
   private final Restarts restarts;
   private final long beganNanos;
@@ -104,7 +95,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** The effect whose outcome the run handles, or null if the run begins a chain. */
   private @Nullable EffectRow parent;
 
-  /** Null until the chain of the run's effects is known. */
+  /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
 
   private int rowsReadInPlace;
@@ -172,8 +163,12 @@ final class HandlerRun extends WriteSet<RowRef> {
                   + primary.pending.mostRunBytes()
                   + " bytes"));
     }
-    if (parent != null && end instanceof Returned && hasEffects()) {
-      belongsTo(ActionKeys.chainOf(primary.log.secret(), parent));
+    if (parent != null
+        && end instanceof Returned(Decision<RowRef> decision)
+        && decision.hasEffects()) {
+      Action chain = ActionKeys.chainOf(primary.log.secret(), parent);
+      keys =
+          new ActionKeys(primary.pending, primary.outbox, appKey, chain, true, decision.effects());
     }
     RowRef missing = missingRow();
     if (missing != null) {
@@ -193,12 +188,9 @@ final class HandlerRun extends WriteSet<RowRef> {
     parent = effect;
   }
 
-  /**
-   * Names the chain of the run's effects. A run that begins one needs it before {@link #commit}.
-   */
-  void belongsTo(Action chain) {
-    keys =
-        new ActionKeys(primary.pending, primary.outbox, appKey, chain, parent != null, emitted());
+  /** The keys of the effects that an outcome handler has emitted, or null if there are none. */
+  @Nullable ActionKeys keys() {
+    return keys;
   }
 
   /** The rows that this run has touched, after some others. */
@@ -209,99 +201,6 @@ final class HandlerRun extends WriteSet<RowRef> {
       keys.addRowsTo(rows);
     }
     return rows;
-  }
-
-  boolean hasEffects() {
-    return !emitted().isEmpty();
-  }
-
-  /**
-   * Whether the run deletes a record that exists, emits nothing, and leaves fewer bytes than it
-   * found. So it may also update a count or an index of what it deletes.
-   */
-  boolean makesRoom() {
-    boolean deletes = false;
-    long grownBytes = 0;
-    for (Touched<RowRef> record : records()) {
-      if (record.isWritten()) {
-        byte[] before = primary.pending.read(record.row());
-        byte[] after = record.value();
-        deletes |= before != null && after == null;
-        grownBytes += (after == null ? 0 : after.length) - (before == null ? 0 : before.length);
-      }
-    }
-    return deletes && grownBytes < 0 && !hasEffects();
-  }
-
-  /**
-   * Adds the writes and effects to the open entry, and returns the effects. It may seal that entry
-   * first, so nothing that must commit with them may have been added yet.
-   */
-  List<OpenEffect> commit(long commandId, @Nullable FollowOns followOns) {
-    boolean continues = false;
-    for (Emitted effect : emitted()) {
-      continues |= effect.intent().hasHandler();
-    }
-    if (continues) {
-      extendOverdue(commandId);
-    }
-    for (Touched<RowRef> record : records()) {
-      if (record.isWritten()) {
-        Duration lifetime = record.lifetime();
-        long bucket =
-            lifetime == null
-                ? Row.PERMANENT
-                : primary.outbox.watermark().bucketFor(appKey, lifetime);
-        primary.pending.write(record.row(), record.value(), bucket);
-      }
-    }
-    if (!hasEffects()) {
-      return List.of();
-    }
-    int[] rowHashes = new int[continues ? Math.min(records().size(), MOST_EXPECTED_ROWS) : 0];
-    for (int i = 0; i < rowHashes.length; i++) {
-      rowHashes[i] = primary.pending.expect(records().get(i).row());
-    }
-    List<Fields<EffectField>> fields =
-        Objects.requireNonNull(keys).commit(primary.outbox.watermark().bucketOfRetention(appKey));
-    List<OpenEffect> effects = new ArrayList<>(emitted().size());
-    for (Emitted effect : emitted()) {
-      DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(effect.destination()));
-      EffectRow row =
-          new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)
-              .withFields(fields.get(effects.size()));
-      effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
-      effects.getLast().rowHashes = rowHashes;
-      primary.outbox.watermark().onEmitted(effects.getLast().row);
-    }
-    return effects;
-  }
-
-  /**
-   * Extends the records that this handler read although they were due to expire before its command
-   * ran. They were visible only because the watermark lags the clock. The watermark may already
-   * have been allowed to pass them, since their key had no open effect. They go into the first
-   * bucket that it will not pass, so they overtake no record that it leaves alive.
-   *
-   * <p>A handler may read far more than an entry holds. These writes change no value, so they need
-   * not commit with the decision, and go before it into as many entries as they fill.
-   */
-  private void extendOverdue(long commandId) {
-    long reachSeconds = primary.outbox.watermark().reachSeconds(commandId);
-    // All are read before the first is written, since a seal may move the expiry watermark.
-    Map<RowRef, byte[]> overdue = new LinkedHashMap<>();
-    for (Touched<RowRef> record : records()) {
-      RowRef ref = record.row();
-      boolean due = Row.expiresBy(ref.bucket(), reachSeconds);
-      byte[] value = due && !record.isWritten() ? primary.pending.read(ref) : null;
-      if (value != null) {
-        overdue.put(ref, value);
-      }
-    }
-    for (Map.Entry<RowRef, byte[]> row : overdue.entrySet()) {
-      primary.pending.write(row.getKey(), row.getValue(), reachSeconds + 1);
-      primary.log.sealIfFull();
-    }
   }
 
   /** A row that the run used and that must be fetched first; or null. */

@@ -161,7 +161,7 @@ public final class HandlerRunner {
       case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
       case HandlerRun.Refused(var refusal, byte[] reply) ->
           answers.toQuery(refusal.status(), reply, then);
-      case HandlerRun.Returned(byte[] reply) -> answers.toQuery(200, reply, then);
+      case HandlerRun.Returned(var decision) -> answers.toQuery(200, decision.reply(), then);
     }
   }
 

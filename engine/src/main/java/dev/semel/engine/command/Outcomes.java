@@ -33,6 +33,7 @@ final class Outcomes {
   private final Turn turn;
   private final GroupApplications apps;
   private final HandlerRun.Factory runs;
+  private final DecisionWriter writer;
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
 
@@ -54,6 +55,7 @@ final class Outcomes {
     this.turn = turn;
     this.apps = apps;
     this.runs = runs;
+    this.writer = new DecisionWriter(log, pending, outbox);
     this.settlements = settlements;
     this.failures = failures;
   }
@@ -132,8 +134,9 @@ final class Outcomes {
           pending.whenLoaded(ref, run.rowsWith(ledger), () -> resume(effect, restarts), null);
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, refusal);
-      case HandlerRun.Returned _ -> {
-        List<OpenEffect> next = run.commit(row.commandId(), followOns);
+      case HandlerRun.Returned(var decision) -> {
+        List<OpenEffect> next =
+            writer.write(row.appKey(), decision, row.commandId(), run.keys(), followOns);
         DestinationQueue queue = outbox.queueOf(effect);
         if (queue.isDraining()) {
           next.forEach(each -> queue.feeds(outbox.queueOf(each)));

@@ -1,0 +1,35 @@
+package dev.semel.app;
+
+import dev.semel.format.Intent;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one run of a handler has decided, as bytes. It holds none of the application's objects,
+ * so a primary or the test kit applies it without running the application's code.
+ *
+ * @param <R> how the one that applies it finds a record again
+ * @param records those that the run has read or written, in the order of their first use
+ */
+public record Decision<R>(List<Touched<R>> records, byte[] reply, List<Emitted> effects) {
+  /** An effect that the handler has emitted. */
+  public record Emitted(String destination, Intent intent) {}
+
+  /**
+   * A record that the handler has read or written.
+   *
+   * @param value what was written; null for a delete
+   * @param lifetime null if what was written never expires
+   */
+  public record Touched<R>(
+      String name,
+      R row,
+      boolean isWritten,
+      byte @Nullable [] value,
+      @Nullable Duration lifetime) {}
+
+  public boolean hasEffects() {
+    return !effects.isEmpty();
+  }
+}

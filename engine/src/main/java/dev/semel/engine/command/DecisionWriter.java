@@ -1,0 +1,123 @@
+package dev.semel.engine.command;
+
+import dev.semel.app.Decision;
+import dev.semel.app.Decision.Emitted;
+import dev.semel.app.Decision.Touched;
+import dev.semel.format.AppKey;
+import dev.semel.format.EffectField;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.format.Fields;
+import dev.semel.outbox.DestinationQueue;
+import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies handlers' decisions to a primary's pending state and outbox, which log them. */
+record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
+  /** Outcome handlers mostly read the records that the run before them used: its first few. */
+  private static final int MOST_EXPECTED_ROWS = 4;
+
+  /**
+   * Whether a decision deletes a record that exists, emits nothing, and leaves fewer bytes than it
+   * found. So it may also update a count or an index of what it deletes.
+   */
+  boolean makesRoom(Decision<RowRef> decision) {
+    boolean deletes = false;
+    long grownBytes = 0;
+    for (Touched<RowRef> record : decision.records()) {
+      if (record.isWritten()) {
+        byte[] before = pending.read(record.row());
+        byte[] after = record.value();
+        deletes |= before != null && after == null;
+        grownBytes += (after == null ? 0 : after.length) - (before == null ? 0 : before.length);
+      }
+    }
+    return deletes && grownBytes < 0 && !decision.hasEffects();
+  }
+
+  /**
+   * Adds the writes and effects to the open entry, and returns the effects. It may seal that entry
+   * first, so nothing that must commit with them may have been added yet.
+   */
+  List<OpenEffect> write(
+      AppKey appKey,
+      Decision<RowRef> decision,
+      long commandId,
+      @Nullable ActionKeys keys,
+      @Nullable FollowOns followOns) {
+    boolean continues = false;
+    for (Emitted effect : decision.effects()) {
+      continues |= effect.intent().hasHandler();
+    }
+    if (continues) {
+      extendOverdue(decision, commandId);
+    }
+    for (Touched<RowRef> record : decision.records()) {
+      if (record.isWritten()) {
+        Duration lifetime = record.lifetime();
+        long bucket =
+            lifetime == null ? Row.PERMANENT : outbox.watermark().bucketFor(appKey, lifetime);
+        pending.write(record.row(), record.value(), bucket);
+      }
+    }
+    if (!decision.hasEffects()) {
+      return List.of();
+    }
+    int[] rowHashes =
+        new int[continues ? Math.min(decision.records().size(), MOST_EXPECTED_ROWS) : 0];
+    for (int i = 0; i < rowHashes.length; i++) {
+      rowHashes[i] = pending.expect(decision.records().get(i).row());
+    }
+    List<Fields<EffectField>> fields =
+        Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention(appKey));
+    List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
+    for (Emitted effect : decision.effects()) {
+      DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
+      EffectRow row =
+          new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)
+              .withFields(fields.get(effects.size()));
+      effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
+      effects.getLast().rowHashes = rowHashes;
+      outbox.watermark().onEmitted(effects.getLast().row);
+    }
+    return effects;
+  }
+
+  /**
+   * Extends the records that a handler read although they were due to expire before its command
+   * ran. They were visible only because the watermark lags the clock. The watermark may already
+   * have been allowed to pass them, since their key had no open effect. They go into the first
+   * bucket that it will not pass, so they overtake no record that it leaves alive.
+   *
+   * <p>A handler may read far more than an entry holds. These writes change no value, so they need
+   * not commit with the decision, and go before it into as many entries as they fill.
+   */
+  private void extendOverdue(Decision<RowRef> decision, long commandId) {
+    long reachSeconds = outbox.watermark().reachSeconds(commandId);
+    // All are read before the first is written, since a seal may move the expiry watermark.
+    Map<RowRef, byte[]> overdue = new LinkedHashMap<>();
+    for (Touched<RowRef> record : decision.records()) {
+      RowRef ref = record.row();
+      boolean due = Row.expiresBy(ref.bucket(), reachSeconds);
+      byte[] value = due && !record.isWritten() ? pending.read(ref) : null;
+      if (value != null) {
+        overdue.put(ref, value);
+      }
+    }
+    for (Map.Entry<RowRef, byte[]> row : overdue.entrySet()) {
+      pending.write(row.getKey(), row.getValue(), reachSeconds + 1);
+      log.sealIfFull();
+    }
+  }
+}
