@@ -469,10 +469,8 @@ paths:
     post:
       operationId: refreshClusterMap
       tags: [Node]
-      summary: Give this node a committed map, or tell it to fetch one from another
+      summary: Give this node a committed map
       security: [{ operatorToken: [] }]
-      parameters:
-        - { name: from, in: query, required: true, schema: { type: integer } }
       requestBody:
         content:
           application/json:

@@ -80,9 +80,6 @@ public final class HostedReplica {
   private final Interval searches = new Interval(TimeUnit.SECONDS.toNanos(3));
   private final Interval membershipReviews = new Interval(GroupStatus.PERIOD_NANOS);
 
-  /** The feature level that this node has last seen as the primary, or 0. */
-  private int featureLevel;
-
   private final Prewarmer prewarmer;
   private final RequestQueue requests;
   private final ReconfigurationCooldown cooldown;
@@ -173,7 +170,6 @@ public final class HostedReplica {
     if (holdsRequests()) {
       requests.add(request, then, 0, enginePorts.nanos());
     } else if (engine != null) {
-      raiseFeatureLevel(engine);
       engine.submit(request, then);
     } else {
       then.accept(new GroupReply.NotPrimary(servingNode()));
@@ -426,7 +422,6 @@ public final class HostedReplica {
     executor.wake();
     cooldown.afterPause(requests.size());
     changeEndNanos = 0;
-    raiseFeatureLevel(engine);
   }
 
   private void closeEngine() {
@@ -477,15 +472,6 @@ public final class HostedReplica {
     if (!closed) {
       replica.onDurable(ticket);
       afterStep();
-    }
-  }
-
-  /** A request may need the next feature level before the next review, as in a new cluster. */
-  private void raiseFeatureLevel(GroupEngine engine) {
-    Primary primaryRole = replica.primaryRole();
-    if (featureLevel < Engine.FEATURE_LEVEL && primaryRole != null && primaryRole.isServing()) {
-      int level = engine.offerFeatureLevel(planner(primaryRole).supportedFeatureLevel());
-      featureLevel = level == Integer.MAX_VALUE ? 0 : level;
     }
   }
 

@@ -11,7 +11,6 @@ import dev.semel.server.api.RouteRequest;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.SharedResponse;
 import dev.semel.server.map.ClusterMap;
-import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.List;
 import java.util.Map;
@@ -116,13 +115,7 @@ public final class AdminRoutes {
   }
 
   private void refresh(RouteRequest request, Responder out) {
-    String from = request.parametersAmong(List.of("from")).getOrDefault("from", "");
-    int holder = RouteRequest.number("from", from, 1, NodeEntry.MAX_ID);
-    if (request.body().length == 0) {
-      maps.fetchFrom(holder);
-    } else {
-      maps.offer(RouteRequest.parsed(() -> StatusJson.read(request.body(), ClusterMap.class)));
-    }
+    maps.offer(RouteRequest.parsed(() -> StatusJson.read(request.body(), ClusterMap.class)));
     out.respond(HttpResponse.text(204, ""));
   }
 

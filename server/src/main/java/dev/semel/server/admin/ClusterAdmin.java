@@ -192,17 +192,15 @@ public final class ClusterAdmin implements AutoCloseable {
               .formatted(authority.group(), authority.trouble()));
     }
     result(client.propose(addressOf(primary, clusterStatus.map()), next));
-    spread(next, primary, clusterStatus);
+    spread(next, clusterStatus);
     return next;
   }
 
   /** Failures do not matter, since nodes also pass maps on by themselves. */
-  private void spread(ClusterMap map, int holder, ClusterStatus status) {
+  private void spread(ClusterMap map, ClusterStatus status) {
     status.answers().values().stream()
         .filter(node -> node.mapVersion() < map.version() && map.node(node.node()).isPresent())
-        .map(
-            node ->
-                client.refresh(addressOf(node.node(), map), holder, map).exceptionally(_ -> null))
+        .map(node -> client.refresh(addressOf(node.node(), map), map).exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
   }

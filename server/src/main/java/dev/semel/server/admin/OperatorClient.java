@@ -100,10 +100,12 @@ public final class OperatorClient {
         CHANGE_MILLIS);
   }
 
-  /** Gives a node the map that another has. An earlier release fetches it from there instead. */
-  CompletableFuture<?> refresh(NodeEntry node, int from, ClusterMap map) {
-    String target = AdminRoutes.REFRESH + "?from=" + from;
-    return call(node, HttpRequest.post(target, jsonHeaders(), StatusJson.write(map)), READ_MILLIS);
+  /** Gives a node a committed map. */
+  CompletableFuture<?> refresh(NodeEntry node, ClusterMap map) {
+    return call(
+        node,
+        HttpRequest.post(AdminRoutes.REFRESH, jsonHeaders(), StatusJson.write(map)),
+        READ_MILLIS);
   }
 
   /** Posts JSON to a route that answers at once, and completes with the body of a success. */

@@ -3,7 +3,6 @@ package dev.semel.simulator.check;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.semel.engine.Engine;
-import dev.semel.format.GroupMetadata;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.simulator.history.Catalogues;
@@ -60,10 +59,6 @@ public final class CommittedLogs implements Checker {
   /** The group's committed entries after {@code op}. */
   public List<Entry> entriesAfter(int group, long op) {
     return entries.get(group).subList((int) op, entries.get(group).size());
-  }
-
-  public int featureLevel(int group) {
-    return GroupMetadata.read(of(group).getLast().image()).featureLevel();
   }
 
   public int groups() {
