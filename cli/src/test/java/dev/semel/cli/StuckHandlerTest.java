@@ -183,6 +183,42 @@ class StuckHandlerTest extends ProcessTest {
     assertThat(deadNodes()).isEmpty();
   }
 
+  @Test
+  void theLoopsOtherRequestsLoseNothingWhereverARunSticksAndWhenItWakes() throws Exception {
+    start(3);
+    List<Call> sticking =
+        List.of(
+            Call.query("sticker", "bad0", "lock"),
+            Call.command("sticker", "bad1", "bind", "once", "{\"any\":0}".getBytes(UTF_8)),
+            command("bad2", "throw"),
+            command("bad3", "accept"));
+    var failures = sticking.stream().map(client::send).toList();
+    int rounds = 0;
+    while (!failures.stream().allMatch(CompletableFuture::isDone)) {
+      countOnEachKey(++rounds);
+    }
+    failures.forEach(answer -> assertFails(answer));
+    eventually(() -> assertThat(runsLeftBehind()).isEqualTo(sticking.size()));
+
+    Files.createFile(folder.resolve("cure"));
+    do {
+      countOnEachKey(++rounds);
+    } while (Run.on(cluster, "handlers", "list").out().matches("(?s).*bad[012].*"));
+    for (String key : List.of("bad1", "bad3")) {
+      assertThat(client.send(Call.query("sticker", key, "count")).join().body())
+          .asString()
+          .isEqualTo("0");
+    }
+    assertThat(deadNodes()).isEmpty();
+  }
+
+  private void countOnEachKey(int expected) {
+    IntStream.range(0, 30)
+        .mapToObj(key -> client.send(command("key" + key, "count")))
+        .toList()
+        .forEach(it -> assertThat(it.join().body()).asString().isEqualTo("" + expected));
+  }
+
   private long runsLeftBehind() throws IOException {
     long count = 0;
     for (int id : NODES) {

@@ -60,7 +60,7 @@ public final class Hangs {
     review();
   }
 
-  void tick(long nowNanos) {
+  public void tick(long nowNanos) {
     if (!recent.isEmpty() && recent.removeIf(hang -> nowNanos - hang.nanos >= PERIOD_NANOS)) {
       review();
     }

@@ -37,6 +37,7 @@ public final class StuckRunReporter {
   }
 
   private void reportAll() {
+    hangs.tick(System.nanoTime()); // This node may have no primary left that would.
     ClusterMap map = maps.get();
     if (map == null) {
       start();

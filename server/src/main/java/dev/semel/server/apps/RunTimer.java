@@ -117,7 +117,7 @@ final class RunTimer {
       stage = Stage.LEFT_BEHIND;
     }
     if (stage != Stage.RUNNING) {
-      StopPoints.cancel(owner);
+      StopPoints.cancel(owner, !sampled.isInTheStore());
     }
   }
 }

@@ -35,11 +35,16 @@ public final class StopPoints {
   /**
    * The thread is marked before its stack is read. If it enters an initialiser after that, the stop
    * point there waits for this lock, and then takes the interrupt back.
+   *
+   * @param mayInterrupt false while the thread reads one of the node's files, which that would
+   *     close
    */
-  static synchronized void cancel(Thread thread) {
+  static synchronized void cancel(Thread thread, boolean mayInterrupt) {
     CANCELLED.add(thread);
     anyCancelled = true;
-    if (Stream.of(thread.getStackTrace()).noneMatch(it -> it.getMethodName().equals(INITIALISER))) {
+    if (mayInterrupt
+        && Stream.of(thread.getStackTrace())
+            .noneMatch(it -> it.getMethodName().equals(INITIALISER))) {
       StoppableSockets.interrupt(thread);
     }
   }

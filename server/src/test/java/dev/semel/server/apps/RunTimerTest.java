@@ -86,12 +86,14 @@ class RunTimerTest implements ThreadClock, RunTimer.Listener {
   }
 
   @Test
-  void aRunIsLeftBehindOnlyOnceItHasLeftTheStore() {
+  void aRunIsInterruptedAndLeftBehindOnlyOnceItHasLeftTheStore() {
     inTheStore = true;
     tick(10 * TICKS_A_SECOND, TICK_NANOS);
     assertThat(stages).containsExactly(TOLD_TO_STOP);
+    assertThat(Thread.interrupted()).isFalse();
     inTheStore = false;
     tick(1, TICK_NANOS);
+    assertThat(Thread.interrupted()).isTrue();
     assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK);
   }
 
