@@ -12,7 +12,7 @@ Take two runs that agree up to the last look at the clocks. In one the write fol
 for an hour first. The node's next step is the same in both, and if it is not a write, no call is ever sent. Only the service can
 reject a late call, as a fenced receiver does.
 
-**Cost.** One system call for each third party's call over HTTP/2, as over HTTP/1.1.
+**Cost.** One system call for each third party's call over HTTP/2, as over HTTP/1.1. Calls with idempotency keys [share a write again](one-write-a-turn.md#keyed-calls-share-a-write-again).
 
 **Test.** `DeadlineTest.eachRequestIsWrittenBeforeTheNextOnesDeadlineIsAskedAbout`.
 `aPauseAfterTheLastLookAtTheClocksSendsNothingLate` is expected to fail.

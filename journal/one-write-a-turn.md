@@ -62,3 +62,17 @@ on a node already hold up to 832 HTTP/1.1 connections to it, and each of those c
 
 "Send a turn's calls to a third party in one write" is the loser. It added 140 lines, the totals showed no gain, and it let a pause send 64 calls late where it
 can send one. Only the cheaper reading of replies stayed.
+
+## Keyed calls share a write again
+
+The totals above were wrong: whole runs could not resolve the gain. With settings that take turns in one run, a shared write took the loops from
+282.1 ± 3.0 µs an order to 266.2 ± 4.2, or 5.6% less. The set-up is that of [sealing less often](sealing-less-often.md). In its profile, the separate writes took 7% of the loops.
+
+| Option | Verdict |
+|---|---|
+| Share for every third party | A late at-most-once call may follow an operator's decision, so their number should stay at one. |
+| Send all but each call's last byte together | Each last byte still needs a write of its own. |
+| Share only where calls have idempotency keys | Chosen. The provider recognises a late call, unless the pause outlasts both the key and the connection. One call was exposed to that, and now up to 64 are. |
+
+It takes about 30 lines this time. Each deadline is asked about once, and again only if 2 ms have passed since the first was.
+`DeadlineTest.aPauseWhileASharedWriteIsEncodedHasItsEarlierDeadlinesAskedAboutAgain` covers that.

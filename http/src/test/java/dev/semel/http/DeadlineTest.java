@@ -20,6 +20,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -148,6 +149,42 @@ class DeadlineTest extends Loopback {
     } else {
       held.take().run();
       assertThat(response.get().status()).isEqualTo(200);
+    }
+    assertThat(held.poll(200, MILLISECONDS)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPauseWhileASharedWriteIsEncodedHasItsEarlierDeadlinesAskedAboutAgain(boolean passes)
+      throws Exception {
+    EventLoop loop = loops.next();
+    URI url = serve(new ServerOptions(), this::hold);
+    HttpClient client = new HttpClient(loop, url, new ClientOptions().sharesWrites(true));
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    BooleanSupplier pausing = pausingAfterTheFirstLook(false);
+    List<BooleanSupplier> deadlines =
+        List.of(
+            () -> false,
+            () -> passes && hasPaused.get(),
+            () -> {
+              hasPaused.set(true);
+              return pausing.getAsBoolean();
+            });
+
+    var responses =
+        loop.submit(
+                () -> deadlines.stream().map(it -> send(client, new byte[1], WAIT, it)).toList())
+            .get();
+
+    for (int count = 0; !passes && count < responses.size(); count++) {
+      held.take().run();
+    }
+    for (var response : responses) {
+      if (passes) {
+        assertFails(response, Kind.LATE, false);
+      } else {
+        assertThat(response.get().status()).isEqualTo(200);
+      }
     }
     assertThat(held.poll(200, MILLISECONDS)).isNull();
   }

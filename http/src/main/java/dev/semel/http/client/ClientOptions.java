@@ -27,6 +27,7 @@ public final class ClientOptions implements Cloneable {
   Duration deliveryTimeout = Duration.ZERO;
   @Nullable Duration silenceTimeout;
   Duration linger = Duration.ZERO;
+  boolean sharesWrites;
   int serverLoop = -1;
 
   /** How often a name with open connections is looked up again. The JDK caches the answers. */
@@ -116,6 +117,17 @@ public final class ClientOptions implements Cloneable {
    */
   public ClientOptions linger(Duration linger) {
     this.linger = linger;
+    return this;
+  }
+
+  /**
+   * Lets HTTP/2 requests with deadlines share a write, which saves a system call and a TLS record
+   * for each. It is off by default, because a pause just before a write then makes up to 64
+   * requests late, and not one. Turn it on where a late request does no harm. See
+   * journal/one-write-a-turn.md.
+   */
+  public ClientOptions sharesWrites(boolean sharesWrites) {
+    this.sharesWrites = sharesWrites;
     return this;
   }
 

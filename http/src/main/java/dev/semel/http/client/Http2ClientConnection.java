@@ -19,6 +19,7 @@ import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,13 @@ import org.jspecify.annotations.Nullable;
 final class Http2ClientConnection extends Http2Connection implements Liveness.Watched {
   /** Encoding a request takes far less than this, unless the process is paused. */
   private static final int PAUSE_MILLIS = 2;
+
+  /**
+   * A write that has this many requests, or bytes of their bodies, takes no more with deadlines.
+   */
+  private static final int MOST_IN_A_WRITE = 64;
+
+  private static final int FULL_WRITE_BYTES = 16 << 10;
 
   private final StreamSlots slots;
   private final Channel channel;
@@ -144,11 +152,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     closeIfDrained();
   }
 
-  /** Writes the queue's first requests together, unless the first has a deadline. */
+  /** Writes the queue's first requests. Those with deadlines share no write with others. */
   @Override
   public void send(Queue<Exchange> queue) {
     if (queue.element().hasDeadline()) {
-      sendInTime(queue.remove());
+      sendInTime(queue);
       return;
     }
     while (hasRoom() && !queue.isEmpty() && !queue.element().hasDeadline()) {
@@ -158,23 +166,42 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   /**
-   * Each such request has a write of its own, so that a pause just before a write makes only one
-   * late. After a pause while it was encoded, its deadline is asked about again. Header compression
-   * has state, so if it is late by then, only the connection's end withdraws it.
+   * After a pause while requests were encoded, their deadlines are asked about again. Header
+   * compression has state, so if one is late by then, only the connection's end withdraws it.
    */
-  private void sendInTime(Exchange exchange) {
-    if (exchange.isLate()) {
-      exchange.endLate();
+  private void sendInTime(Queue<Exchange> queue) {
+    Exchange first = queue.remove();
+    if (first.isLate()) {
+      first.endLate();
       return;
     }
-    write(exchange);
-    while (exchange.millisSinceAsked() >= PAUSE_MILLIS) {
-      if (exchange.isLate()) {
-        close(Kind.BROKEN, "this process was paused while it wrote another request", exchange);
+    List<Exchange> written = writeWithOthers(first, queue);
+    while (first.millisSinceAsked() >= PAUSE_MILLIS) {
+      if (written.stream().anyMatch(Exchange::isLate)) {
+        close(Kind.BROKEN, "this process was paused while it wrote another request", written);
         return;
       }
     }
-    flush(exchange);
+    flush(first);
+  }
+
+  /** Encodes a request with a deadline, and those of the next that may share its write. */
+  private List<Exchange> writeWithOthers(Exchange first, Queue<Exchange> queue) {
+    List<Exchange> written = new ArrayList<>();
+    int bytes = 0;
+    for (Exchange next = first; ; next = queue.remove()) {
+      write(next);
+      written.add(next);
+      bytes += next.requestBody.length;
+      boolean isFull = written.size() == MOST_IN_A_WRITE || bytes >= FULL_WRITE_BYTES || !hasRoom();
+      if (!options.sharesWrites || isFull || !isInTime(queue.peek())) {
+        return written;
+      }
+    }
+  }
+
+  private static boolean isInTime(@Nullable Exchange exchange) {
+    return exchange != null && exchange.hasDeadline() && !exchange.isLate();
   }
 
   private void write(Exchange exchange) {
@@ -384,11 +411,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
 
   @Override
   public void close(Kind kind, String why) {
-    close(kind, why, null);
+    close(kind, why, List.of());
   }
 
   /** {@code late} is a request of which the socket has been given nothing. */
-  private void close(Kind kind, String why, @Nullable Exchange late) {
+  private void close(Kind kind, String why, List<Exchange> late) {
     if (closed) {
       return;
     }
@@ -406,7 +433,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     }
     pool.onClosed(this, why);
     for (Exchange exchange : open) {
-      if (exchange.equals(late)) {
+      if (late.contains(exchange)) {
         exchange.endLate();
       } else {
         exchange.endInterrupted(kind, why);

@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.format.DestinationKind;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.http.Headers;
 import dev.semel.http.client.ClientOptions;
@@ -60,6 +61,8 @@ final class Endpoint {
     if (!settings.fenced()) {
       // A third party would act on a call that the kernel delivers long after its sender gave up.
       options.deliveryTimeout(settings.destination.timeout());
+      // A late call with a key does no harm for as long as the provider remembers that key.
+      options.sharesWrites(settings.destination.kind() == DestinationKind.IDEMPOTENCY_KEY);
     }
     try {
       return settings.urls.stream().map(url -> new HttpClient(loop, url, options)).toList();
