@@ -93,6 +93,9 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [A call as two objects](a-call-as-two-objects.md)
 - [Answers go to a spool, and calls reserve nothing](spooled-answers.md)
 - [Turns among keys](turns-among-keys.md)
+- [Keys that name actions](action-keys.md)
+- [Claiming chosen keys, and knowing whose they are](claiming-chosen-keys.md)
+- [Holds, full restarts and silent primaries](holds.md)
 - [What a primary spends on an order](a-primarys-work.md)
 - [One scheduler for retries and backlog](one-scheduler.md)
 - [Reading HTTP/2 in one array](reading-http2.md)

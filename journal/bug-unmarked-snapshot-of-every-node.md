@@ -1,6 +1,6 @@
 # Snapshots of every node that are put back unmarked pass for a power cut
 
-Open.
+Fixed by [holds](holds.md) and [action keys](action-keys.md). The argument below assumed that an open effect must be sent unasked, but it can wait for an operator.
 
 **Found by.** A model, reading the code; then shown in a unit test.
 
@@ -8,7 +8,7 @@ Open.
 
 **Cause.** A volume's snapshot has the same files, inodes and times as the volume had.
 
-**Fix.** None is possible in the nodes. In one run all lose power at some moment, and boot an hour later. In another they are snapshotted at
+**Why no fix was seen.** None seemed possible in the nodes. In one run all lose power at some moment, and boot an hour later. In another they are snapshotted at
 that moment, run on, and are put back an hour later. Disks and clocks are the same in both. The open effect must be sent in the first run,
 and must not in the second. Only a fenced receiver remembers the difference, and its destination halts. The operator knows, and marks the
 copies by emptying their stamps.
@@ -16,4 +16,4 @@ copies by emptying their stamps.
 **Tried and failed.** One design was weighed and not built: treating every restart of a whole group as a restore would make each open
 third-party effect unknown after any power cut.
 
-**Test.** `LostHistoryTest.anEffectIsNotSentAgainAfterEveryDiskWentBackUnnoticed`, which is expected to fail.
+**Test.** `LostHistoryTest.anEffectIsNotSentAgainAfterEveryDiskWentBackUnnoticed`, and `FullRestartTest`.

@@ -54,11 +54,11 @@ public record Effect(
 
   /**
    * The same call to an {@code idempotency-key} destination, under a key that names its action,
-   * such as {@code "charge-" + order.id()}. The provider then recognises a repeat even if the
-   * cluster was restored from a backup and the command ran again.
+   * such as {@code "refund-" + order.id()}. The provider then acts once, even if two different
+   * commands emit the call.
    *
-   * <p>Effects with one key are one action to the provider, and each hears its verdict on that
-   * action. So no other action may get the key, at any destination with the same account.
+   * <p>Equal calls with one key share their outcome. A different call with that key, to the same
+   * host and from any application key, is not sent, and waits for an operator.
    */
   public Effect withIdempotencyKey(String key) {
     return new Effect(

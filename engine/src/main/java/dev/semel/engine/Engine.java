@@ -225,7 +225,15 @@ public final class Engine {
         new Operations(group, primaryLog, ports, log, gate, clock, outbox, runner);
     outbox.watermark().inherit(applier.heldKeys());
     outbox.start(destinations.values(), metadata);
-    return new GroupEngine.Parts(log, gate, pending, outbox, runner, operations, turn);
+    return new GroupEngine.Parts(
+        log,
+        gate,
+        pending,
+        outbox,
+        runner,
+        operations,
+        new KeyRegistry(log, gate, clock, pending),
+        turn);
   }
 
   /**

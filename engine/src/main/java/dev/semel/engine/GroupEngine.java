@@ -60,6 +60,7 @@ public final class GroupEngine {
       Outbox outbox,
       HandlerRunner runner,
       Operations operations,
+      KeyRegistry keys,
       Turn turn) {}
 
   private final GroupId group;
@@ -202,6 +203,7 @@ public final class GroupEngine {
     try {
       switch (next.request()) {
         case GroupRequest.Command command -> parts.runner.command(command, next.then());
+        case GroupRequest.ClaimKey claim -> parts.keys.serve(claim, next.then());
         case GroupRequest.Query query -> parts.runner.query(query, next.then());
         case GroupRequest.Operation operation -> parts.operations.serve(operation, next.then());
       }

@@ -4,6 +4,8 @@ import static dev.semel.engine.CommandsTest.problem;
 import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
+import dev.semel.api.Transaction;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
@@ -13,11 +15,15 @@ import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A handler chooses the idempotency key that a third party gets. */
 class ChosenKeyTest {
@@ -87,6 +93,44 @@ class ChosenKeyTest {
     group.runSeconds(1);
     assertThat(keys()).containsExactly("order%207", "order%207");
     assertThat(group.read("7")).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void aDifferentCallOfAnotherAppKeyIsNotSentWithTheKeyUnlessAnOperatorSaysSo() {
+    Scripted app = new Scripted(group);
+    start();
+    group.ask(app.command("ann", tx -> emit(tx, "/charge")));
+    group.checkpoint();
+    group.newView().runSeconds(40);
+    var refund = (GroupReply.Done) group.ask(app.command("bob", tx -> emit(tx, "/refund")));
+    group.runSeconds(1);
+    assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge");
+    assertThat(group.report("pay").unknown()).isOne();
+
+    group.ask(new GroupRequest.RepeatEffect(refund.effects().getFirst(), 0));
+    group.runSeconds(1);
+    assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge", "/refund");
+  }
+
+  /** Either call may reach the provider second, and be told that the other is in progress. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoEqualCallsShareTheirOutcome(int turnedAway) {
+    Scripted app = new Scripted(group);
+    List<Boolean> outcomes = new ArrayList<>();
+    app.onOutcome = (_, outcome) -> outcomes.add(outcome.succeeded());
+    start();
+    pay.delayMillis = _ -> 100;
+    pay.instead = _ -> pay.calls.size() == turnedAway ? response(422, "{}") : null;
+    group.ask(app.command(tx -> emit(tx, "/charge")));
+    group.ask(app.command(tx -> emit(tx, "/charge")));
+    group.runSeconds(5);
+    assertThat(outcomes).containsExactly(true, true);
+  }
+
+  private static Object emit(Transaction tx, String path) {
+    tx.emit(Effect.call("pay", path, 10).withIdempotencyKey("order-7").then(Scripted.OUTCOME, ""));
+    return 0;
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of a log has gone back, and only a third party knows what followed. */
 class LostHistoryTest {
@@ -13,7 +12,6 @@ class LostHistoryTest {
   private final Service pay = group.services.get("pay");
 
   @Test
-  @ExpectedToFail("Known issue: unmarked-snapshot-of-every-node")
   void anEffectIsNotSentAgainAfterEveryDiskWentBackUnnoticed() {
     pay.down = true;
     group.order("o");
@@ -22,8 +20,8 @@ class LostHistoryTest {
     pay.down = false;
     group.runSeconds(60);
 
-    group.commit = snapshot;
-    group.newView().runSeconds(60);
+    group.restartAll(snapshot);
+    group.runSeconds(60);
 
     assertThat(pay.actions).containsExactly("o");
   }

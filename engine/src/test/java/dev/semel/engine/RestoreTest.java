@@ -48,6 +48,8 @@ class RestoreTest {
     group.order("lost");
     group.commit = copy; // Nothing tells the group that it has gone back.
     group.newView().order("new");
+    group.ask(new GroupRequest.Release("pay"));
+    group.runSeconds(1);
     assertThat(pay.sent).extracting(EffectCall::sequence).containsExactly(1L, 1L);
     assertThat(keys()).doesNotHaveDuplicates();
   }

@@ -156,6 +156,8 @@ class RestoredReceiverTest {
     pay.instead =
         _ -> {
           pay.fence = Long.MAX_VALUE;
+          group.backupsAnswer = false; // A later view has begun, so a majority has left this one.
+
           return new Result.Closed();
         };
     group.order("o");

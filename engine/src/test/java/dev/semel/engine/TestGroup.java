@@ -17,12 +17,15 @@ import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +65,9 @@ final class TestGroup {
 
   /** While true, rounds are confirmed even if nothing commits, as when all disks are slow. */
   boolean backupsConfirm;
+
+  /** The views whose primaries have not been heard from since. */
+  final Set<Long> silentViews = new HashSet<>();
 
   boolean inContact = true;
   boolean shortOfRoom;
@@ -151,6 +157,13 @@ final class TestGroup {
     for (int i = 0; i < 100 && !primary.report().opened(); i++) {
       run(Duration.ofMillis(100));
     }
+  }
+
+  /** Restarts every member, with disks that hold the log through this op. */
+  void restartAll(int throughOp) {
+    commit = throughOp;
+    newView(0, Entry.viewStartBody(false, true));
+    run(Duration.ofMillis(150));
   }
 
   void newView(int uncommittedEntriesKept) {
@@ -368,6 +381,16 @@ final class TestGroup {
     }
 
     @Override
+    public Member self() {
+      return new Member((int) ownView, 1);
+    }
+
+    @Override
+    public boolean isSilent(Member member) {
+      return silentViews.contains((long) member.node());
+    }
+
+    @Override
     public boolean inContact() {
       return inContact;
     }
@@ -426,6 +449,11 @@ final class TestGroup {
       return isArchived
           ? new ArchiveProgress(ArchiveProgress.Use.EFFECTS_GO_ON, 1, true, commit, false, false)
           : ArchiveProgress.NONE;
+    }
+
+    @Override
+    public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
+      tasks.add(() -> primary.submit(claim, reply -> tasks.add(() -> then.accept(reply))));
     }
 
     @Override

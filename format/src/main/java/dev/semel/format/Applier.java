@@ -230,6 +230,8 @@ public final class Applier {
       byte[] body = entry.body();
       boolean old = FeatureLevel.read(new ByteReader(body), "an entry") == 1;
       read(old ? version1.translate(body) : body, effects);
+    } else if (entry.followsFullRestart()) {
+      FullRestart.noteIn(metadata);
     } else if (entry.followsRestore()) {
       metadata.onRestore();
       metadata.destinations.forEach(AppliedDestination::onRestore);

@@ -2,6 +2,10 @@ package dev.semel.format;
 
 /** The optional fields of a {@link DestinationRecord}. */
 public enum DestinationField implements Fields.Field {
+  /** The op at which an operator last released it. */
+  RELEASED_OP(1),
+  /** The primaries that may still call a third party. */
+  CALLERS(2),
   /** 1 plus the history that begins its effects' IDs, if that is not the present cluster. */
   HISTORY(8),
   /**

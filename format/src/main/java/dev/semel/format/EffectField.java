@@ -2,8 +2,10 @@ package dev.semel.format;
 
 /** The optional fields of an {@link EffectRow}. */
 public enum EffectField implements Fields.Field {
-  /** An {@link Action}. */
-  ACTION(1),
+  /** A {@link Lineage}. */
+  LINEAGE(1),
+  /** 1 if an operator has had it sent although its chosen key belongs to a different call. */
+  MAY_SHARE_KEY(2),
   /**
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */

@@ -39,6 +39,17 @@ public sealed interface EffectProgress {
       this(wallMillis, clockMillis, address, 0, false, 0, 0);
     }
 
+    public Marked since(long firstWallMillis) {
+      return new Marked(
+          firstWallMillis,
+          clockMillis,
+          address,
+          keyLifetimeMillis,
+          rejected,
+          firstRefusalMillis,
+          dueMillis);
+    }
+
     public Marked withKey(String validAt, long lifetimeMillis) {
       return new Marked(
           wallMillis,

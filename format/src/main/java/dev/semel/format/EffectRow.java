@@ -38,10 +38,17 @@ public record EffectRow(
     if (intent.hasChosenKey()) {
       return intent.idempotencyKey();
     }
-    Action action = Action.of(this);
-    return action == null || action.call() == Action.NO_CALL
+    Lineage lineage = Lineage.of(fields);
+    return lineage == null || lineage.call() == Lineage.NO_CALL
         ? Nonce.idempotencyKey(id, nonce)
-        : action.idempotencyKey();
+        : lineage.idempotencyKey();
+  }
+
+  /** Whether its key is sure to be the same in every history, whatever its body is there. */
+  public boolean hasRecurringKey() {
+    Lineage lineage = Lineage.of(fields);
+    return intent.hasChosenKey()
+        || (lineage != null && lineage.call() != Lineage.NO_CALL && !lineage.forked());
   }
 
   /** The row of an unknown effect that an operator wants sent once more. */

@@ -2,6 +2,8 @@ package dev.semel.format;
 
 /** The optional fields of the {@link GroupMetadata}, which every checkpoint rewrites. */
 public enum GroupField implements Fields.Field {
+  /** The last {@link FullRestart}. */
+  FULL_RESTART(5),
   /** The {@link Deployment} whose jars the group runs. */
   DEPLOYMENT(3),
   /** See {@link Attachment}. */

@@ -21,7 +21,7 @@ public final class Nonce {
     return (nonce >>> Integer.SIZE) * 1000;
   }
 
-  /** The key of an effect that has no {@link Action}. */
+  /** The key of an effect that has no {@link Lineage}. */
   static String idempotencyKey(EffectId id, long nonce) {
     return nonce == NONE ? id.toString() : id + "-" + HexFormat.of().toHexDigits(nonce);
   }

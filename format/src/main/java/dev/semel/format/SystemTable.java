@@ -9,6 +9,8 @@ import dev.semel.base.ByteWriter;
 public enum SystemTable {
   /** Each {@link Bar}, by its ID. */
   BARS(6, Access.WHOLE),
+  /** For each key that a handler has chosen, the call that it stands for. */
+  CHOSEN_KEYS(1, Access.BY_KEY),
   /** For each command, its {@link LedgerCall}s. */
   LEDGER(4, Access.BY_KEY),
   ;

@@ -85,7 +85,10 @@ public final class DestinationQueue extends QueueParts {
     EffectProgress.Marked mark = null;
     if (fence == null) {
       // A mark in the row itself saves a third party's effect a second entry, and its commit.
-      mark = !begun && driver.maySend(nowNanos) ? dispatcher.markAtOnce(nowNanos) : null;
+      mark =
+          !begun && driver.maySend(nowNanos)
+              ? dispatcher.markAtOnce(decided.commandId(), nowNanos)
+              : null;
       row = row.withNonce(Nonce.at(ports.wallMillis()));
       row = mark == null ? row : row.with(mark);
     }

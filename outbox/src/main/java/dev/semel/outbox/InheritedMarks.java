@@ -68,13 +68,14 @@ final class InheritedMarks {
 
   /**
    * Logs what this node's settings say about a marked effect's key. Its lifetime can only shrink.
-   * Format 1 stored no address in a mark, so such a mark gets the present one.
+   * Older data stored no account in a mark, and format 1 no address, so such a mark gets the
+   * present ones.
    */
   private void updateKey(OpenEffect effect) {
     if (!undeclared && effect.row.progress() instanceof EffectProgress.Marked mark) {
       EffectProgress next =
           mark.withKey(
-              mark.address().isEmpty() ? destinationState.channel().address() : mark.address(),
+              destinationState.bind(mark.address()),
               Math.min(mark.keyLifetimeMillis(), declared.keyLifetime().toMillis()));
       if (!next.equals(mark)) {
         progress.amend(effect, next);

@@ -1,9 +1,9 @@
 package dev.semel.outbox;
 
+import dev.semel.format.DestinationRecord;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
 import dev.semel.format.Hold;
-import dev.semel.format.Holds;
 import dev.semel.format.RestoreDoubts;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
@@ -14,6 +14,7 @@ import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
@@ -53,13 +54,13 @@ public final class OperatorControls {
     timesUncertain = parts.timesUncertain;
   }
 
-  void setHolds(Holds holds) {
-    if (holds.stop(Hold.Scope.EFFECTS)) {
+  void changeHolds(DestinationRecord next) {
+    if (next.holds().stop(Hold.Scope.EFFECTS)) {
       dispatcher.liftUnusedMarks();
     } else {
       destinationState.endControlWaits();
     }
-    destinationState.update(destinationState.record().withHolds(holds));
+    destinationState.update(next);
   }
 
   /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
@@ -87,10 +88,11 @@ public final class OperatorControls {
   public void repeat(OpenEffect effect) {
     scheduler.release(effect);
     int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
-    EffectRow repeated = doubts.cleared(effect.row.repeated());
+    EffectRow repeated = doubts.cleared(ChosenKeys.repeated(effect.row));
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = 0;
+    effect.repeatedInThisView = true;
     if (restores > 0) {
       takeOver.add(List.of(effect)); // A call could be answered with another action's outcome.
     } else {

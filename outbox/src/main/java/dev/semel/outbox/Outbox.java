@@ -3,9 +3,11 @@ package dev.semel.outbox;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.AppliedDestination;
+import dev.semel.format.DestinationField;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.EffectId;
+import dev.semel.format.FullRestart;
 import dev.semel.format.GroupMetadata;
 import dev.semel.format.Hold;
 import dev.semel.format.Holds;
@@ -146,6 +148,7 @@ public final class Outbox {
             clock,
             commands,
             ended,
+            FullRestart.of(metadata),
             doubts,
             Math.max(1, declared.size()));
     int lastNumber = logged.size();
@@ -193,6 +196,9 @@ public final class Outbox {
       }
     }
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
+    for (DestinationQueue queue : queues) {
+      queue.destinationState.whenRollbackIsProved(() -> onRollbackProved(queue.name()));
+    }
     drivers = Stream.of(queues).map(queue -> queue.driver).toArray(QueueDriver[]::new);
     names =
         Stream.of(queues)
@@ -274,23 +280,45 @@ public final class Outbox {
   public void setPaused(String destination, boolean paused) {
     changeHolds(
         destination::equals,
-        holds -> paused ? holds.with(Hold.PAUSE, "") : holds.without(Hold.PAUSE::equals));
+        record ->
+            paused
+                ? record.withHold(Hold.PAUSE, "")
+                : record.withHolds(record.holds().without(Hold.PAUSE::equals)));
   }
 
   public void release(Predicate<String> named) {
-    changeHolds(named, holds -> holds.without(Hold::endsOnRelease));
+    changeHolds(
+        named,
+        record ->
+            record
+                .withHolds(record.holds().without(Hold::endsOnRelease))
+                .withFields(record.fields().with(DestinationField.RELEASED_OP, log.tipOp())));
   }
 
-  private void changeHolds(Predicate<String> named, UnaryOperator<Holds> change) {
+  /**
+   * A log that has gone back may repeat its calls to any destination, not only to the one that
+   * shows it.
+   */
+  private void onRollbackProved(String witness) {
+    String why =
+        "the receiver of "
+            + witness
+            + " shows that this group's log has gone back in time, so calls could repeat actions."
+            + " Restore the cluster, or resolve the open effects by the services' records before you release them";
+    changeHolds(name -> !name.equals(witness), record -> record.withHold(Hold.ROLLBACK, why));
+    ports.warn("every destination is held: " + why, null);
+  }
+
+  private void changeHolds(Predicate<String> named, UnaryOperator<DestinationRecord> change) {
     for (DestinationQueue queue : queues) {
       if (named.test(queue.name())) {
-        queue.controls.setHolds(change.apply(queue.destinationState.holds()));
+        queue.controls.changeHolds(change.apply(queue.destinationState.record()));
       }
     }
     for (Map.Entry<Integer, DestinationRecord> unused : unusedRecords.entrySet()) {
       DestinationRecord record = unused.getValue();
       if (named.test(record.name())) {
-        unused.setValue(record.withHolds(change.apply(record.holds())));
+        unused.setValue(change.apply(record));
         log.entry().destination(unused.getKey(), unused.getValue());
       }
     }

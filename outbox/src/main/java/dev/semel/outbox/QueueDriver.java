@@ -15,6 +15,7 @@ import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
+import dev.semel.outbox.send.FormerPrimaries;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -47,6 +48,7 @@ final class QueueDriver {
   private final CallPermits permits;
   private final @Nullable FencedProtocol fence;
   private final TakeOver takeOver;
+  private final FormerPrimaries formerPrimaries;
   private final CallProtocol protocol;
   private final Dispatcher dispatcher;
   private final SendGate gate;
@@ -73,6 +75,7 @@ final class QueueDriver {
     permits = parts.permits;
     fence = parts.fence;
     takeOver = parts.takeOver;
+    formerPrimaries = parts.formerPrimaries;
     protocol = parts.protocol;
     dispatcher = parts.dispatcher;
     this.gate = gate;
@@ -101,6 +104,7 @@ final class QueueDriver {
       if (fence != null) {
         fence.letLeaseEnd(nowNanos);
       }
+      formerPrimaries.advance(false, nowNanos);
       return;
     }
     boolean held = destinationState.holds().stop(Scope.EFFECTS);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.format.AppliedDestination;
 import dev.semel.format.DestinationField;
 import dev.semel.format.DestinationKind;
+import dev.semel.format.FullRestart;
 import dev.semel.format.RestoreDoubts;
 import dev.semel.format.Sequences;
 import dev.semel.outbox.close.Acknowledgements;
@@ -14,6 +15,7 @@ import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.MemoryShare;
@@ -28,6 +30,7 @@ import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.EndedCalls;
 import dev.semel.outbox.send.FencedProtocol;
+import dev.semel.outbox.send.FormerPrimaries;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.outbox.send.ThirdPartyProtocol;
 import dev.semel.outbox.send.UnansweredCalls;
@@ -67,6 +70,7 @@ public abstract class QueueParts {
       GroupClock clock,
       OpenCommands commands,
       EndedCalls ended,
+      FullRestart restart,
       RestoreDoubts doubts,
       int queueCount) {}
 
@@ -100,6 +104,7 @@ public abstract class QueueParts {
   public final Scheduler scheduler;
   final CallPermits permits;
   public final UnansweredCalls unanswered;
+  public final FormerPrimaries formerPrimaries;
   final @Nullable FencedProtocol fence;
 
   final LongToIntFunction timesUncertain;
@@ -141,6 +146,7 @@ public abstract class QueueParts {
             applied.record().receiver().store());
     destinationState = new DestinationState(ports, log, channel, address, applied.record());
 
+    RestartCheck restartCheck = new RestartCheck(common.restart, ports, destinationState);
     MemoryShare share = new MemoryShare(memory, common.queueCount);
     table = new EffectTable(common.commands, share);
 
@@ -173,13 +179,16 @@ public abstract class QueueParts {
             trials,
             progress,
             acknowledgements,
-            this::askAbout);
+            this::askAbout,
+            restartCheck::holds);
 
     permits = new CallPermits(limiter, group.group(), group.groupCount(), ports.nanos());
     if (applied.record().isRetired()) {
       permits.close(); // The queue for new effects brings the group's part.
     }
     unanswered = new UnansweredCalls(declared.timeout());
+    formerPrimaries =
+        new FormerPrimaries(primaryLog, destinationState, inheritedThrough, ports.nanos());
     fence =
         declared.kind() == DestinationKind.FENCED
             ? new FencedProtocol(
@@ -205,7 +214,8 @@ public abstract class QueueParts {
     protocol =
         fence != null
             ? fence
-            : new ThirdPartyProtocol(primaryLog, ports, clock, destinationState, unanswered);
+            : new ThirdPartyProtocol(
+                primaryLog, ports, clock, destinationState, unanswered, formerPrimaries);
     dispatcher =
         new Dispatcher(
             ports,
@@ -220,7 +230,8 @@ public abstract class QueueParts {
             progress,
             scheduler,
             acknowledgements,
-            common.ended);
+            common.ended,
+            restartCheck);
   }
 
   private boolean askAbout(OpenEffect effect) {

@@ -3,6 +3,7 @@ package dev.semel.vsr;
 import dev.semel.vsr.commit.Backup;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message.HigherView;
@@ -149,7 +150,10 @@ final class Roles {
       long view = state.members().nextViewLedBy(state.self, firstUnusedView);
       enterView(view, "it skips the views that an old disk may have forgotten");
     } else {
-      role = new Primary(state, won.restsOnRestartedDisks());
+      role =
+          new Primary(
+              state,
+              Entry.viewStartBody(won.restsOnRestartedDisks(), won.hasOnlyRestartedReports()));
     }
   }
 

@@ -4,13 +4,13 @@ import dev.semel.app.Decision.Emitted;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
-import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectField;
 import dev.semel.format.EffectRow;
 import dev.semel.format.Fields;
 import dev.semel.format.Intent;
+import dev.semel.format.Lineage;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
@@ -53,7 +53,7 @@ final class ActionKeys {
 
   private final PendingState pending;
   private final List<Emitted> effects;
-  private final Action inherited;
+  private final Lineage inherited;
   private final List<Count> counts = new ArrayList<>(1);
 
   /** For each effect; null for one that has no drawn key. */
@@ -68,7 +68,7 @@ final class ActionKeys {
       PendingState pending,
       Outbox outbox,
       AppKey appKey,
-      Action chain,
+      Lineage chain,
       boolean followsOutcome,
       List<Emitted> effects) {
     this.pending = pending;
@@ -91,7 +91,7 @@ final class ActionKeys {
         countOf[i] = count;
       }
     }
-    inherited = (handlers > 1 ? chain.asForked() : chain).withCall(Action.NO_CALL);
+    inherited = (handlers > 1 ? chain.asForked() : chain).withCall(Lineage.NO_CALL);
   }
 
   /**
@@ -101,7 +101,7 @@ final class ActionKeys {
    * @param recordKey of its idempotency record, which holds the application and both keys
    * @param earlierCommandId that of the same command's last run, whose retention has ended; or 0
    */
-  static Action rootOf(
+  static Lineage rootOf(
       long secret, byte[] recordKey, Fingerprint fingerprint, long earlierCommandId) {
     ByteWriter out = new ByteWriter(64 + recordKey.length).int8(COMMAND).int64(secret);
     out.int64(fingerprint.first()).varint(earlierCommandId);
@@ -109,10 +109,10 @@ final class ActionKeys {
   }
 
   /** The chain that an outcome goes on with. */
-  static Action chainOf(long secret, EffectRow parent) {
-    Action action = Action.of(parent);
-    return action != null
-        ? action
+  static Lineage chainOf(long secret, EffectRow parent) {
+    Lineage stored = Lineage.of(parent.fields());
+    return stored != null
+        ? stored
         : root(new ByteWriter()
                 .int8(COMMAND_OF_OLDER_DATA)
                 .int64(secret)
@@ -168,15 +168,15 @@ final class ActionKeys {
    * handlers of a forked chain may run in another order, and a count alone would then swap the keys
    * of their calls. With the body in the hash, only equal calls can swap.
    */
-  private static long hashOfCall(Action chain, boolean followsOutcome, Emitted effect) {
+  private static long hashOfCall(Lineage chain, boolean followsOutcome, Emitted effect) {
     Intent intent = effect.intent();
     ByteWriter out = new ByteWriter(64).int64(chain.rootHigh()).int32(chain.rootLow());
     out.bool(followsOutcome).text(effect.destination()).text(intent.path());
     return Digests.sha256(out, chain.forked() ? intent.body() : NOTHING).getLong();
   }
 
-  private static Action root(ByteWriter identity) {
+  private static Lineage root(ByteWriter identity) {
     ByteBuffer hash = Digests.sha256(identity, NOTHING);
-    return new Action(hash.getLong(), hash.getInt(), false, Action.NO_CALL);
+    return new Lineage(hash.getLong(), hash.getInt(), false, Lineage.NO_CALL);
   }
 }

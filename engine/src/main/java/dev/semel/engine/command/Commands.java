@@ -3,10 +3,10 @@ package dev.semel.engine.command;
 import dev.semel.app.Handlers;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
-import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.EffectId;
+import dev.semel.format.Lineage;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.Limits;
@@ -208,7 +208,7 @@ final class Commands {
           long commandId = nextCommandId(decision.hasEffects());
           ActionKeys keys = null;
           if (decision.hasEffects()) {
-            Action root =
+            Lineage root =
                 ActionKeys.rootOf(log.secret(), recordRef.key, fingerprint, earlierCommandId);
             keys = new ActionKeys(pending, outbox, appKey, root, false, decision.effects());
           }

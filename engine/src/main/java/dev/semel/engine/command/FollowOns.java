@@ -32,10 +32,10 @@ record FollowOns(
       return plain.with(fate);
     } else if (doubts.isCleared(parent)) {
       return doubts.cleared(plain);
-    } else if (!plain.intent().hasChosenKey()) {
+    } else if (!plain.hasRecurringKey()) {
       return plain.with(HELD);
     }
-    // The handler's key is the same in every history, so this call is a retry of any other.
+    // Its key is the same in every history, so this call is a retry of any other.
     long commandId = plain.commandId();
     return plain.with(
         new EffectProgress.Marked(

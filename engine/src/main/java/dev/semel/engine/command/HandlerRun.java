@@ -10,11 +10,11 @@ import dev.semel.app.json.MalformedInput;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.engine.bars.Bars;
-import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectRow;
 import dev.semel.format.LedgerCall;
+import dev.semel.format.Lineage;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.state.DecisionLog;
@@ -166,7 +166,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (parent != null
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.hasEffects()) {
-      Action chain = ActionKeys.chainOf(primary.log.secret(), parent);
+      Lineage chain = ActionKeys.chainOf(primary.log.secret(), parent);
       keys =
           new ActionKeys(primary.pending, primary.outbox, appKey, chain, true, decision.effects());
     }

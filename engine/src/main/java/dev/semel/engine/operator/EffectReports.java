@@ -28,6 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Describes effects to operators, whether they are in memory or only in the store. */
@@ -48,6 +49,14 @@ final class EffectReports {
   static final String MAY_BE_RUNNING =
       "the service may still be working on its last call; look at the service's records only after"
           + " the destination's timeout has passed since that call began";
+
+  /** The same, while these nodes are silent. */
+  static String mayWake(List<Integer> nodes) {
+    return "nodes "
+        + nodes
+        + " led this group and have been silent since, and one that is only paused may still send it;"
+        + " start, resume or remove them before you look at the service's records";
+  }
 
   private final GroupClock clock;
   private final PrimaryPorts ports;
@@ -140,7 +149,10 @@ final class EffectReports {
         new Status(
             state, effect.attempts, mayHaveActed, queue.status.mayHaveEarlierCall(effect), detail);
     EffectRow row =
-        withCaution(effect.row, queue.unanswered.mayBeRunning(effect.sequence, ports.nanos()));
+        withCaution(
+            effect.row,
+            queue.unanswered.mayBeRunning(effect.sequence, ports.nanos()),
+            queue.formerPrimaries.nodes().apply(effect.sequence));
     return report(queue.destinationState.channel(), effect.sequence, row, status, clock.seconds());
   }
 
@@ -151,9 +163,12 @@ final class EffectReports {
   }
 
   /** Adds to an unknown effect's reason that its call may be running, if so. */
-  private static EffectRow withCaution(EffectRow row, boolean mayBeRunning) {
-    return mayBeRunning && row.progress() instanceof EffectProgress.Unknown(String why)
-        ? row.with(new EffectProgress.Unknown(why + "; " + MAY_BE_RUNNING))
+  private static EffectRow withCaution(EffectRow row, boolean mayBeRunning, List<Integer> silent) {
+    return (mayBeRunning || !silent.isEmpty())
+            && row.progress() instanceof EffectProgress.Unknown(String why)
+        ? row.with(
+            new EffectProgress.Unknown(
+                why + "; " + (silent.isEmpty() ? MAY_BE_RUNNING : mayWake(silent))))
         : row;
   }
 
@@ -176,6 +191,7 @@ final class EffectReports {
     long restoredThrough = queue.destinationState.record().restore().through();
     long earlierCallsThrough = queue.status.earlierCallsThrough();
     long nowSeconds = clock.seconds();
+    LongFunction<List<Integer>> silent = queue.formerPrimaries.nodes();
     LongSet running = queue.unanswered.running(ports.nanos());
     return () ->
         read.get().stream()
@@ -188,7 +204,11 @@ final class EffectReports {
                               || stored.sequence() <= restoredThrough);
                   boolean underWay = stored.sequence() <= earlierCallsThrough;
                   Status status = new Status(state, 0, mayHaveActed, underWay, why);
-                  EffectRow row = withCaution(stored.row(), running.contains(stored.sequence()));
+                  EffectRow row =
+                      withCaution(
+                          stored.row(),
+                          running.contains(stored.sequence()),
+                          silent.apply(stored.sequence()));
                   return report(channel, stored.sequence(), row, status, nowSeconds);
                 })
             .toList();

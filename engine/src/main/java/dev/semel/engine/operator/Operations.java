@@ -242,7 +242,10 @@ public final class Operations {
       return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
     }
     DestinationQueue queue = outbox.queueOf(effect);
-    if (queue.unanswered.mayBeRunning(effect.sequence, ports.nanos())) {
+    List<Integer> silent = queue.formerPrimaries.nodes().apply(effect.sequence);
+    if (effect.isInDoubt() && !silent.isEmpty()) {
+      return EffectReports.mayWake(silent);
+    } else if (queue.unanswered.mayBeRunning(effect.sequence, ports.nanos())) {
       return effect.stage() == Stage.PARKED
           ? EffectReports.MAY_BE_RUNNING
           : EffectReports.MAY_BE_RUNNING + ", and pause the destination so that no other begins";

@@ -1,9 +1,12 @@
 package dev.semel.host.loop;
 
+import dev.semel.host.runtime.ClaimRelay;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,6 +24,7 @@ record EnginePorts(
     Executor readers,
     GroupExecutor executor,
     Sender sender,
+    ClaimRelay claims,
     GroupRoom room,
     Supplier<ArchiveProgress> archiveProgress)
     implements PrimaryPorts {
@@ -78,5 +82,10 @@ record EnginePorts(
   @Override
   public void warn(String message, @Nullable Throwable cause) {
     LOG.warn("group {}: {}", executor.group, message, cause);
+  }
+
+  @Override
+  public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
+    claims.claim(claim, then);
   }
 }

@@ -4,6 +4,7 @@ import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Left;
 import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.host.runtime.ClaimRelay;
 import dev.semel.host.runtime.LogRetention;
 import dev.semel.host.runtime.StoreQueue;
 import dev.semel.host.snapshot.SnapshotReceiver;
@@ -51,6 +52,7 @@ public final class Group
 
   final GroupExecutor executor;
   final GroupDemand demand;
+  final ClaimRelay claims;
   private final int number;
   private final StoreQueue storeQueue;
   private final KnownCluster cluster;
@@ -100,6 +102,7 @@ public final class Group
       KnownCluster cluster,
       Replicas replicas,
       Snapshots snapshots,
+      ClaimRelay.Post post,
       LogRetention retention,
       StateStore store,
       Engine engine,
@@ -113,6 +116,7 @@ public final class Group
     this.silenceNanos = silenceNanos;
     this.number = number;
     executor = new GroupExecutor(number, this, firstLoop, random);
+    claims = new ClaimRelay(executor, cluster, post, this::submit);
     demand = new GroupDemand(firstLoop.nanoTime());
     storeQueue = new StoreQueue(writers, executor);
     checkpoints =
@@ -136,6 +140,11 @@ public final class Group
 
   public void rememberLeaving(Members members) {
     leftTo = members;
+  }
+
+  @Override
+  public ClaimRelay claims() {
+    return claims;
   }
 
   public void ifHeld(Consumer<HostedReplica> action) {
@@ -350,6 +359,7 @@ public final class Group
       receiver = null;
     }
     snapshotSource.tick();
+    claims.tick();
   }
 
   @Override

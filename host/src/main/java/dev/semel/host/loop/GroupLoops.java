@@ -11,6 +11,8 @@ import dev.semel.host.snapshot.Snapshots;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.host.wire.ClaimMessage;
+import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
@@ -112,6 +114,7 @@ public final class GroupLoops {
               cluster,
               replicas,
               snapshots,
+              (to, group, message) -> post(frames, to, group, message),
               retention,
               ports.store(),
               engine,
@@ -151,8 +154,10 @@ public final class GroupLoops {
   private void admit(int group, GroupRequest request, Consumer<GroupReply> then) {
     Group local = groups[group];
     // For a group that another node leads, a redirect costs no more than a refusal and is more
-    // useful to the client.
-    if (request instanceof GroupRequest.Operation || !cluster.leadsHere(group)) {
+    // useful to the client. A claim is for an effect that is owed already.
+    if (request instanceof GroupRequest.Operation
+        || request instanceof GroupRequest.ClaimKey
+        || !cluster.leadsHere(group)) {
       local.submit(request, then);
       return;
     }
@@ -188,6 +193,22 @@ public final class GroupLoops {
             local.executor.moveTo(reader);
           }
         });
+  }
+
+  public void deliver(int group, int from, ClaimMessage message) {
+    on(group, local -> local.claims.onMessage(from, message));
+  }
+
+  private void post(FrameSender frames, int to, int group, ClaimMessage message) {
+    if (to == cluster.self.node()) {
+      deliver(group, to, message);
+    } else {
+      frames.send(
+          new Member(to, 0),
+          group % groupLoops.size(),
+          Envelope.Kind.CLAIM,
+          message.writeTo(Envelope.newFrame().varint(group)));
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.semel.host.membership.ReconfigurationCooldown;
 import dev.semel.host.membership.ReconfigurationPlanner;
 import dev.semel.host.port.HostListener;
 import dev.semel.host.port.HostPorts;
+import dev.semel.host.runtime.ClaimRelay;
 import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.ClusterHealth;
@@ -60,6 +61,8 @@ public final class HostedReplica {
 
   /** The group that holds the replica. */
   interface Owner {
+    ClaimRelay claims();
+
     void takeSnapshot(Member source, boolean urgent);
 
     /** Gives up this node's copy, which the group no longer needs. */
@@ -132,6 +135,7 @@ public final class HostedReplica {
             readers,
             executor,
             calls,
+            owner.claims(),
             room,
             this::archiveProgress);
     prewarmer =

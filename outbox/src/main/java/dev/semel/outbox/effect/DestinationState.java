@@ -1,5 +1,7 @@
 package dev.semel.outbox.effect;
 
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
 import dev.semel.format.DestinationField;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.DestinationRecord.Stuck;
@@ -12,6 +14,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -26,6 +29,8 @@ public final class DestinationState {
 
   private static final long VIEWS_AN_EPOCH = 1L << Integer.SIZE;
 
+  private static final String ACCOUNT = " (account ";
+
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final AddressState address;
@@ -38,6 +43,11 @@ public final class DestinationState {
   private DestinationChannel channel;
 
   private String lastError = "";
+  private Runnable onRollbackProved = () -> {};
+
+  // What keyScope last made, and of which account.
+  private String keyScope;
+  private long account;
 
   /** The end of the wait that the reply to each kind of control call has asked for, if any has. */
   private final Map<ControlCall, Long> controlDueNanos = new EnumMap<>(ControlCall.class);
@@ -53,6 +63,7 @@ public final class DestinationState {
     this.address = address;
     this.record = record;
     this.channel = channel;
+    this.keyScope = channel.address();
   }
 
   public DestinationRecord record() {
@@ -70,6 +81,41 @@ public final class DestinationState {
   /** What the node knows of the address that this group calls. */
   public AddressState address() {
     return address;
+  }
+
+  /**
+   * Where a key that is sent now is valid: the address, and a salted hash of the account. The hash
+   * is short, so that a copy of the log cannot confirm a guess at a strong secret.
+   */
+  public String keyScope() {
+    long present = channel.destination().account().getAsLong();
+    if (present != account) {
+      account = present;
+      keyScope = withAccount(channel.address());
+    }
+    return keyScope;
+  }
+
+  /**
+   * Binds an address of older data, which may be empty or lack the account, to the present ones.
+   */
+  public String bind(String address) {
+    String present = keyScope();
+    return address.isEmpty()
+        ? present
+        : account == 0 || address.contains(ACCOUNT) ? address : withAccount(address);
+  }
+
+  /** A last slash stays last. */
+  private String withAccount(String address) {
+    int hash =
+        Digests.sha256(new ByteWriter().int64(log.secret()).int64(account), new byte[0]).getInt();
+    return address.replaceFirst("/?$", ACCOUNT + HexFormat.of().toHexDigits(hash) + ")$0");
+  }
+
+  /** The account of the last {@link #keyScope}. */
+  public long account() {
+    return account;
   }
 
   public void update(DestinationRecord next) {
@@ -124,6 +170,21 @@ public final class DestinationState {
     hold(Hold.ALARM, why);
   }
 
+  public void whenRollbackIsProved(Runnable action) {
+    onRollbackProved = action;
+  }
+
+  /**
+   * Halts because the receiver knows of calls that this log lacks, and holds the other
+   * destinations.
+   */
+  public void haltForRollback(String why) {
+    if (!record.halted()) {
+      halt(why);
+      onRollbackProved.run();
+    }
+  }
+
   /** Logs a hold, unless one of its kind stands already. */
   public void hold(Hold hold, String why) {
     if (!holds().has(hold)) {
@@ -148,7 +209,11 @@ public final class DestinationState {
       case Result.StaleView stale -> onStaleView(stale.knownView());
       case Result.Alarm alarm -> {
         lastError = alarm.why();
-        halt(lastError);
+        if (alarm.provesRollback()) {
+          haltForRollback(lastError);
+        } else {
+          halt(lastError);
+        }
       }
     }
     return lastError;

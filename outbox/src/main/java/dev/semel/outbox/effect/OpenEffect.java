@@ -98,6 +98,7 @@ public final class OpenEffect {
   // These parts of the row never change. It is out of the cache when a call or a scan needs them.
   public final long commandId;
   public final boolean hasHandler;
+  public final boolean choosesKey;
   public final String path;
   public final byte[] body;
 
@@ -132,6 +133,9 @@ public final class OpenEffect {
   /** When its last call was made, or written to a third party, which the sender's thread notes. */
   public volatile long calledNanos;
 
+  /** Whether an operator has had it sent again since this primary loaded it. */
+  public boolean repeatedInThisView;
+
   public String detail = "";
 
   public Doubt doubt = Doubt.NONE;
@@ -155,6 +159,7 @@ public final class OpenEffect {
     this.op = op;
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
+    choosesKey = row.intent().hasChosenKey();
     path = row.intent().path();
     body = row.intent().body();
     if (row.progress() instanceof EffectProgress.Marked mark) {

@@ -64,6 +64,9 @@ public final class Scheduler {
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
 
+  /** Whether a due effect must go on waiting for an operator. */
+  private final Predicate<OpenEffect> isHeld;
+
   private long checkpointOp;
   private long trimDueNanos;
 
@@ -78,7 +81,8 @@ public final class Scheduler {
       BacklogTrials trials,
       ProgressLog progress,
       Acknowledgements acknowledgements,
-      Predicate<OpenEffect> askAbout) {
+      Predicate<OpenEffect> askAbout,
+      Predicate<OpenEffect> isHeld) {
     this.ports = ports;
     this.limits = limits;
     this.counters = counters;
@@ -93,6 +97,7 @@ public final class Scheduler {
     stuck = new SpilledEffects(trimDueNanos);
     outcomes = new SpilledEffects(trimDueNanos);
     this.askAbout = askAbout;
+    this.isHeld = isHeld;
     this.trials = trials;
     storedCommands =
         new StoredCommands(
@@ -203,6 +208,8 @@ public final class Scheduler {
       OpenEffect effect = byDueTime.removeFirst();
       if (effect.stage() == Stage.PARKED) {
         schedule(effect, PARKED_NANOS);
+      } else if (isHeld.test(effect)) {
+        schedule(effect, SECOND_NANOS);
       } else if (!waitsBehindStored(effect, nowNanos)) {
         resume(effect);
       } else if (!spill(effect, effect.isAnswered() ? outcomes : stuck, nowNanos)) {

@@ -46,6 +46,11 @@ public interface CallProtocol {
 
   EffectCall call(OpenEffect effect);
 
+  /** Whether {@link #judge} might take this result for a refusal only because it has no doubt. */
+  default boolean restsOnNoDoubt(OpenEffect effect, Result.OfSend result) {
+    return false;
+  }
+
   /** Judges a result with the effect's history, to which it adds any new doubt. */
   Verdict judge(OpenEffect effect, Result.OfSend result);
 

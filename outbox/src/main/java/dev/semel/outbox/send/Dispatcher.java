@@ -11,6 +11,7 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.MemoryShare;
@@ -72,10 +73,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final MemoryShare memory;
   private final EffectTable table;
   private final EndedCalls ended;
+  private final RestartCheck restartCheck;
   private final SpooledAnswers spooled;
   private final EffectCounts counts;
 
   private final ConcurrencyLimit concurrency;
+  private final ChosenKeys chosenKeys;
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
@@ -101,7 +104,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       ProgressLog progress,
       Scheduler scheduler,
       Acknowledgements acknowledgements,
-      EndedCalls ended) {
+      EndedCalls ended,
+      RestartCheck restartCheck) {
     this.progress = progress;
     this.scheduler = scheduler;
     this.acknowledgements = acknowledgements;
@@ -119,6 +123,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.memory = table.memory();
     this.table = table;
     this.ended = ended;
+    this.restartCheck = restartCheck;
+    this.chosenKeys = new ChosenKeys(ports, log, destinationState);
     this.counts = table.counts();
 
     this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
@@ -193,9 +199,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * The mark for an effect that is about to be emitted, if nothing would keep it waiting. The
    * caller must then pass the effect to {@link #awaitMark}.
    */
-  public EffectProgress.@Nullable Marked markAtOnce(long nowNanos) {
+  public EffectProgress.@Nullable Marked markAtOnce(long commandId, long nowNanos) {
     boolean free =
-        nowNanos - heldUntilNanos >= 0 && !isScarce() && !ready.hasFresh() && hasRoomForCall();
+        !restartCheck.covers(commandId)
+            && nowNanos - heldUntilNanos >= 0
+            && !isScarce()
+            && !ready.hasFresh()
+            && hasRoomForCall();
     return free && permits.tryAcquire(1, Priority.NEW_EFFECTS, nowNanos) ? protocol.mark() : null;
   }
 
@@ -230,12 +240,16 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return false;
     }
     OpenEffect effect = reserved ? ready.takePassing() : ready.take(scarce);
+    if (restartCheck.holds(effect)) {
+      scheduler.backOff(effect, 0);
+      return true;
+    }
     if (reserved) {
       concurrency.onReserved(effect, nowNanos);
     }
     EffectProgress logged = effect.row.progress();
     EffectProgress mark =
-        logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : protocol.mark();
+        logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : firstMark(effect);
     if (mark == null || mark.equals(logged)) {
       send(effect, nowNanos);
     } else {
@@ -243,6 +257,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       awaitMark(effect);
     }
     return true;
+  }
+
+  private EffectProgress.@Nullable Marked firstMark(OpenEffect effect) {
+    EffectProgress.Marked mark = protocol.mark();
+    return mark == null ? null : restartCheck.backdate(effect, mark);
   }
 
   private Priority priority(@Nullable OpenEffect passing, long nowNanos) {
@@ -275,6 +294,14 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     effect.reservedBytes = expectedBytes;
     memory.addActive(effect.bytes);
     memory.addAnswer(effect.reservedBytes);
+    if (effect.choosesKey) {
+      chosenKeys.beforeCall(effect, () -> call(effect), result -> accept(effect.sequence, result));
+    } else {
+      call(effect);
+    }
+  }
+
+  private void call(OpenEffect effect) {
     ports.sender().send(destinationState.channel(), protocol.call(effect), this);
   }
 
@@ -336,6 +363,14 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   @Override
   public void judge(OpenEffect effect, Result.OfSend result) {
+    if (effect.choosesKey && protocol.restsOnNoDoubt(effect, result)) {
+      chosenKeys.beforeRefusal(effect, () -> endCall(effect, result));
+    } else {
+      endCall(effect, result);
+    }
+  }
+
+  private void endCall(OpenEffect effect, Result.OfSend result) {
     inFlight--;
     concurrency.onCallEnded(effect);
     memory.addActive(-effect.bytes);

@@ -38,6 +38,7 @@ public final class FencedProtocol implements CallProtocol {
 
   private static final int FENCES_IN_FLIGHT = 4;
 
+  private final PrimaryLog primaryLog;
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final DestinationState destinationState;
@@ -67,6 +68,10 @@ public final class FencedProtocol implements CallProtocol {
   private boolean busy;
   private int fencesInFlight;
   private long fenceDueNanos;
+
+  /** A round that began after the receiver had rejected this view for a later one, or 0. */
+  private long roundAfterRejection;
+
   private long repliedNanos;
 
   public FencedProtocol(
@@ -79,6 +84,7 @@ public final class FencedProtocol implements CallProtocol {
       Sequences sequences,
       UnansweredCalls unanswered,
       Supplier<List<Range>> closedRanges) {
+    this.primaryLog = primaryLog;
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
@@ -152,6 +158,13 @@ public final class FencedProtocol implements CallProtocol {
     this.busy = busy;
     unanswered.forgetEnded(nowNanos);
     logTimeout(nowNanos);
+    // A later view of this log would have had a majority, which could not confirm this one now.
+    if (roundAfterRejection > 0 && primaryLog.confirmedRound() >= roundAfterRejection) {
+      roundAfterRejection = 0;
+      destinationState.haltForRollback(
+          "the receiver knows a later view than this group's log does; if no restored cluster has taken over, restore this one with --incomplete, or declare the destination under a new name");
+    }
+
     boolean unreachable = destinationState.address().isUnreachable(nowNanos);
     if (confirmed || unreachable) {
       lease.advance(!unreachable && !lacksLeases, nowNanos);
@@ -257,7 +270,8 @@ public final class FencedProtocol implements CallProtocol {
         saidClosed.removeLong(effect.sequence);
         // After a restore it is no surprise: the lost part of the log has closed the effect.
         if (!doubts.covers(effect.row.commandId())) {
-          destinationState.halt("the receiver says that an open effect is closed: " + effect);
+          destinationState.haltForRollback(
+              "the receiver says that an open effect is closed: " + effect);
         }
         return new Unknown(
             isUncertain.test(effect.sequence)
@@ -265,6 +279,7 @@ public final class FencedProtocol implements CallProtocol {
                 : "the receiver has closed it, and forgotten its outcome");
       }
       case Result.Failure failure -> {
+        noteIfRejected(failure);
         Result.Failed failed = failure instanceof Result.Failed each ? each : null;
         if (failed == null || failed.maybeTaken()) {
           mayBeWorkingOn(effect);
@@ -275,7 +290,7 @@ public final class FencedProtocol implements CallProtocol {
             true,
             failed == null ? 0 : failed.retryAfterMillis());
       }
-      case Result.Response _ ->
+      case Result.Response _, Result.Unclaimed _ ->
           throw new IllegalStateException("a receiver cannot cause " + result);
     }
   }
@@ -283,6 +298,15 @@ public final class FencedProtocol implements CallProtocol {
   @Override
   public boolean keepsAnswers() {
     return true;
+  }
+
+  private void noteIfRejected(Result.Failure failure) {
+    if (failure instanceof Result.StaleView(long knownView)
+        && knownView > destinationState.channel().view()
+        && roundAfterRejection == 0
+        && !destinationState.record().restore().isPending()) {
+      roundAfterRejection = primaryLog.requestRound();
+    }
   }
 
   private void mayBeWorkingOn(OpenEffect effect) {
@@ -300,6 +324,7 @@ public final class FencedProtocol implements CallProtocol {
       switch (result) {
         case Result.Fenced reply -> onFenced(reply, known, askedNanos);
         case Result.Failure failure -> {
+          noteIfRejected(failure);
           destinationState.onControlFailure(call, failure);
           reports.repeat();
           // Any other failure comes from a receiver that works, and will not soon be over.

@@ -16,6 +16,8 @@ import java.util.TreeMap;
  * the log has issued proves that the log went back.
  */
 final class RestoreCheck {
+  private static final String UNKNOWN_EFFECTS =
+      "the receiver has taken effects that this group does not know of";
 
   /**
    * What was known when a control call began. What is learnt while the call is under way may be
@@ -153,7 +155,10 @@ final class RestoreCheck {
   /** Halts the destination if the reply shows a loss. Returns whether a lease may rest on it. */
   boolean check(Result.Fenced reply, Known known) {
     String alarm = alarm(reply, known);
-    if (!alarm.isEmpty()) {
+    if (alarm.startsWith(UNKNOWN_EFFECTS)) {
+      destinationState.haltForRollback(alarm);
+      return false;
+    } else if (!alarm.isEmpty()) {
       destinationState.halt(alarm);
       return false;
     }
@@ -183,7 +188,8 @@ final class RestoreCheck {
     if (!store.isEmpty() && !store.equals(reply.store())) {
       return Result.Alarm.OTHER_STORE.why();
     } else if (shown > sequences.issued() && !destinationState.record().mayLackSequences()) {
-      return "the receiver has taken effects that this group does not know of, up to sequence "
+      return UNKNOWN_EFFECTS
+          + ", up to sequence "
           + shown
           + (destinationState.record().isRetired()
               ? "; the archive was incomplete, so restore this cluster again with --incomplete"

@@ -12,6 +12,7 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.GroupClock;
@@ -54,7 +55,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private final Destination destination;
 
   private final UnansweredCalls unanswered;
-  private final long earlierCallsEndNanos;
+  private final FormerPrimaries formerPrimaries;
 
   /** A confirmation round, and the times at which it was asked for. */
   private record Round(long number, long nanos, long wallMillis) {}
@@ -69,7 +70,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
       PrimaryPorts ports,
       GroupClock clock,
       DestinationState destinationState,
-      UnansweredCalls unanswered) {
+      UnansweredCalls unanswered,
+      FormerPrimaries formerPrimaries) {
     this.unanswered = unanswered;
     this.ports = ports;
     this.primaryLog = primaryLog;
@@ -79,20 +81,20 @@ public final class ThirdPartyProtocol implements CallProtocol {
     DestinationChannel channel = destinationState.channel();
     this.destination = channel.destination();
 
-    this.earlierCallsEndNanos =
-        ports.nanos() + Lease.outlastNanos(destinationState.record().leaseMillis());
+    this.formerPrimaries = formerPrimaries;
   }
 
   @Override
   public void advance(boolean busy, long nowNanos) {
     unanswered.forgetEnded(nowNanos);
+    formerPrimaries.advance(busy, nowNanos);
     long leaseMillis = SEND_WINDOW_MILLIS + destination.timeout().toMillis();
     long loggedMillis = destinationState.record().leaseMillis();
     if (leaseMillis > loggedMillis
         || (leaseMillis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
       destinationState.update(destinationState.record().withLease(leaseMillis));
     }
-    String address = destinationState.channel().address();
+    String address = destinationState.keyScope();
     if (!address.equals(destinationState.record().calls().address())) {
       destinationState.update(destinationState.record().withAddress(address));
     }
@@ -107,7 +109,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public boolean haveEarlierCallsEnded(long nowNanos) {
-    return nowNanos - earlierCallsEndNanos >= 0;
+    return formerPrimaries.haveCallsEnded(nowNanos);
   }
 
   @Override
@@ -118,7 +120,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public EffectProgress.Marked mark() {
     long lifetimeMillis = destination.keyLifetime().toMillis();
-    String address = destinationState.channel().address();
+    String address = destinationState.keyScope();
     return new EffectProgress.Marked(
         ports.wallMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
   }
@@ -131,9 +133,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
-    if (!mark.address().isEmpty()
-        && !isSameService(mark.address(), destinationState.channel().address())) {
-      return "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
+    if (!isInScope(mark)) {
+      return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))
+          ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
+          : "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
     }
     return keyMillisLeft(mark) > 0
         ? null
@@ -144,12 +147,14 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public EffectCall call(OpenEffect effect) {
     long madeNanos = ports.nanos();
     long madeWallMillis = ports.wallMillis();
-    long keyMillis = keyMillisLeft(markOf(effect));
+    long keyMillis = isInScope(markOf(effect)) ? keyMillisLeft(markOf(effect)) : 0;
+    long account = destinationState.account();
     effect.calledNanos = madeNanos;
     Deadline deadline =
         () -> {
           effect.calledNanos = ports.nanos();
           return !isConfirmedWithin(SEND_WINDOW_MILLIS)
+              || destination.account().getAsLong() != account
               || millisSince(madeNanos, madeWallMillis) >= keyMillis;
         };
     Intent intent = effect.row.intent();
@@ -166,11 +171,21 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public Verdict judge(OpenEffect effect, Result.OfSend result) {
     return switch (result) {
       case Result.Response response -> judgeResponse(effect, response);
+      case Result.Unclaimed(String why, boolean taken) ->
+          taken ? new Unknown(why) : new Again(why, false, 0);
       case Result.Failed failed when failed.maybeTaken() ->
           doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
       case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
       default -> throw new IllegalStateException("a third party cannot cause " + result);
     };
+  }
+
+  @Override
+  public boolean restsOnNoDoubt(OpenEffect effect, Result.OfSend result) {
+    return !effect.isInDoubt()
+        && result instanceof Result.Response response
+        && destination.replies().read(effect.path, response).meaning()
+            == ReplyRules.Meaning.REFUSED;
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
@@ -267,6 +282,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private static boolean isSameService(String one, String other) {
     return one.equals(other) || one.equals(other + "/") || other.equals(one + "/");
+  }
+
+  private boolean isInScope(EffectProgress.Marked mark) {
+    return isSameService(mark.address(), destinationState.keyScope());
   }
 
   private static EffectProgress.Marked markOf(OpenEffect effect) {

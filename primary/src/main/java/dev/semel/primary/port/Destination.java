@@ -3,6 +3,7 @@ package dev.semel.primary.port;
 import dev.semel.format.DestinationKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * An outside service, as this node's configuration declares it. Each group gives the name a number
@@ -17,6 +18,9 @@ import java.util.List;
  * @param timeout how long one attempt may wait for its response
  * @param addresses where a third party's keys are valid; group g uses the one at g modulo their
  *     number
+ * @param account gives, on any thread, a hash of what selects the account at a service that takes
+ *     keys; or 0 if nothing does. It changes when a secret file does, and must not be logged
+ *     unsalted.
  * @param replies what a third party's responses mean
  */
 public record Destination(
@@ -29,6 +33,7 @@ public record Destination(
     long backlogQuota,
     Duration timeout,
     List<String> addresses,
+    LongSupplier account,
     ReplyRules replies) {
   public static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
@@ -70,6 +75,7 @@ public record Destination(
         1_000_000,
         timeout,
         List.of(name),
+        () -> 0,
         ReplyRules.HTTP_STATUS);
   }
 
@@ -105,6 +111,7 @@ public record Destination(
         backlogQuota,
         timeout,
         addresses,
+        account,
         replies);
   }
 
@@ -128,6 +135,21 @@ public record Destination(
     return with(concurrency, callsPerSecond, backlogQuota, timeout, others, replies);
   }
 
+  public Destination withAccount(LongSupplier hash) {
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        keyLength,
+        concurrency,
+        callsPerSecond,
+        backlogQuota,
+        timeout,
+        addresses,
+        hash,
+        replies);
+  }
+
   public Destination withReplies(ReplyRules rules) {
     return with(concurrency, callsPerSecond, backlogQuota, timeout, addresses, rules);
   }
@@ -135,7 +157,7 @@ public record Destination(
   private Destination with(
       int calls, double rate, long quota, Duration limit, List<String> urls, ReplyRules rules) {
     return new Destination(
-        name, kind, keyLifetime, keyLength, calls, rate, quota, limit, urls, rules);
+        name, kind, keyLifetime, keyLength, calls, rate, quota, limit, urls, account, rules);
   }
 
   private static void require(String name, boolean holds, String rule) {

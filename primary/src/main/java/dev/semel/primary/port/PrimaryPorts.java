@@ -1,5 +1,7 @@
 package dev.semel.primary.port;
 
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,12 @@ public interface PrimaryPorts {
   long loggedBytes();
 
   Sender sender();
+
+  /**
+   * Asks the group that keeps a key's claim, wherever that group is. {@code then} runs once, later,
+   * on the loop. Within a few seconds it gets a failure, if nothing else has come.
+   */
+  void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then);
 
   default ArchiveProgress archive() {
     return ArchiveProgress.NONE;

@@ -22,6 +22,13 @@ public sealed interface Result {
   /** A fenced receiver's final answer, in a reply that echoed the effect's ID. */
   record Accepted(ServiceAnswer answer, boolean duplicate) implements OfSend {}
 
+  /**
+   * The call was not made, because its chosen key could not be claimed.
+   *
+   * @param taken whether the key belongs to a different call, so that trying again would not help
+   */
+  record Unclaimed(String why, boolean taken) implements OfSend {}
+
   /** The service has taken the effect and has no answer yet. */
   record InProgress() implements OfSend {}
 
@@ -90,8 +97,17 @@ public sealed interface Result {
   /** The receiver knows a later view of this group. */
   record StaleView(long knownView) implements Failure {}
 
-  /** The receiver's store does not belong with this log: it is another, or has been restored. */
-  record Alarm(String why) implements Failure {
+  /**
+   * The receiver's store does not belong with this log: it is another, or one of the two has gone
+   * back.
+   *
+   * @param provesRollback whether it is the log that has
+   */
+  record Alarm(String why, boolean provesRollback) implements Failure {
+    public Alarm(String why) {
+      this(why, false);
+    }
+
     /** A fence or a call may be the first to find this, and an operator clears alarms by text. */
     public static final Alarm OTHER_STORE =
         new Alarm("the receiver's store is not the one that this group first met");

@@ -67,6 +67,22 @@ public sealed interface GroupReply {
   /** The bars that an operation listed or changed. */
   record BarList(List<BarReport> bars) implements GroupReply {}
 
+  /**
+   * How a claim to a chosen key stands, now committed.
+   *
+   * @param first the ID of the effect that claimed the key first
+   */
+  record Claimed(Standing standing, String first) implements GroupReply {
+    /** Which other effects have claimed the key. */
+    public enum Standing {
+      SOLE,
+      /** Another effect makes the very same call with it. */
+      SHARED,
+      /** It belongs to a different call. */
+      TAKEN
+    }
+  }
+
   /** This node does not lead the group, and did nothing. {@code node} may, unless it is unknown. */
   record NotPrimary(int node) implements GroupReply {
     public static final int UNKNOWN = -1;

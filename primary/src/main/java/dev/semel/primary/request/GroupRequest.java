@@ -4,6 +4,7 @@ import dev.semel.format.EffectId;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Something asked of one group's primary. Any of these may end in a {@link GroupReply.Failure}. */
@@ -24,6 +25,21 @@ public sealed interface GroupRequest {
   /** Answered by {@link GroupReply.Done}. The parameters are those of the URL's query string. */
   record Query(String app, String key, String name, Map<String, String> parameters)
       implements GroupRequest {}
+
+  /**
+   * Another group is about to send a key that a handler chose. Answered by {@link
+   * GroupReply.Claimed}.
+   *
+   * @param key a hash of the key and its provider, which picks the group that is asked
+   * @param call a hash of the call's address, path and body
+   * @param effect the ID of the effect that makes the call
+   * @param seconds for how long the provider may remember the key
+   */
+  record ClaimKey(UUID key, long call, String effect, long seconds) implements GroupRequest {
+    public int groupAmong(int groups) {
+      return Math.floorMod(key.getLeastSignificantBits(), groups);
+    }
+  }
 
   /** What only an operator may ask. Answered by {@link GroupReply.Effects}. */
   sealed interface Operation extends GroupRequest {}

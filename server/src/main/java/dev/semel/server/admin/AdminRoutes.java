@@ -109,7 +109,10 @@ public final class AdminRoutes {
           Problem.CONFLICT.response(what + " has changed meanwhile; try again");
       case GroupReply.Failure failure ->
           Problem.NO_MAJORITY.response(failure.detail() + "; try again", failure.maybeApplied());
-      case GroupReply.NotPrimary _, GroupReply.Effects _, GroupReply.BarList _ ->
+      case GroupReply.NotPrimary _,
+          GroupReply.Effects _,
+          GroupReply.Claimed _,
+          GroupReply.BarList _ ->
           Problem.NOT_PRIMARY.response("this node does not lead the map's group; try again");
     };
   }

@@ -42,6 +42,11 @@ public final class DestinationSettings {
   /** The header that carries the idempotency key, for that kind alone. */
   final @Nullable AsciiString keyHeader;
 
+  /**
+   * The operator's name for the account whose keys are meant, or empty if credentials stand for it.
+   */
+  final String account;
+
   /** Values as written, with their references to secrets. */
   final Map<AsciiString, String> headers;
 
@@ -88,6 +93,7 @@ public final class DestinationSettings {
             : AsciiString.cached(provider.contentType());
     keyHeader =
         declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table, provider) : null;
+    account = keyHeader != null && table.has("account") ? table.scalar("account").strip() : "";
     headers = headers(table.table("headers"), keyHeader);
     probePath =
         declared.kind() == DestinationKind.AT_MOST_ONCE && table.has("probe-path")

@@ -44,7 +44,7 @@ public final class Destinations implements AutoCloseable {
 
   /** What the engine needs to know of them. */
   public List<Destination> declared() {
-    return endpoints.stream().map(endpoint -> endpoint.settings.destination).toList();
+    return endpoints.stream().map(Endpoint::declared).toList();
   }
 
   /** One sentence for each destination whose calls could be read or forged on the network. */

@@ -5,9 +5,13 @@ import dev.semel.format.ServiceAnswer;
 import dev.semel.http.Headers;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
+import dev.semel.primary.port.Destination;
 import dev.semel.server.settings.BadSetting;
 import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One destination as a running node sees it: its settings, with their secrets read. */
@@ -29,10 +33,24 @@ final class Endpoint {
   private final Secrets secrets;
   private volatile Headers headers;
 
+  /** Written before {@link #headers}, so no call takes new credentials for the old account's. */
+  private volatile long account;
+
+  /** The client certificate as it was when the node started, or empty. */
+  private final String certificate;
+
   Endpoint(DestinationSettings settings, Secrets secrets) {
     this.settings = settings;
     this.secrets = secrets;
+    certificate = readCertificate();
     headers = resolveHeaders();
+  }
+
+  /** What the engine needs to know of it. */
+  Destination declared() {
+    return settings.keyHeader == null
+        ? settings.destination
+        : settings.destination.withAccount(() -> account);
   }
 
   /** The most that is read of the reply to an effect, before and after it is decoded. */
@@ -83,15 +101,31 @@ final class Endpoint {
 
   private Headers resolveHeaders() {
     Headers resolved = new Headers();
+    List<String> credentials = new ArrayList<>(List.of(certificate));
     settings.headers.forEach(
         (name, template) -> {
           try {
-            resolved.add(name, HeaderSettings.value(secrets.expand(template)));
+            AsciiString value = HeaderSettings.value(secrets.expand(template));
+            resolved.add(name, value);
+            if (KeyScope.isCredential(name, template)) {
+              credentials.add(name + ": " + value);
+            }
           } catch (IllegalArgumentException e) {
             throw bad("headers." + name, e);
           }
         });
+    account =
+        KeyScope.account(settings.account.isEmpty() ? credentials : List.of(settings.account));
     return resolved;
+  }
+
+  private String readCertificate() {
+    Path file = settings.tls.certificate();
+    try {
+      return file == null || settings.keyHeader == null ? "" : Secrets.read(file);
+    } catch (IllegalArgumentException e) {
+      throw bad("tls", e);
+    }
   }
 
   private BadSetting bad(String setting, IllegalArgumentException cause) {

@@ -76,7 +76,8 @@ final class FencedMessages {
       case "closed" -> new Result.Closed();
       case "lease-expired" -> new Result.LeaseExpired();
       case "different-body" ->
-          new Result.Alarm("the receiver holds another body for effect " + idPrefix + sequence);
+          new Result.Alarm(
+              "the receiver holds another body for effect " + idPrefix + sequence, true);
       default -> failure(result, response);
     };
   }

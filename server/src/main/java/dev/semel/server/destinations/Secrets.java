@@ -36,7 +36,7 @@ public record Secrets(Path folder, Map<String, String> environment) {
     return secret.strip();
   }
 
-  private static String read(Path file) {
+  static String read(Path file) {
     try {
       return TextFile.read(file);
     } catch (IOException e) {

@@ -20,6 +20,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DestinationSettingsTest {
   @TempDir Path folder;
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"true | account='shop'", "false | http='1.1'"})
+  void aReplacedTokenIsAnotherAccountUnlessTheAccountIsNamed(boolean same, String setting)
+      throws IOException {
+    String settings =
+        "kind='idempotency-key'; url='http://localhost'; key-lifetime='1h'; provider='http-status'; headers.x-login='${file:token}'; "
+            + setting;
+    Files.writeString(folder.resolve("token"), "first");
+    long before = configure(settings).declared().getFirst().account().getAsLong();
+    Files.writeString(folder.resolve("token"), "second");
+
+    assertThat(configure(settings).declared().getFirst().account().getAsLong() == before)
+        .isEqualTo(same);
+  }
+
   @Test
   void limitsReachTheEngine() throws IOException {
     Destinations destinations =
@@ -27,10 +45,12 @@ class DestinationSettingsTest {
             "kind='idempotency-key'; url='http://localhost'; key-lifetime='60m'; concurrency=3;"
                 + " calls-per-second=25; backlog-quota=900; timeout='7s'; provider='http-status'; key-length=40");
 
-    assertThat(destinations.declared())
+    List<Destination> declared = destinations.declared();
+    assertThat(declared)
         .containsExactly(
             Destination.of("service", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
                 .withKeyLength(40)
+                .withAccount(declared.getFirst().account())
                 .withConcurrency(3)
                 .withCallsPerSecond(25)
                 .withBacklogQuota(900)

@@ -30,6 +30,7 @@ import dev.semel.simulator.check.OperatorWaits;
 import dev.semel.simulator.check.OutcomesOnce;
 import dev.semel.simulator.check.PromptRefusal;
 import dev.semel.simulator.check.Rejoining;
+import dev.semel.simulator.check.RestartHolds;
 import dev.semel.simulator.check.RestoreNoticed;
 import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TrueOutcomes;
@@ -124,6 +125,7 @@ public final class Simulation {
             new NothingSentAgain(),
             new OldViewsRejected(world, logs),
             new NothingInvented(),
+            new RestartHolds(cluster),
             new Idempotency(world, shape.limits().idempotencyRetention().toNanos()),
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),
@@ -196,6 +198,7 @@ public final class Simulation {
 
     if (world.prng().nextBoolean()) {
       nemesis.beginPermanentFaults();
+      operator.onNodesGone();
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     }

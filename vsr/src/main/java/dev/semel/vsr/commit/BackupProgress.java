@@ -33,6 +33,7 @@ final class BackupProgress {
 
   private long echoedRound;
   private long heardNanos;
+  private boolean answered;
 
   /** When the backup last took an entry, or had none that it could be expected to take. */
   private long progressNanos;
@@ -137,7 +138,13 @@ final class BackupProgress {
     return state.now() - progressNanos > ReplicaTimeouts.STALL_NANOS;
   }
 
+  /** Whether the backup has shown that it is in this view. */
+  boolean hasAnswered() {
+    return answered;
+  }
+
   void onPrepareOk(PrepareOk ok) {
+    answered = true;
     heardNanos = state.now();
     progressNanos = ok.op() > acknowledgedOp ? heardNanos : progressNanos;
     acknowledgedOp = Math.max(acknowledgedOp, ok.op());
@@ -149,6 +156,7 @@ final class BackupProgress {
 
   /** Returns whether the stream was rewound, in which case it goes on in {@code nextRound}. */
   boolean onNack(PrepareNack nack, long nextRound) {
+    answered = true;
     if (nack.round() < resumedRound) {
       return false;
     }

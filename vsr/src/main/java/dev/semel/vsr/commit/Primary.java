@@ -83,8 +83,8 @@ public final class Primary implements Role, PrimaryLog {
   /** Whether nothing commits because this primary's entries do not reach its backups. */
   private boolean stalled;
 
-  /** {@code afterRestarts} if the log was chosen among restarted disks, with a member absent. */
-  public Primary(ReplicaState state, boolean afterRestarts) {
+  /** {@code viewStart} is an {@link Entry#viewStartBody}. */
+  public Primary(ReplicaState state, byte[] viewStart) {
     check(state.isViewDurable(), "a view is durable before it is led");
     this.state = state;
     view = state.view();
@@ -101,7 +101,7 @@ public final class Primary implements Role, PrimaryLog {
         backups.add(new BackupProgress(state, member, log.lastOp()));
       }
     }
-    viewStartOp = log.append(view, Entry.Kind.VIEW_START, Entry.viewStartBody(afterRestarts));
+    viewStartOp = log.append(view, Entry.Kind.VIEW_START, viewStart);
     requestRound();
   }
 
@@ -142,6 +142,17 @@ public final class Primary implements Role, PrimaryLog {
   @Override
   public long confirmedRound() {
     return confirmedRound;
+  }
+
+  @Override
+  public Member self() {
+    return state.self;
+  }
+
+  @Override
+  public boolean isSilent(Member member) {
+    BackupProgress progress = progressOf(member);
+    return progress != null && !progress.hasAnswered();
   }
 
   @Override

@@ -24,7 +24,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
   public enum Kind {
     /** A batch of the engine's decisions, opaque to replication. */
     DECISIONS,
-    /** The first entry of each view: empty, unless the view may have lost a commit. */
+    /** The first entry of each view: empty, unless restarted replicas began the view. */
     VIEW_START,
     /** The members of the next epoch. */
     RECONFIGURATION
@@ -37,6 +37,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
 
   private static final byte FOLLOWS_RESTORE = 1;
   private static final byte FOLLOWS_RESTARTS = 2;
+  private static final byte FOLLOWS_FULL_RESTART = 4;
 
   /** An entry with no hash. */
   public Entry(long op, long view, long previousView, Kind kind, byte[] body) {
@@ -70,9 +71,19 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
    * The body of a view's first entry.
    *
    * @param afterRestarts restarted replicas began the view without hearing from every member
+   * @param allRestarted see {@link #followsFullRestart}
    */
-  public static byte[] viewStartBody(boolean afterRestarts) {
-    return afterRestarts ? new byte[] {FOLLOWS_RESTARTS} : new byte[0];
+  public static byte[] viewStartBody(boolean afterRestarts, boolean allRestarted) {
+    int flags = (afterRestarts ? FOLLOWS_RESTARTS : 0) | (allRestarted ? FOLLOWS_FULL_RESTART : 0);
+    return flags == 0 ? new byte[0] : new byte[] {(byte) flags};
+  }
+
+  /**
+   * Whether this entry starts a view that only restarted replicas began. None of them can tell a
+   * power cut from snapshots of all their disks that were put back.
+   */
+  public boolean followsFullRestart() {
+    return kind == Kind.VIEW_START && body.length > 0 && (body[0] & FOLLOWS_FULL_RESTART) != 0;
   }
 
   /**
@@ -96,7 +107,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
    * among copied or restarted disks.
    */
   public boolean isRiskyViewStart() {
-    return kind == Kind.VIEW_START && body.length > 0;
+    return kind == Kind.VIEW_START && body.length > 0 && body[0] != FOLLOWS_FULL_RESTART;
   }
 
   public void writeTo(ByteWriter out) {

@@ -1,5 +1,7 @@
 package dev.semel.vsr.port;
 
+import dev.semel.vsr.log.Member;
+
 /**
  * A primary's access to its group's log during one view. The host gets it once the view-start entry
  * has committed, and with that entry all earlier ones.
@@ -30,4 +32,9 @@ public interface PrimaryLog {
 
   /** Whether a majority has answered lately. Without one, refuse clients and send no effects. */
   boolean inContact();
+
+  Member self();
+
+  /** Whether this is another member, and has yet to answer in this view. It may then be paused. */
+  boolean isSilent(Member member);
 }

@@ -141,6 +141,10 @@ public final class NewPrimary {
             best.getValue().hashes().getLast());
   }
 
+  public boolean hasOnlyRestartedReports() {
+    return reportsWithoutRestart() == 0;
+  }
+
   /** Whether an old disk among the reports could hide an entry that an absent member holds. */
   public boolean restsOnRestartedDisks() {
     return reports.size() < state.members().size()

@@ -26,6 +26,7 @@ import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.server.apps.Applications;
+import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -319,6 +320,16 @@ final class PrimaryCost {
     }
 
     @Override
+    public Member self() {
+      return new Member(1, 1);
+    }
+
+    @Override
+    public boolean isSilent(Member member) {
+      return false;
+    }
+
+    @Override
     public boolean inContact() {
       return true;
     }
@@ -371,6 +382,11 @@ final class PrimaryCost {
     @Override
     public SpoolFile newSpoolFile() {
       throw new UnsupportedOperationException("every answer here is small");
+    }
+
+    @Override
+    public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
+      throw new UnsupportedOperationException("Larkfield chooses no keys");
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Resolution;
+import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
@@ -41,6 +42,8 @@ public final class TrueOutcomes implements Checker {
   /** The intents that have no handler, and that no operator has seen refused or has resolved. */
   private final Set<Integer> unheard = new TreeSet<>();
 
+  private final Map<String, Long> usedNanosByKey = new HashMap<>();
+
   public TrueOutcomes(World world) {
     this.world = world;
   }
@@ -50,12 +53,19 @@ public final class TrueOutcomes implements Checker {
     actions.observe(event);
     switch (event) {
       case Event.Written(ObservedCall call, String key) -> {
+        String chosen = EmittedEffect.chosenKey(call.provider(), call.intent());
+        Long usedNanos = usedNanosByKey.put(key, world.now());
+        if (chosen != null
+            && usedNanos != null
+            && world.now() - usedNanos > FakeServices.KEY_LIFETIME.toNanos()) {
+          intentsByKey.remove(key); // The provider has forgotten it.
+        }
         int first = intentsByKey.computeIfAbsent(key, _ -> call.intent());
         if (first != call.intent()) {
           throw new Violation("P8 a key serves one action", event + " after intent " + first);
         }
-        String chosen = EmittedEffect.chosenKey(call.provider(), call.intent());
-        if (chosen != null && !chosen.equals(key)) {
+
+        if (chosen != null && !key.endsWith(" " + chosen)) {
           throw new Violation("a call has the key that its handler chose", event.toString());
         } else if (chosen != null) {
           world.reached(Rare.CHOSEN_KEY_SENT);

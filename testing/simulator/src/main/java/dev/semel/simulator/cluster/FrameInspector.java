@@ -2,6 +2,7 @@ package dev.semel.simulator.cluster;
 
 import dev.semel.base.ByteReader;
 import dev.semel.host.wire.ArchiveNews;
+import dev.semel.host.wire.ClaimMessage;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.host.wire.SnapshotMessage;
@@ -32,6 +33,7 @@ public final class FrameInspector {
             case ARCHIVE -> new Part(-1, ArchiveNews.readFrom(in));
             case HEARTBEAT -> new Part(-1, Heartbeat.readFrom(in));
             case REPLICATION -> new Part(in.varint32(), MessageCodec.read(in));
+            case CLAIM -> new Part(in.varint32(), ClaimMessage.readFrom(in));
             case SNAPSHOT -> new Part(in.varint32(), SnapshotMessage.readFrom(in));
           });
     }

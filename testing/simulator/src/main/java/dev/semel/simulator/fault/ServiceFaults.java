@@ -50,6 +50,7 @@ final class ServiceFaults {
         new Fault("make a gateway impatient", _ -> forThirdParty(this::makeGatewayImpatient)),
         new Fault("leave a service to the old primary", this::leaveTo),
         new Fault("pause with calls queued", this::pauseWithCallsQueued),
+        new Fault("pause just before a write", this::pauseBeforeAWrite),
         new Fault("fill the disks in an outage", _ -> fillDisksBehindABacklog()),
         new Fault("restart a service", _ -> services.restart(provider())),
         new Fault("restore a receiver", _ -> forOne(this::mayRestore, this::restore)),
@@ -57,6 +58,7 @@ final class ServiceFaults {
             "restore a receiver to before a late effect",
             _ -> forOne(this::mayRestore, this::loseALateEffect)),
         new Fault("change an address", victim -> forThirdParty(each -> move(each, victim))),
+        new Fault("change the account", _ -> changeAccount()),
         new Fault("misname a destination", this::misname),
         new Fault("overload", this::overload));
   }
@@ -180,6 +182,23 @@ final class ServiceFaults {
         });
   }
 
+  /** The call is written when the node wakes, long after its deadline. */
+  private void pauseBeforeAWrite(Machine victim) {
+    long leadNanos = prng.millis(200, 400);
+    long nanos = prng.millis(4_000, 8_000);
+    services.beforeNextWrite(
+        victim.node(),
+        () -> {
+          NodeProcess process = victim.process();
+          if (process != null && context.mayHarm(victim)) {
+            process.pause(nanos);
+            context.after(nanos, () -> {});
+          }
+        });
+    burstBefore(leadNanos);
+    context.after(leadNanos, () -> services.takeBeforeWrite(victim.node()));
+  }
+
   /**
    * Sends a burst of requests just before that time, so that a fault then finds calls in flight
    * even under a light load.
@@ -203,6 +222,15 @@ final class ServiceFaults {
     restored.add(provider);
     clients.burst(prng.between(10, 40));
     context.after(prng.millis(2_000, 3_000), services.loseALateEffect(provider));
+  }
+
+  private void changeAccount() {
+    long nanos = prng.millis(200, 600);
+    impose(
+        new ServiceTrouble(Provider.CARDS, ServiceTrouble.ANY_NODE, CallFault.LOST_REPLY, 0.5),
+        nanos);
+    burstBefore(nanos);
+    context.after(nanos, services.configuration()::changeAccount);
   }
 
   /** Only the nodes that restart learn the new address. */

@@ -49,7 +49,9 @@ record OrderApp(Catalogues catalogues, List<Order> orders) implements Applicatio
       byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
       Effect effect = Effect.call(call.provider().destination(), call.path(), body);
       String key = EmittedEffect.chosenKey(call.provider(), call.number());
-      transaction.emit((key == null ? effect : effect.withIdempotencyKey(key)).then(OUTCOMES, ""));
+      transaction.emit(
+          (key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number()))
+              .then(OUTCOMES, ""));
     }
     return outcomes;
   }

@@ -16,11 +16,17 @@ public final class Configuration {
   }
 
   private final Map<Provider, Integer> moves = new EnumMap<>(Provider.class);
+  private long account = 1;
   private final Map<Provider, NameError> nameErrors = new EnumMap<>(Provider.class);
 
   /** Gives a third party a new address, which knows none of the old one's keys. */
   public void move(Provider provider) {
     moves.merge(provider, 1, Integer::sum);
+  }
+
+  /** Gives every node, as it runs, the credentials of an account that knows none of the keys. */
+  public void changeAccount() {
+    account++;
   }
 
   public void make(Provider provider, NameError nameError) {
@@ -56,6 +62,7 @@ public final class Configuration {
             usual.backlogQuota(),
             usual.timeout(),
             List.of(usual.name() + "-" + moves.getOrDefault(provider, 0)),
+            provider == Provider.CARDS ? () -> account : usual.account(),
             usual.replies()));
   }
 }

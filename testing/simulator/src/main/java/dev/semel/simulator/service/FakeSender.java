@@ -10,6 +10,7 @@ import dev.semel.primary.port.Sender;
 import dev.semel.primary.port.SpoolFile;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
+import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
@@ -65,14 +66,31 @@ final class FakeSender implements Sender {
 
   private void writeToThirdParty(
       DestinationChannel channel,
-      dev.semel.simulator.history.ObservedCall call,
+      ObservedCall call,
       EffectCall.ThirdParty sent,
       Exchange<Result.OfSend> exchange) {
     if (sent.deadline().hasPassed()) {
       world.reached(Rare.DEADLINE_PASSED);
       exchange.fail(0, "its deadline passed before it was written", /* maybeTaken= */ false);
-    } else if (exchange.leaves()) {
-      history.record(new Event.Written(call, sent.idempotencyKey()));
+      return;
+    }
+    // A keyed call that is held up for longer than its key lives is beyond the promise.
+    Runnable pause = call.provider() == Provider.SMS ? services.takeBeforeWrite(node) : null;
+    if (pause == null) {
+      write(channel, call, sent, exchange);
+    } else {
+      pause.run();
+      loop.execute(() -> write(channel, call, sent, exchange));
+    }
+  }
+
+  private void write(
+      DestinationChannel channel,
+      ObservedCall call,
+      EffectCall.ThirdParty sent,
+      Exchange<Result.OfSend> exchange) {
+    if (exchange.leaves()) {
+      history.record(new Event.Written(call, channel.address() + " " + sent.idempotencyKey()));
       Runnable end = services.ledger().begin(call);
       Predicate<CallFault> suffers = exchange::suffers;
       Consumer<Result.Response> reply =
@@ -81,15 +99,14 @@ final class FakeSender implements Sender {
             exchange.reply(response);
           };
       ThirdParty service = services.thirdParty(call.provider());
+      String key = channel.destination().account().getAsLong() + " " + sent.idempotencyKey();
       long travelNanos = exchange.travelNanos();
       if (exchange.suffers(CallFault.GATEWAY_GIVES_UP)) {
         world.reached(Rare.GATEWAY_GAVE_UP);
         exchange.reply(Responses.page(prng.oneOf(408, 499, 504)));
         travelNanos = Math.max(travelNanos, prng.millis(100, 250));
       }
-      world.after(
-          travelNanos,
-          () -> service.onEffect(channel, call, sent.idempotencyKey(), suffers, reply));
+      world.after(travelNanos, () -> service.onEffect(channel, call, key, suffers, reply));
     }
   }
 

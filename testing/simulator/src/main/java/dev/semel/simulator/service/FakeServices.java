@@ -11,16 +11,18 @@ import dev.semel.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The outside services, and the faults on the routes from the nodes to them. */
 public final class FakeServices {
   /** How long the service that takes idempotency keys remembers one. */
-  static final Duration KEY_LIFETIME = Duration.ofSeconds(3);
+  public static final Duration KEY_LIFETIME = Duration.ofSeconds(3);
 
   public static final Duration TIMEOUT = Duration.ofMillis(500);
 
@@ -32,6 +34,7 @@ public final class FakeServices {
   private final Map<Provider, FencedService> receivers = new EnumMap<>(Provider.class);
   private final Map<Provider, ThirdParty> thirdParties = new EnumMap<>(Provider.class);
   private final List<ServiceTrouble> troubles = new ArrayList<>();
+  private final Map<Integer, Runnable> beforeWrite = new HashMap<>();
   private int calls;
 
   public FakeServices(World world, History history, Catalogues catalogues) {
@@ -82,6 +85,15 @@ public final class FakeServices {
   /** Whether a provider is a receiver that knows leases and the checks for a restore. */
   public boolean hasClock(Provider provider) {
     return provider.isFenced() && receiver(provider).hasClock();
+  }
+
+  /** Runs once, between the node's last look at the clocks and its next at-most-once call. */
+  public void beforeNextWrite(int node, Runnable action) {
+    beforeWrite.put(node, action);
+  }
+
+  public @Nullable Runnable takeBeforeWrite(int node) {
+    return beforeWrite.remove(node);
   }
 
   public void begin(ServiceTrouble trouble) {

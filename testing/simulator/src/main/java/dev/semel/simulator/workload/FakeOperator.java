@@ -1,5 +1,6 @@
 package dev.semel.simulator.workload;
 
+import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
@@ -38,6 +39,8 @@ public final class FakeOperator {
   /** How often it gives up an effect or an outcome that Semel is still working on. */
   private double giveUpChance;
 
+  private boolean nodesAreGone;
+
   private record Listing(long askedNanos, List<EffectReport> effects) {}
 
   public FakeOperator(World world, History history, FakeClient client, ProviderLedger ledger) {
@@ -61,12 +64,24 @@ public final class FakeOperator {
     giveUpChance = 0;
   }
 
+  /**
+   * Some nodes will never answer again. It cannot remove them, so what they may yet send stays
+   * open.
+   */
+  public void onNodesGone() {
+    nodesAreGone = true;
+  }
+
   /** Why the groups are not known to have had no open effect since then; empty if they are. */
   public List<String> openSince(long nanos) {
     for (int group = 0; group < listings.size(); group++) {
       Listing listing = listings.get(group);
-      if (!listing.effects().isEmpty()) {
-        return List.of("group " + group + " still lists " + listing.effects().getFirst());
+      List<EffectReport> open =
+          listing.effects().stream()
+              .filter(it -> !(nodesAreGone && it.detail().contains("have been silent since")))
+              .toList();
+      if (!open.isEmpty()) {
+        return List.of("group " + group + " still lists " + open.getFirst());
       }
       if (listing.askedNanos() < nanos) {
         return List.of("group " + group + " has not listed its effects");
@@ -124,7 +139,9 @@ public final class FakeOperator {
 
   /** Semel has said that it makes no more calls for this effect, so the records are final. */
   private void settle(EffectReport seen, Finding finding) {
-    if (finding == Finding.NOTHING && prng.nextBoolean()) {
+    if (finding == Finding.NOTHING
+        && !seen.detail().startsWith(ChosenKeys.TAKEN)
+        && prng.nextBoolean()) {
       send(
           seen,
           new GroupRequest.RepeatEffect(seen.id(), seen.repeats()),

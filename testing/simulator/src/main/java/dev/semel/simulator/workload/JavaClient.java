@@ -87,7 +87,7 @@ public final class JavaClient {
             ? call
             : call.awaitSettled(Duration.ofMillis(it.settleMillis()));
       }
-      case GroupRequest.Operation _ ->
+      case GroupRequest.Operation _, GroupRequest.ClaimKey _ ->
           throw new IllegalArgumentException("the Java client has no operator's calls");
     };
   }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /**
  * The operator who watches every primary's status. It tells the checkers what shows there, pauses
- * and resumes destinations, and clears their alarms.
+ * and resumes destinations, clears their alarms and releases their holds.
  */
 public final class StatusWatcher {
   private static final int TRIES = 4;
@@ -73,6 +73,9 @@ public final class StatusWatcher {
     }
     if (prng.chance(destination.paused() ? ACTION_CHANCE : pauseChance)) {
       send(group, new GroupRequest.SetPaused(name, !destination.paused()), Rare.PAUSED_OR_RESUMED);
+    }
+    if (destination.hold() != null && prng.chance(ACTION_CHANCE)) {
+      send(group, new GroupRequest.Release(prng.nextBoolean() ? name : null), Rare.HOLD_RELEASED);
     }
     if (destination.breaker() != null) {
       world.reached(Rare.BREAKER_SEEN_OPEN);

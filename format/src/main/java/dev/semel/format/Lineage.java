@@ -13,31 +13,31 @@ import org.jspecify.annotations.Nullable;
  *     order could differ in another history
  * @param call tells this call from the chain's others, or {@link #NO_CALL} if it has no drawn key
  */
-public record Action(long rootHigh, int rootLow, boolean forked, long call) {
+public record Lineage(long rootHigh, int rootLow, boolean forked, long call) {
   public static final long NO_CALL = 0;
 
   private static final int ROOT_BYTES = Long.BYTES + Integer.BYTES + 1;
 
   /** Null if the row stores none, as no row below {@link FeatureLevel#TAGGED_FIELDS} does. */
-  public static @Nullable Action of(EffectRow row) {
-    ByteBuffer in = ByteBuffer.wrap(row.fields().bytes(EffectField.ACTION));
+  public static @Nullable Lineage of(Fields<EffectField> fields) {
+    ByteBuffer in = ByteBuffer.wrap(fields.bytes(EffectField.LINEAGE));
     return in.hasRemaining()
-        ? new Action(
+        ? new Lineage(
             in.getLong(), in.getInt(), in.get() != 0, in.hasRemaining() ? in.getLong() : NO_CALL)
         : null;
   }
 
-  public Action withCall(long next) {
-    return new Action(rootHigh, rootLow, forked, next);
+  public Lineage withCall(long next) {
+    return new Lineage(rootHigh, rootLow, forked, next);
   }
 
-  public Action asForked() {
-    return new Action(rootHigh, rootLow, true, call);
+  public Lineage asForked() {
+    return new Lineage(rootHigh, rootLow, true, call);
   }
 
   public Fields<EffectField> toFields() {
     return Fields.of(
-        EffectField.ACTION, ROOT_BYTES + (call == NO_CALL ? 0 : Long.BYTES), this::writeTo);
+        EffectField.LINEAGE, ROOT_BYTES + (call == NO_CALL ? 0 : Long.BYTES), this::writeTo);
   }
 
   private void writeTo(ByteBuffer out) {

@@ -1,0 +1,116 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.request.GroupRequest.Release;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every member restarts, after a power cut or on snapshots, and cannot tell which. */
+class FullRestartTest {
+  private final TestGroup group = new TestGroup(1);
+  private final FakeServices.Service pay = group.services.get("pay");
+  private final FakeServices.Service ship = group.services.get("ship");
+
+  /** Returns an op at which an order's charge is open, and certainly unsent. */
+  private int orderInAnOutage() {
+    pay.down = true;
+    group.order("o");
+    group.runSeconds(1);
+    pay.down = false;
+    pay.sent.clear();
+    return group.commit;
+  }
+
+  @Test
+  void afterAPowerCutKeyedAndFencedEffectsAndTheirFollowOnsNeedNoOperator() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    group.restartAll(orderInAnOutage());
+    group.runSeconds(5);
+    assertThat(pay.actions).containsExactly("o");
+    assertThat(ship.actions).containsExactly("o");
+    assertThat(group.primary.report().destinations()).allMatch(it -> it.hold() == null);
+  }
+
+  @Test
+  void anInheritedAtMostOnceEffectWaitsThroughFailOversAndLetsNewOnesPass() {
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    group.restartAll(orderInAnOutage());
+    group.checkpoint();
+    group.newView().order("new");
+    group.runSeconds(10);
+    assertThat(pay.actions).containsExactly("new");
+    assertThat(group.report("pay").hold()).contains("restarted");
+
+    group.ask(new Release("pay"));
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("new", "o");
+    assertThat(group.report("pay").hold()).isNull();
+  }
+
+  @Test
+  void anAtMostOnceFollowOnIsNotSentAgainAndAnEarlierReleaseDoesNotCount() {
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO));
+    group.newView();
+    orderInAnOutage();
+    pay.down = true;
+    group.ask(new Release(null));
+    int snapshot = group.commit;
+    pay.down = false;
+    group.runSeconds(20);
+
+    group.restartAll(snapshot);
+    group.runSeconds(20);
+    assertThat(pay.sent).hasSize(2);
+    assertThat(
+            pay.sent.stream().map(it -> ((EffectCall.ThirdParty) it).idempotencyKey()).distinct())
+        .hasSize(1);
+    assertThat(ship.actions).containsExactly("o");
+  }
+
+  @Test
+  void aKeyedEffectWaitsIfTheSnapshotIsOlderThanItsKey() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    int snapshot = orderInAnOutage();
+    group.freeze(Duration.ofSeconds(101));
+    group.restartAll(snapshot);
+    group.runSeconds(5);
+    group.restartAll(group.commit);
+    group.runSeconds(5);
+    assertThat(pay.sent).isEmpty();
+    assertThat(group.report("pay").hold()).contains("restarted");
+  }
+
+  @Test
+  void aReceiverThatKnowsALaterEffectHoldsEveryDestination() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    int snapshot = orderInAnOutage();
+    group.runSeconds(20);
+    group.restartAll(snapshot);
+    group.order("new");
+    group.runSeconds(20);
+    assertThat(pay.sent).hasSize(1);
+    assertThat(group.report("pay").hold()).contains("gone back in time");
+  }
+
+  @Test
+  void aReceiverThatKnowsALaterViewDoesSoOnlyIfAMajorityStillConfirmsThisOne() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    ship.fence = group.view + 5;
+    group.newView(0);
+    group.backupsAnswer = false;
+    group.runSeconds(3);
+    assertThat(group.report("pay").hold()).isNull();
+
+    group.backupsAnswer = true;
+    group.runSeconds(3);
+    assertThat(group.report("pay").hold()).contains("gone back in time");
+  }
+}

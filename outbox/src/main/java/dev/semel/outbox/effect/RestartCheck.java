@@ -1,0 +1,56 @@
+package dev.semel.outbox.effect;
+
+import dev.semel.format.DestinationField;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.FullRestart;
+import dev.semel.format.Hold;
+import dev.semel.primary.port.PrimaryPorts;
+
+/**
+ * Decides which effects must wait for an operator after every member has restarted. A lost history
+ * may have sent any effect of an earlier command. A fenced receiver would show that, and a service
+ * that still has the key would act no second time, so only the remaining effects wait.
+ */
+public record RestartCheck(
+    FullRestart restart, PrimaryPorts ports, DestinationState destinationState) {
+  private static final String WHY =
+      "all of the group's nodes have restarted, so effects of earlier commands wait. If no disk was put back from a snapshot, release them."
+          + " Otherwise they may have been sent already: resolve those first";
+
+  /** Whether a lost history may have called a third party for this command's effects. */
+  public boolean covers(long commandId) {
+    return commandId <= restart.lastCommandId()
+        && destinationState.record().kind() != DestinationKind.FENCED
+        && destinationState.record().fields().number(DestinationField.RELEASED_OP) < restart.op();
+  }
+
+  /** Whether an effect that is due for a call must wait. If so, the destination gets its hold. */
+  public boolean holds(OpenEffect effect) {
+    if (!covers(effect.commandId)
+        || effect.repeatedInThisView
+        || !(effect.row.progress() instanceof EffectProgress.Plain)
+        || isKeyRemembered()) {
+      return false;
+    }
+    destinationState.hold(Hold.RESTART, WHY);
+    effect.detail = WHY;
+    return true;
+  }
+
+  /** A lost history may have used the key from the restart on, so its age counts from then. */
+  public EffectProgress.Marked backdate(OpenEffect effect, EffectProgress.Marked mark) {
+    return covers(effect.commandId) && !effect.repeatedInThisView && restart.wallMillis() > 0
+        ? mark.since(Math.min(restart.wallMillis(), mark.wallMillis()))
+        : mark;
+  }
+
+  /** A fifth of the lifetime is left for the call's retries and for clock error. */
+  private boolean isKeyRemembered() {
+    long lifetimeMillis = destinationState.record().keyLifetimeMillis();
+    long ageMillis = restart.wallMillis() == 0 ? 0 : ports.wallMillis() - restart.wallMillis();
+    return lifetimeMillis > 0
+        && ageMillis < lifetimeMillis - lifetimeMillis / 5
+        && !destinationState.holds().has(Hold.RESTART);
+  }
+}

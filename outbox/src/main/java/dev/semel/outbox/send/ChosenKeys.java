@@ -1,0 +1,104 @@
+package dev.semel.outbox.send;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
+import dev.semel.format.EffectField;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Doubt;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupReply.Claimed.Standing;
+import dev.semel.primary.request.GroupRequest.ClaimKey;
+import dev.semel.primary.state.DecisionLog;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Claims the keys that handlers choose. A provider takes any call with a known key for a repeat, so
+ * a different call must not be sent with it, and an equal call's effect may have acted already.
+ */
+public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState destinationState) {
+  /** Begins the reason of an effect that is unknown because of its key. */
+  public static final String TAKEN = "it was not sent, because its idempotency key belongs to";
+
+  /** The row of an effect that an operator repeats, who has then accepted what its reason said. */
+  public static EffectRow repeated(EffectRow row) {
+    boolean taken =
+        row.progress() instanceof EffectProgress.Unknown(String why) && why.startsWith(TAKEN);
+    return (taken ? row.withFields(row.fields().with(EffectField.MAY_SHARE_KEY, 1)) : row)
+        .repeated();
+  }
+
+  /** Runs {@code send} once the call may be made, or else gives {@code instead} the reason. */
+  void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unclaimed> instead) {
+    claim(
+        effect,
+        reply -> {
+          if (!(reply instanceof Claimed(Standing standing, String first))) {
+            instead.accept(
+                new Result.Unclaimed(
+                    "the group that keeps its chosen key has not answered", false));
+          } else if (standing == Standing.TAKEN
+              && effect.row.fields().number(EffectField.MAY_SHARE_KEY) == 0) {
+            instead.accept(
+                new Result.Unclaimed(
+                    TAKEN
+                        + " a different call, of effect "
+                        + first
+                        + "; give each action its own key",
+                    true));
+          } else {
+            send.run();
+          }
+        });
+  }
+
+  /**
+   * Runs {@code judge} once it is known whether an equal call has claimed the key since. Such a
+   * call may have overtaken this one, which makes a refusal mean only "in progress".
+   */
+  void beforeRefusal(OpenEffect effect, Runnable judge) {
+    claim(
+        effect,
+        reply -> {
+          if (reply instanceof Claimed) {
+            judge.run();
+          } else {
+            beforeRefusal(effect, judge);
+          }
+        });
+  }
+
+  private void claim(OpenEffect effect, Consumer<GroupReply> then) {
+    DestinationChannel channel = destinationState.channel();
+    ByteBuffer key =
+        hash(new ByteWriter().text(channel.origin()).text(effect.row.intent().idempotencyKey()));
+    ByteBuffer call =
+        hash(new ByteWriter().text(channel.address()).text(effect.path).bytes(effect.body));
+    ports.claim(
+        new ClaimKey(
+            new UUID(key.getLong(), key.getLong()),
+            call.getLong(),
+            effect.toString(),
+            channel.destination().keyMemory().toSeconds()),
+        reply -> {
+          if (reply instanceof Claimed claimed && claimed.standing() == Standing.SHARED) {
+            effect.addDoubt(Doubt.UNANSWERED);
+          }
+          if (!log.isStopped()) {
+            then.accept(reply);
+          }
+        });
+  }
+
+  private static ByteBuffer hash(ByteWriter text) {
+    return ByteBuffer.wrap(Digests.sha256().digest(text.toArray()));
+  }
+}
