@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
@@ -126,6 +127,34 @@ class ActionKeysTest {
     assertThat(takeCalls()).hasSize(4 * 5 + 1).isEqualTo(first);
   }
 
+  /**
+   * Counts are passed down while a handler is alone, and are in rows after a fork or a fail-over.
+   */
+  @RepeatedTest(30)
+  void equalCallsOfAnyChainGetTheSameDistinctKeysWhereverTheyWereCounted(
+      RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    group.random.setSeed(seed);
+    pay.delayMillis = _ -> group.random.nextInt(10, 100);
+    app.onOutcome =
+        (tx, outcome) -> {
+          String place = outcome.context();
+          int roll = new SplittableRandom(seed * 1_000_003L + place.hashCode()).nextInt(6);
+          int children = place.length() > 8 || roll == 0 ? 0 : roll == 1 ? 2 : 1;
+          for (int i = 0; i < children; i++) {
+            tx.emit(call("/poll", "").then(Scripted.OUTCOME, place + i));
+          }
+        };
+    group.ask(command(tx -> tx.emit(call("/poll", "").then(Scripted.OUTCOME, ""))));
+    int copy = group.commit;
+    group.runSeconds(2);
+    Map<String, String> first = takeCalls();
+
+    goBackTo(copy);
+    group.runSeconds(3);
+    assertThat(takeCalls()).isEqualTo(first);
+  }
+
   @Test
   void aChainKeepsItsCountsWhileItWaitsFarBeyondTheRetention() {
     app.onOutcome =
@@ -136,7 +165,11 @@ class ActionKeysTest {
           }
         };
     group.ask(new GroupRequest.SetPaused("ship", true));
+    pay.withholdsAnswers = true;
     group.ask(command(tx -> tx.emit(call("/start", "").then(Scripted.OUTCOME, ""))));
+    pay.withholdsAnswers = false;
+    group.newView(); // From here on its counts are in rows.
+
     for (int i = 0; i < 10; i++) {
       app.run(tx -> tx.put("traffic", 0));
       group.runSeconds(3);

@@ -12,10 +12,13 @@ import dev.semel.format.Fields;
 import dev.semel.format.Intent;
 import dev.semel.format.Lineage;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.LiveChain;
+import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,26 +37,35 @@ final class ActionKeys {
   private static final int COMMAND_OF_OLDER_DATA = 2;
 
   private static final byte[] NOTHING = new byte[0];
+  private static final long[] NO_HASHES = {};
+
+  /**
+   * Every later row of a chain holds these hashes, so further calls are counted in rows of their
+   * own.
+   */
+  private static final int MOST_PASSED_DOWN = 4;
 
   /** The calls of a chain that have one hash. */
   private static final class Count {
     final long hash;
 
-    /** Null for a command's own calls, which no other run shares a count with. */
-    final @Nullable RowRef row;
+    /** Null if no other run needs the count, or if it is passed down. */
+    @Nullable RowRef row;
 
-    long inThisRun;
+    int inThisRun;
     long next;
 
-    Count(long hash, @Nullable RowRef row) {
+    Count(long hash) {
       this.hash = hash;
-      this.row = row;
     }
   }
 
   private final PendingState pending;
   private final List<Emitted> effects;
-  private final Lineage inherited;
+  private final Lineage chain;
+  private final @Nullable LiveChain live;
+  private final boolean forked;
+  private long[] earlier;
   private final List<Count> counts = new ArrayList<>(1);
 
   /** For each effect; null for one that has no drawn key. */
@@ -62,6 +74,7 @@ final class ActionKeys {
   /**
    * Finds the rows that the keys need, and changes nothing yet.
    *
+   * @param live null if the chain has not always been in this primary's memory
    * @param followsOutcome false for the run that begins the chain
    */
   ActionKeys(
@@ -69,8 +82,13 @@ final class ActionKeys {
       Outbox outbox,
       AppKey appKey,
       Lineage chain,
+      @Nullable LiveChain live,
       boolean followsOutcome,
       List<Emitted> effects) {
+    this.chain = chain;
+    this.live = live;
+    earlier = chain.earlier();
+    int calls = 0;
     this.pending = pending;
     this.effects = effects;
     countOf = new Count[effects.size()];
@@ -84,14 +102,42 @@ final class ActionKeys {
         long hash = hashOfCall(chain, followsOutcome, effect);
         Count count = find(hash);
         if (count == null) {
-          count = new Count(hash, followsOutcome ? pending.find(appKey.callCount(hash)) : null);
+          count = new Count(hash);
           counts.add(count);
         }
         count.inThisRun++;
+        calls++;
         countOf[i] = count;
       }
     }
-    inherited = (handlers > 1 ? chain.asForked() : chain).withCall(Lineage.NO_CALL);
+    forked = chain.forked() || handlers > 1;
+    if (followsOutcome && calls > 0) {
+      findCounts(
+          appKey,
+          live != null && live.canPassCountsDown() && earlier.length + calls <= MOST_PASSED_DOWN);
+    }
+  }
+
+  private void findCounts(AppKey appKey, boolean passesDown) {
+    for (Count count : counts) {
+      for (long hash : chain.earlier()) {
+        count.next += hash == count.hash ? 1 : 0;
+      }
+      if (passesDown) {
+        int known = earlier.length;
+        earlier = Arrays.copyOf(earlier, known + count.inThisRun);
+        Arrays.fill(earlier, known, earlier.length, count.hash);
+      } else {
+        count.row = pending.find(appKey.callCount(count.hash));
+      }
+    }
+  }
+
+  void onEmitted(OpenEffect effect) {
+    if (live != null && effect.hasHandler) {
+      effect.chain = live;
+      live.onEmitted();
+    }
   }
 
   /**
@@ -117,7 +163,7 @@ final class ActionKeys {
                 .int8(COMMAND_OF_OLDER_DATA)
                 .int64(secret)
                 .varint(parent.commandId()))
-            .asForked();
+            .with(true, NO_HASHES, Lineage.NO_CALL);
   }
 
   /** The rows that must be loaded before {@link #commit}. */
@@ -137,7 +183,10 @@ final class ActionKeys {
     for (Count count : counts) {
       if (count.row != null) {
         byte[] stored = pending.read(count.row);
-        count.next = stored == null ? 0 : new ByteReader(stored).varint();
+        count.next = stored == null ? count.next : new ByteReader(stored).varint();
+        if (live != null) {
+          live.onCountRowWritten();
+        }
         pending.write(
             count.row, new ByteWriter(16).varint(count.next + count.inThisRun).toArray(), bucket);
       }
@@ -145,11 +194,12 @@ final class ActionKeys {
     List<Fields<EffectField>> fields = new ArrayList<>(countOf.length);
     for (int i = 0; i < countOf.length; i++) {
       Count count = countOf[i];
-      if (count != null) {
-        fields.add(inherited.withCall((count.hash + count.next++) | Long.MIN_VALUE).toFields());
-      } else {
-        fields.add(effects.get(i).intent().hasHandler() ? inherited.toFields() : Fields.none());
-      }
+      boolean hasHandler = effects.get(i).intent().hasHandler();
+      long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
+      fields.add(
+          count == null && !hasHandler
+              ? Fields.none()
+              : chain.with(forked, hasHandler ? earlier : NO_HASHES, call).toFields());
     }
     return fields;
   }
@@ -172,11 +222,11 @@ final class ActionKeys {
     Intent intent = effect.intent();
     ByteWriter out = new ByteWriter(64).int64(chain.rootHigh()).int32(chain.rootLow());
     out.bool(followsOutcome).text(effect.destination()).text(intent.path());
-    return Digests.sha256(out, chain.forked() ? intent.body() : NOTHING).getLong();
+    return Digests.sha256(out, chain.forked() ? intent.body() : NOTHING).getLong() | Long.MIN_VALUE;
   }
 
   private static Lineage root(ByteWriter identity) {
     ByteBuffer hash = Digests.sha256(identity, NOTHING);
-    return new Lineage(hash.getLong(), hash.getInt(), false, Lineage.NO_CALL);
+    return new Lineage(hash.getLong(), hash.getInt(), false, NO_HASHES, Lineage.NO_CALL);
   }
 }

@@ -9,6 +9,7 @@ import dev.semel.format.EffectId;
 import dev.semel.format.Lineage;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -210,7 +211,9 @@ final class Commands {
           if (decision.hasEffects()) {
             Lineage root =
                 ActionKeys.rootOf(log.secret(), recordRef.key, fingerprint, earlierCommandId);
-            keys = new ActionKeys(pending, outbox, appKey, root, false, decision.effects());
+            keys =
+                new ActionKeys(
+                    pending, outbox, appKey, root, new LiveChain(), false, decision.effects());
           }
           List<EffectId> ids = new ArrayList<>();
           writer

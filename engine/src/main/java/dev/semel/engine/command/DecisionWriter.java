@@ -89,6 +89,7 @@ record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
               .withFields(fields.get(effects.size()));
       effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
       effects.getLast().rowHashes = rowHashes;
+      keys.onEmitted(effects.getLast());
       outbox.watermark().onEmitted(effects.getLast().row);
     }
     return effects;

@@ -17,6 +17,7 @@ import dev.semel.format.LedgerCall;
 import dev.semel.format.Lineage;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
@@ -93,7 +94,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   private final long waitedBeforeNanos;
 
   /** The effect whose outcome the run handles, or null if the run begins a chain. */
-  private @Nullable EffectRow parent;
+  private @Nullable OpenEffect parent;
 
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
@@ -166,9 +167,16 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (parent != null
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.hasEffects()) {
-      Lineage chain = ActionKeys.chainOf(primary.log.secret(), parent);
+      Lineage chain = ActionKeys.chainOf(primary.log.secret(), parent.row);
       keys =
-          new ActionKeys(primary.pending, primary.outbox, appKey, chain, true, decision.effects());
+          new ActionKeys(
+              primary.pending,
+              primary.outbox,
+              appKey,
+              chain,
+              parent.chain,
+              true,
+              decision.effects());
     }
     RowRef missing = missingRow();
     if (missing != null) {
@@ -184,7 +192,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
-  void follows(EffectRow effect) {
+  void follows(OpenEffect effect) {
     parent = effect;
   }
 

@@ -127,7 +127,7 @@ final class Outcomes {
     }
     HandlerRun run =
         runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
-    run.follows(row);
+    run.follows(effect);
     switch (run.run(
         "outcome handler", row.intent().handler(), handler, cause -> fail(effect, cause))) {
       case HandlerRun.NeedsRow(RowRef ref) ->
@@ -137,6 +137,9 @@ final class Outcomes {
       case HandlerRun.Returned(var decision) -> {
         List<OpenEffect> next =
             writer.write(row.appKey(), decision, row.commandId(), run.keys(), followOns);
+        if (effect.chain != null) {
+          effect.chain.onHandled();
+        }
         DestinationQueue queue = outbox.queueOf(effect);
         if (queue.isDraining()) {
           next.forEach(each -> queue.feeds(outbox.queueOf(each)));

@@ -105,6 +105,9 @@ public final class OpenEffect {
   /** The hashes of rows that its handler is likely to read. They are only a hint. */
   public int[] rowHashes = NO_HASHES;
 
+  /** Null unless it has a handler, and has been in memory since its command ran. */
+  public @Nullable LiveChain chain;
+
   /** The op of the entry that last changed the row. The effect is not sent until that commits. */
   public long op;
 
