@@ -199,8 +199,8 @@ def upgrade(old: str, new: str, run: Run) -> int:
         time.sleep(0.3)
 
     upgraded.set()
-    # Earlier releases had this application built in.
-    jar = pathlib.Path(new).parents[1] / "examples/larkfield/target/larkfield.jar"
+    # The application stays the earlier release's, as a user's would. Its nodes had it on their class path.
+    (jar,) = pathlib.Path(old).parents[1].glob("**/larkfield/target/semel-larkfield-*.jar")
     run.configure("new.toml", f"applications = ['{jar}']{settings}")
     nodes = [run.start_node(n, new, "new.toml") for n in NODES[:-1]]
     check_old_node_is_refused(run, old, new)
