@@ -45,7 +45,11 @@ final class TotalLoss implements Scenario {
     reach(context, RestoreStep.REMEMBER);
     // A nearby archive lags by about 10 ms, in which a call that left too early would seldom show.
     context.nodes.inject(
-        nodes, (_, faults) -> faults.archiveMillis = context.random.nextInt(50, 250));
+        nodes,
+        (_, faults) -> {
+          faults.archiveMillis = context.random.nextInt(50, 250);
+          faults.callDelayMillis = 100; // So that some calls die with their node.
+        });
     Thread.sleep(REMEMBERED.plusMillis(context.random.nextInt(1000)));
     context.trial.mark("destroyed every node and its disk");
     context.nodes.killAll();
@@ -56,14 +60,7 @@ final class TotalLoss implements Scenario {
 
     context.trial.mark("began the restore");
     long began = System.nanoTime();
-    semel(
-        context,
-        nodes.stream()
-            .map(
-                id ->
-                    List.of(
-                        "restore", "--take-over", "--id=" + id, "--data=" + context.nodes.data(id)))
-            .toList());
+    restore(context, nodes);
     context.nodes.healAll();
     context.awaitService("the restored cluster takes commands");
     context.claims.timed(
@@ -74,7 +71,10 @@ final class TotalLoss implements Scenario {
 
     // The retries race with the release, so some of their effects are held and some are not.
     context.trial.reach(RestoreStep.RETRY);
-    semel(context, List.of(List.of("destinations", "release", "--all")));
+    ScenarioContext.until(
+        "every group confirms the release",
+        () ->
+            semel(context, "release", "destinations", "release", "--all").process().waitFor() == 0);
     context.trial.mark("released the destinations");
     reach(context, RestoreStep.RETRY);
     ClusterStatus restored = context.awaitWhole();
@@ -101,22 +101,26 @@ final class TotalLoss implements Scenario {
     ScenarioContext.until("clients reach the step " + step, () -> context.trial.reach(step));
   }
 
-  /** Runs commands of {@code semel} side by side, and requires each to succeed. */
-  private static void semel(ScenarioContext context, List<List<String>> commands) throws Exception {
-    Testbed bed = context.trial.bed();
+  /** Restores every node at once, as each machine's operator would. */
+  private static void restore(ScenarioContext context, List<Integer> nodes) throws Exception {
     List<JavaProcess> runs = new ArrayList<>();
-    for (List<String> command : commands) {
-      List<String> arguments = new ArrayList<>(command);
-      arguments.add("--config=" + bed.cluster().config());
-      String name = command.getFirst() + "-" + (runs.size() + 1);
-      runs.add(bed.startProcess(name, List.of(), Semel.class, arguments));
+    for (int id : nodes) {
+      String data = "--data=" + context.nodes.data(id);
+      runs.add(semel(context, "restore-" + id, "restore", "--take-over", "--id=" + id, data));
     }
     for (JavaProcess run : runs) {
-      ScenarioContext.until(
-          "semel " + commands.getFirst() + " ends", () -> !run.process().isAlive());
+      ScenarioContext.until("semel restore ends", () -> !run.process().isAlive());
       if (run.process().exitValue() != 0) {
-        throw new IOException("semel " + commands.getFirst() + " failed:\n" + run.output());
+        throw new IOException("semel restore failed:\n" + run.output());
       }
     }
+  }
+
+  private static JavaProcess semel(ScenarioContext context, String log, String... words)
+      throws IOException {
+    Testbed bed = context.trial.bed();
+    List<String> arguments = new ArrayList<>(List.of(words));
+    arguments.add("--config=" + bed.cluster().config());
+    return bed.startProcess(log, List.of(), Semel.class, arguments);
   }
 }
