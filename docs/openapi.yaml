@@ -402,6 +402,7 @@ paths:
                 properties:
                   cluster: { type: string }
                   deployment: { $ref: "#/components/schemas/Deployment" }
+                  loaded: { $ref: "#/components/schemas/Jars" }
         default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: proposeDeployment

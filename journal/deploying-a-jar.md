@@ -26,10 +26,12 @@ Going back is a new deployment of the earlier jars, so a group only moves forwar
 
 ## The first deployment
 
-A group whose log names no jar logs its primary's `applications` as deployment 1. That covers founding and the upgrade with no step.
+A group whose log names no jar logs its primary's `applications` as deployment 1, once most nodes have said that their files name the same. That covers founding and the upgrade with no step.
+Nodes ask each other from their start, so they have usually agreed before `semel init`. If most differ, requests get 429 until an operator deploys.
 
-The first design had the map's group choose, by a majority of the nodes' files. But until it had, every group would have had to refuse commands or run a jar that its log did not name.
-So groups choose for themselves, and if the files differ, the digests order the candidates and all groups move to the last. That choice is arbitrary, and `status` names the nodes whose file lost.
+The first version asked nobody, to avoid that wait. If the files differed, the digests ordered the candidates and all groups moved to the last. It passed 400 seeds. Then a seed had one node with a stray jar win,
+and lose its disk before any other had fetched the jar. Its group then named a jar that no longer existed. `OneJar` now fails any run in which a log names a stray jar at all.
+The order of digests remains, for deployments that share a number after a restore.
 
 ## Handlers that the new jar lacks
 
@@ -41,3 +43,20 @@ Counting the open effects that name a handler proves nothing, since the old jar 
 - **An empty disk.** Its node has the founding jar in its file and the latest settings, and would have refused to start. It now asks its peers first.
 - **Old class loaders.** A writer that is cached for `List` keeps the class of every element that it has written, and Jackson's type cache keeps more. Both are emptied after a switch.
   A library's `ThreadLocal` can still pin a loader, so the loader reads from the file, and no longer holds the whole jar unpacked.
+- **The archive.** Manifests are pruned, so a restore to an earlier time would not have found an earlier jar. The archive now finds a jar by the digest in the group's log.
+
+## What it costs
+
+A run looks its application up in one map, as before, and a primary compares two deployments at each tick. That was not measured apart.
+
+These are single runs of three nodes with TLS, which shared four busy cores with the command and the load.
+
+| | |
+|---|---|
+| A small jar, 64 groups | 3.0 s, where `semel status` took 2.4. The first group and the last switched 0.1 to 0.2 s apart. None of 22,000 commands failed, and the longest took 0.3 s. |
+| A jar of 50 MB | 18 to 23 s, with an archive. The command ran with only the quick compiler, which does TLS without the processor's instructions. |
+| The same with both compilers, under the lab's load and with no archive | 8 s for two nodes, and 16 s for a rollback, which first downloads the jar |
+| A node with an empty disk gets that jar | 4 s after it listens |
+
+In the lab, at 200 orders a second, one deployment was refused because a node was killed under it, and four more followed while that node was down or returning. No order was refused, and the audit was clean.
+A new jar's code starts cold on every node at once, which was not measured at the peak.

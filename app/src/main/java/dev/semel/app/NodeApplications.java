@@ -17,12 +17,27 @@ import java.util.concurrent.atomic.AtomicReference;
  * Thread-safe.
  */
 public final class NodeApplications {
-  /**
-   * Handlers by their application's name.
-   *
-   * @param isCommitted false for the cluster file's jars, which only a group with none may take
-   */
-  public record Installed(Deployment deployment, boolean isCommitted, Map<String, Handlers> apps) {}
+  /** How far a node's jars have come. */
+  public enum Standing {
+    /** Its cluster file names them. */
+    LISTED,
+    /** Most nodes' files name them, so a group whose log names no jars may take them. */
+    AGREED,
+    COMMITTED
+  }
+
+  /** A deployment's handlers, by their application's name. */
+  public record Installed(Deployment deployment, Standing standing, Map<String, Handlers> apps) {
+    /** The deployment if it is committed, and otherwise {@link Deployment#NONE}. */
+    public Deployment committed() {
+      return standing == Standing.COMMITTED ? deployment : Deployment.NONE;
+    }
+
+    /** Whether a group whose log names this deployment must switch to these handlers. */
+    public boolean replaces(Deployment named) {
+      return standing == Standing.AGREED ? named.number() == 0 : committed().comesAfter(named);
+    }
+  }
 
   private final Set<String> destinations;
   private final Map<String, Handlers> builtIn;
@@ -33,7 +48,7 @@ public final class NodeApplications {
       List<Application> builtIn, Map<String, Settings> settings, Set<String> destinations) {
     this.destinations = destinations;
     this.builtIn = add(Map.of(), builtIn, settings, destinations);
-    installed = new Installed(Deployment.NONE, false, this.builtIn);
+    installed = new Installed(Deployment.NONE, Standing.LISTED, this.builtIn);
   }
 
   /**
@@ -68,12 +83,19 @@ public final class NodeApplications {
     newest.updateAndGet(known -> known.later(deployment));
   }
 
+  /** Whether nothing is deployed, and too few nodes are known to have this node's first jars. */
+  public boolean awaitsAgreement() {
+    Installed now = installed;
+    return now.standing == Standing.LISTED && now.deployment.number() > newest().number();
+  }
+
   /** Whether some group may name jars that this node has not loaded. */
   public boolean isBehind() {
     Deployment wanted = newest();
     Installed now = installed;
-    return wanted.comesAfter(now.isCommitted ? now.deployment : Deployment.NONE)
-        && !Deployment.same(wanted.jars(), now.deployment.jars());
+    return awaitsAgreement()
+        || (wanted.comesAfter(now.committed())
+            && !Deployment.same(wanted.jars(), now.deployment.jars()));
   }
 
   private static Map<String, Handlers> add(

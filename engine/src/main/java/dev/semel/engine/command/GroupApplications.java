@@ -34,7 +34,7 @@ public final class GroupApplications {
   public void follow() {
     NodeApplications.Installed installed = node.installed();
     Deployment offered = installed.deployment();
-    if (offered.comesAfter(named) && (installed.isCommitted() || named.number() == 0)) {
+    if (installed.replaces(named)) {
       named = offered;
       log.setGroupFields(named.addedTo(log.groupFields()));
       log.requestFlush();
@@ -61,7 +61,10 @@ public final class GroupApplications {
     Handlers handlers = apps.get(app);
     if (handlers == null && !hasJars) {
       return new GroupReply.Failure(
-          GroupReply.Problem.OVERLOADED, "the primary has yet to load " + named);
+          GroupReply.Problem.OVERLOADED,
+          named.number() == 0
+              ? "most nodes have yet to start with the same jars; if theirs differ, run `semel deploy`"
+              : "the primary has yet to load " + named);
     }
     return new GroupReply.Failure(
         GroupReply.Problem.NOT_FOUND,

@@ -17,8 +17,14 @@ public final class DeploymentCalls {
   static final String DEPLOYMENT = "/v1/deployment";
   static final String CHECK = DEPLOYMENT + "/check";
 
-  /** The latest deployment that a node of this cluster knows to be committed. */
-  public record Known(String cluster, Deployment deployment) {}
+  /**
+   * What a node knows.
+   *
+   * @param cluster empty until the node is in one
+   * @param deployment the latest that is committed
+   * @param loaded the jars that the node has loaded
+   */
+  public record Known(String cluster, Deployment deployment, List<Jar> loaded) {}
 
   record Candidate(List<Jar> jars) {
     Candidate {

@@ -3,6 +3,7 @@ package dev.semel.server.deploy;
 import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
 import dev.semel.app.NodeApplications.Installed;
+import dev.semel.app.NodeApplications.Standing;
 import dev.semel.app.json.ValueJson;
 import dev.semel.base.LogLimiter;
 import dev.semel.format.Deployment;
@@ -19,9 +20,11 @@ import dev.semel.server.map.StatusJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -61,6 +64,11 @@ public final class DeploymentKeeper {
   private final RandomGenerator random;
   private final LogLimiter logLimiter = LogLimiter.onChange();
 
+  /** The other nodes that began with this node's jars, and those that are being asked. */
+  private final Set<Integer> agreeing = new HashSet<>();
+
+  private final Set<NodeEntry> polled = new HashSet<>();
+
   private long ticks;
   private long retryTick;
   private boolean hasHeardAPeer;
@@ -92,6 +100,10 @@ public final class DeploymentKeeper {
 
   /** Why this node does not run the latest deployment, if it does not. */
   public Optional<String> warning() {
+    if (applications.awaitsAgreement()) {
+      return Optional.of(
+          "most nodes have not started with its jars; if theirs differ, run `semel deploy`");
+    }
     return applications.isBehind()
         ? Optional.of("it has yet to load deployment " + newest().number() + trouble)
         : Optional.empty();
@@ -99,6 +111,12 @@ public final class DeploymentKeeper {
 
   public Deployment newest() {
     return applications.newest();
+  }
+
+  DeploymentCalls.Known known() {
+    ClusterMap map = maps.map();
+    return new DeploymentCalls.Known(
+        map == null ? "" : map.cluster(), newest(), applications.installed().deployment().jars());
   }
 
   void execute(Runnable task) {
@@ -155,8 +173,46 @@ public final class DeploymentKeeper {
     if (map != null && (checked != null || !hasHeardAPeer || ticks % QUIET_TICKS == 0)) {
       ask(map);
     }
+    if (applications.awaitsAgreement()) {
+      seekAgreement();
+    }
     catchUp();
     loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** A jar that only a few nodes have may be a mistake, and would be lost with their disks. */
+  private void seekAgreement() {
+    agreeIfMost();
+    for (NodeEntry node : maps.others().toList()) {
+      if (!agreeing.contains(node.id()) && polled.add(node)) {
+        var _ =
+            DeploymentCalls.newest(calls, node)
+                .whenCompleteAsync((known, _) -> onPolled(node, known), loop);
+      }
+    }
+  }
+
+  private void onPolled(NodeEntry node, DeploymentCalls.@Nullable Known theirs) {
+    polled.remove(node);
+    DeploymentCalls.Known own = known();
+    if (theirs == null) {
+      return;
+    } else if (theirs.deployment().number() == 0
+        && Deployment.same(theirs.loaded(), own.loaded())) {
+      agreeing.add(node.id());
+      agreeIfMost();
+    } else if (!own.cluster().isEmpty() && theirs.cluster().equals(own.cluster())) {
+      onCommitted(theirs.deployment());
+    }
+  }
+
+  private void agreeIfMost() {
+    ClusterMap map = maps.map();
+    long nodes = map == null ? maps.others().count() + 1 : map.nodes().size();
+    if (applications.awaitsAgreement() && agreeing.size() + 1 > nodes / 2) {
+      Installed own = applications.installed();
+      applications.install(new Installed(own.deployment(), Standing.AGREED, own.apps()));
+    }
   }
 
   private void ask(ClusterMap map) {
@@ -171,7 +227,7 @@ public final class DeploymentKeeper {
       asking++;
       var _ =
           DeploymentCalls.newest(calls, others.get(random.nextInt(others.size())))
-              .whenCompleteAsync((known, _) -> onPeer(known, map), loop::execute);
+              .whenCompleteAsync((known, _) -> onPeer(known, map), loop);
     }
   }
 
@@ -206,7 +262,7 @@ public final class DeploymentKeeper {
   private void catchUp() {
     Deployment wanted = newest();
     Installed now = applications.installed();
-    if (!wanted.comesAfter(now.isCommitted() ? now.deployment() : Deployment.NONE)) {
+    if (!wanted.comesAfter(now.committed())) {
       return;
     }
     Map<String, Handlers> ready = loaded(wanted.jars());
@@ -237,7 +293,7 @@ public final class DeploymentKeeper {
   }
 
   private void install(Deployment deployment, Map<String, Handlers> apps) {
-    applications.install(new Installed(deployment, true, apps));
+    applications.install(new Installed(deployment, Standing.COMMITTED, apps));
     LOG.info("running {}", deployment);
     checked = checked == null || Deployment.same(checked.jars, deployment.jars()) ? null : checked;
     trouble = "";
@@ -259,7 +315,7 @@ public final class DeploymentKeeper {
     }
     var _ =
         DeploymentCalls.download(calls, sources.getFirst(), jar, offset)
-            .whenCompleteAsync((part, _) -> onPart(jar, offset, sources, part), loop::execute);
+            .whenCompleteAsync((part, _) -> onPart(jar, offset, sources, part), loop);
   }
 
   private void onPart(Jar jar, long offset, List<NodeEntry> sources, byte @Nullable [] part) {

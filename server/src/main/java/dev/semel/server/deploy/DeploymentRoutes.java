@@ -44,7 +44,7 @@ public final class DeploymentRoutes {
   }
 
   private void newest(RouteRequest request, Responder out) {
-    out.respond(ok(new DeploymentCalls.Known(map().cluster(), keeper.newest())));
+    out.respond(ok(keeper.known()));
   }
 
   private void propose(RouteRequest request, Responder out) throws IOException {

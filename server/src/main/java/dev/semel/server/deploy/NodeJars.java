@@ -7,6 +7,7 @@ import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
 import dev.semel.app.NodeApplications.Installed;
+import dev.semel.app.NodeApplications.Standing;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
 import dev.semel.server.apps.Applications;
@@ -119,7 +120,8 @@ public final class NodeJars implements JarStore {
       // After a rollback, the file may have settings that only the later jar reads.
       Map<String, Handlers> apps = register(jars, file.settings(), last.previous().isEmpty());
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
-      applications.install(new Installed(own, !isFirst, apps));
+      applications.install(
+          new Installed(own, isFirst ? Standing.LISTED : Standing.COMMITTED, apps));
     }
   }
 

@@ -73,6 +73,8 @@ public final class OneJar implements Checker {
     if (now.number() < before.number()) {
       throw new Violation(
           "a group never returns to an earlier deployment", now + " follows " + before);
+    } else if (now.jars().stream().anyMatch(jar -> jar.name().startsWith("stray"))) {
+      throw new Violation("no group runs a jar that only one node's file names", now.toString());
     } else if (now.number() > Math.max(1, before.number())) {
       world.reached(Rare.JAR_SWITCHED);
     }

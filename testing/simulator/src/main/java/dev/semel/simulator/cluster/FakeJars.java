@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.api.Application;
 import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
+import dev.semel.app.NodeApplications.Standing;
 import dev.semel.base.Digests;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
@@ -49,7 +50,8 @@ final class FakeJars implements JarStore {
     var _ = write(listed, 0, listed.name().getBytes(UTF_8));
     List<Jar> jars = List.of(listed);
     applications.install(
-        new NodeApplications.Installed(Deployment.NONE.next(jars), false, load(jars, false)));
+        new NodeApplications.Installed(
+            Deployment.NONE.next(jars), Standing.LISTED, load(jars, false)));
   }
 
   @Override

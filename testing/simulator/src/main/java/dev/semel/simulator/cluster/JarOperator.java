@@ -38,7 +38,7 @@ public final class JarOperator {
     loop.schedule(
         prng.chance(0.3) ? 0 : prng.millis(100, 5_000),
         () -> {
-          if (!isStopped) {
+          if (goesOn()) {
             deploy(FakeJars.named("build " + ++built));
             start();
           }
@@ -47,6 +47,14 @@ public final class JarOperator {
 
   public void stop() {
     isStopped = true;
+  }
+
+  /** If most nodes' files differ, nothing runs until an operator deploys, as the status asks. */
+  private boolean goesOn() {
+    return !isStopped
+        || cluster.machines().stream()
+            .flatMap(machine -> Cluster.statusOf(machine).stream())
+            .noneMatch(group -> group.report() != null && group.report().deployment() > 0);
   }
 
   private void deploy(Jar jar) {
@@ -66,7 +74,7 @@ public final class JarOperator {
   }
 
   private void propose(Deployment next, Set<Integer> holders) {
-    if (!isStopped
+    if (goesOn()
         && cluster.assignment().groups().stream()
             .allMatch(
                 members ->

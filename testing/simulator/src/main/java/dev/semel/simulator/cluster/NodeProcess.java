@@ -111,7 +111,9 @@ public final class NodeProcess {
   private void keepJars(
       NodeApplications applications, Function<Deployment.Jar, Application> loader) {
     FakeJars jars = new FakeJars(machine, applications, loader);
-    jars.start(FakeJars.named(prng.chance(0.1) ? "stray " + prng.nextInt(100) : "first"));
+    jars.start(
+        FakeJars.named(
+            prng.chance(0.1) ? "stray " + machine.node() + "-" + prng.nextInt(100) : "first"));
     WorkerLoop loop = fakeProcess.relay(this::drawLagNanos);
     OperatorClient calls =
         new OperatorClient(cluster.http().loopOf(machine.node(), fakeProcess, loop));
