@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** While a jar rolls out, either version may lead a group. */
+/** A later jar may lack a command that has run. */
 class RollingJarsTest {
   private final TestGroup group = new TestGroup(1);
   private final Scripted app = new Scripted(group);

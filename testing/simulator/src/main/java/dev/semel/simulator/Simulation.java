@@ -92,8 +92,7 @@ public final class Simulation {
     Catalogues catalogues = new Catalogues();
     history = new History(world);
     FakeServices services = new FakeServices(world, history, catalogues);
-    cluster =
-        new Cluster(world, history, shape, () -> newEngine(catalogues, services, shape), services);
+    cluster = new Cluster(world, history, shape, () -> newEngine(services, shape), services);
     CommittedLogs logs = new CommittedLogs(world, history, catalogues, cluster.founders());
     FakeClient client =
         new FakeClient(world, history, catalogues, cluster.machines(), shape.groups());
@@ -213,7 +212,7 @@ public final class Simulation {
         .toList();
   }
 
-  private Engine newEngine(Catalogues catalogues, FakeServices services, ClusterShape shape) {
+  private Engine newEngine(FakeServices services, ClusterShape shape) {
     List<Destination> destinations = services.configure(shape.destinations());
     Engine engine = new Engine(List.of(new MapAuthority()), Map.of(), destinations, shape.limits());
     counters.add(engine.counters());
