@@ -42,4 +42,9 @@ that is empty or holds the same import, and a node refuses to add to an imported
 
 Five folders that build 2521bc68 wrote, each with a store of 173 MB and a log of 25 MB, on four busy cores: 21 s with the command line's usual quick compiler, and 11 s with both
 compilers. The guess was that copying stores would dominate. Encryption did: AES-GCM reaches its intrinsic only after thousands of calls, and the archive made one
-call for each object of megabytes, at 36 MB/s.
+call for each object of megabytes, at 36 MB/s. Once the archive encrypted in small calls, the import took 5.6 to 6.3 s in three runs, beside a simulator on the same cores.
+
+## What the ported scripts found
+
+An open Java client reached only 40 of 60 keys after a restore. It fetched the routing only when a node showed a higher version, which `recover` had arranged by a
+jump, and a restored cluster starts at version 1. Refusals now name their cluster too. Fetching on any different version was rejected, since two clusters can both be at version 1.

@@ -41,9 +41,13 @@ final class ScriptedCluster implements AutoCloseable {
   }
 
   void place(long version, Integer... members) {
+    place("cluster", version, members);
+  }
+
+  void place(String name, long version, Integer... members) {
     List<Routing.Node> listed =
         List.of(members).stream().map(id -> new Routing.Node(id, nodes.get(id).url)).toList();
-    routing = new Routing("cluster", version, listed, List.of(List.of(members)));
+    routing = new Routing(name, version, listed, List.of(List.of(members)));
   }
 
   static HttpResponse problem(int status, String code, String applied) {
@@ -123,6 +127,7 @@ final class ScriptedCluster implements AutoCloseable {
     private HttpResponse pointing(HttpResponse response) {
       response.headers().add("semel-primary", Integer.toString(deluded ? id : primary));
       response.headers().add("semel-map", Long.toString(routing.version()));
+      response.headers().add("semel-cluster", routing.cluster());
       return response;
     }
   }

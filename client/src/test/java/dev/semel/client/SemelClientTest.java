@@ -196,6 +196,15 @@ class SemelClientTest {
   }
 
   @Test
+  void followsARestoredClusterWhoseMapIsNoLater() {
+    client.send(ORDER).join();
+    cluster.place("restored", 1, 3, 1, 2);
+    cluster.primary = 3;
+
+    assertThat(client.send(ORDER).join().view()).isEqualTo(3);
+  }
+
+  @Test
   void startsThroughDeadAndSilentSeeds() {
     node(1).server.close();
     node(2).silent = true;

@@ -31,6 +31,9 @@ public final class ApiNames {
   /** The version of the sender's cluster map. */
   public static final AsciiString MAP = AsciiString.cached("semel-map");
 
+  /** The cluster whose map that is. A restore founds another, whose versions begin again. */
+  public static final AsciiString CLUSTER = AsciiString.cached("semel-cluster");
+
   /** On every problem but an application's refusal: {@link #NO} or {@link #MAYBE}. */
   public static final AsciiString APPLIED = AsciiString.cached("semel-applied");
 

@@ -14,6 +14,7 @@ final class NodeLinks {
   private final Consumer<@Nullable URI> onStale;
 
   private Map<Integer, NodeLink> byId = new HashMap<>();
+  private String cluster = "";
   private long version;
 
   NodeLinks(ClientLoop loop, Consumer<@Nullable URI> onStale) {
@@ -23,6 +24,7 @@ final class NodeLinks {
 
   /** Keeps the links to the nodes that stay where they were, and closes the others. */
   void follow(Routing routing) {
+    cluster = routing.cluster();
     version = routing.version();
     Map<Integer, NodeLink> old = byId;
     byId = new HashMap<>();
@@ -47,7 +49,9 @@ final class NodeLinks {
   }
 
   @Nullable NodeLink primaryNamedIn(HttpResponse response, NodeLink sender) {
-    if (response.headers().getLong(ApiNames.MAP, 0) > version) {
+    String theirs = response.headers().get(ApiNames.CLUSTER);
+    if (response.headers().getLong(ApiNames.MAP, 0) > version
+        || (theirs != null && !theirs.equals(cluster))) {
       onStale.accept(sender.url);
     }
     return byId.get((int) response.headers().getLong(ApiNames.PRIMARY, -1));

@@ -106,6 +106,7 @@ final class Gateway {
   /** Adds to a response what a caller needs to find the primary. */
   HttpResponse withRoutingHeaders(HttpResponse response, int primary) {
     response.headers().add(ApiNames.MAP, Long.toString(routing().version()));
+    response.headers().add(ApiNames.CLUSTER, routing().cluster());
     if (primary != GroupReply.NotPrimary.UNKNOWN) {
       response.headers().add(ApiNames.PRIMARY, Integer.toString(primary));
     }
