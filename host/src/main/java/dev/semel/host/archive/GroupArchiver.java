@@ -9,6 +9,7 @@ import dev.semel.format.Attachment;
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.ArchiveStatus.State;
+import dev.semel.host.status.Room;
 import dev.semel.host.wire.ArchiveNews.Reached;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
@@ -33,11 +34,8 @@ public final class GroupArchiver {
   /** Entries that only log the clock are uploaded once there are this many, a minute's. */
   private static final int IDLE_ENTRIES = 12;
 
-  /** A checkpoint can always leave this much in the log, which is more than those entries take. */
-  private static final int IDLE_BYTES = 4 << 10;
-
-  /** Beyond that, it leaves at most one part in this many of its entries for the archive. */
-  private static final int PARTS_OF_A_CHECKPOINT = 4;
+  /** Such an entry is smaller than this. */
+  private static final int IDLE_BYTES = 64;
 
   private final @Nullable Archiver archiver;
   private final long cluster;
@@ -192,18 +190,18 @@ public final class GroupArchiver {
   }
 
   /**
-   * Where a checkpoint should end. It leaves the last unarchived entries in the log if they are
-   * few, so that a restart opens no gap.
+   * Where a checkpoint should end. It leaves an idle group's unarchived entries in the log, so that
+   * a restart opens no gap. It leaves no others, since only a checkpoint frees their memory.
    */
   public long checkpointLimit() {
     long op = log.commit();
     long archivedOp = neededOp();
-    if (archivedOp >= op || archivedOp < log.checkpoint().op()) {
+    if (archivedOp >= op || archivedOp < Math.max(log.checkpoint().op(), op - 2 * IDLE_ENTRIES)) {
       return op;
     }
-    long left = log.bytesThrough(op) - log.bytesThrough(archivedOp);
-    long all = log.bytesThrough(op) - log.bytesThrough(log.checkpoint().op());
-    return left <= Math.max(IDLE_BYTES, all / PARTS_OF_A_CHECKPOINT) ? archivedOp : op;
+    return log.between(archivedOp, op).stream().allMatch(it -> Room.plainBytesOf(it) <= IDLE_BYTES)
+        ? archivedOp
+        : op;
   }
 
   /** The op after which the archive may yet need this replica's entries, or more than any. */

@@ -130,7 +130,7 @@ public final class ArchiveGate {
     return reply -> {
       if (reply instanceof GroupReply.Failure
           || reply instanceof GroupReply.NotPrimary
-          || !attachment.holdsEffects()) {
+          || log.mayLeave(log.committedOp())) {
         then.accept(reply);
       } else {
         answers.add(new Answer(log.committedOp(), ports.nanos(), reply, then));

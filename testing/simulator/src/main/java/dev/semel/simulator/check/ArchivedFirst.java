@@ -21,6 +21,7 @@ import dev.semel.simulator.world.GroupImage;
 import dev.semel.simulator.world.Violation;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,6 +34,9 @@ public final class ArchivedFirst implements Checker {
   /** For each group, the last committed op at which it was detached, or 0. */
   private final long[] detachedOps;
 
+  /** The groups that an operator has asked to detach. */
+  private final BitSet asked = new BitSet();
+
   public ArchivedFirst(CommittedLogs logs, ArchivedHistory history) {
     this.logs = logs;
     this.history = history;
@@ -44,7 +48,9 @@ public final class ArchivedFirst implements Checker {
     switch (event) {
       case Event.Learnt(int _, int group, Entry entry) -> {
         GroupImage image = logs.of(group).get((int) entry.op()).image();
-        if (Attachment.of(GroupMetadata.read(image).fields()).mode() == Attachment.Mode.DETACHED) {
+        Attachment attachment = Attachment.of(GroupMetadata.read(image).fields());
+        // One entry may hold a detachment and its undoing, which leaves only its op.
+        if (!attachment.holdsEffects() && attachment.op() == entry.op() && asked.get(group)) {
           detachedOps[group] = Math.max(detachedOps[group], entry.op());
         }
       }
@@ -69,6 +75,9 @@ public final class ArchivedFirst implements Checker {
           when attempt.request() instanceof GroupRequest.EffectChange change
               && !(change instanceof GroupRequest.RetryEffect) ->
           check(done.group(), event, "an operator's answer", end -> end.op() >= done.op());
+      case Event.Asked(Attempt attempt)
+          when attempt.request().equals(new GroupRequest.SetDetached(true)) ->
+          asked.set(attempt.group());
       default -> {}
     }
   }
