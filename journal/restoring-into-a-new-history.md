@@ -1,0 +1,61 @@
+# Restoring into a new history
+
+It replaces [going on after a restore](going-on-after-a-restore.md).
+
+## The problem
+
+A restored cluster kept its name, so it had to guess what its lost part had done under that name. Sequences jumped to a number made from the time of day. A receiver that was
+2^23 ahead was taken for the sign of another restore. Commands got 429 until each receiver had answered. Every follow-on effect was unknown for ever, even with a chosen key.
+Five known issues came from these guesses, and a trial restore fenced the live cluster out.
+
+## Keeping IDs apart
+
+| Option | Why not |
+|---|---|
+| Keep the name, and jump sequences by a count of restores | Two copies of an archive count alike. Sequences have 53 bits, too few to draw at random. |
+| A new name, and an origin in every effect's row | Every part of a queue assumes one source: its fence, lease, `taken` pages and closed ranges |
+| **A new name, and a new number for each destination** | Chosen |
+
+The old number is *retired*: it keeps the old name, finishes its open effects, fences the old source once, and then needs no queue. A group could already have two queues for one name,
+after a change of kind. Peers already refuse another cluster's name, and clients already follow one. So the jump, the 429s and the jump of epochs were deleted with nothing in their place.
+
+The first epoch is 60,000 above the archive's. Fences do not wait for the archive, and a restore from another copy may have gone higher still. A retired destination that hears `stale-view`
+before its first confirmed fence therefore logs a *lift* for its own views. A deposed primary cannot commit one. Lifts are whole epochs, since two destinations at one receiver would otherwise outbid each other.
+
+A log that an earlier release restored, and whose sequences had not jumped yet, retires its destinations in the same way, under a random name. The open effects of a receiver that it had not yet asked all become unknown, which is stricter than the guess was.
+
+## One cut for every node
+
+| Option | Why not |
+|---|---|
+| Every node derives the cut from `--at` | With no time given, nodes differ while the old cluster writes |
+| A plan file that the operator copies | One more step, and yesterday's file restores yesterday's state with no error |
+| Blank nodes restore on a command, as for `init` | Progress and errors would need the status API, and a failed node would be left with a map and no state |
+| **The first node stores the plan in the archive** | Chosen |
+
+A take-over's plan is its parent's one successor, stored if absent, so two operators cannot found two successors. A node *claims* its place when its folder is whole. That tells a late node from
+a second disaster with no clock, and gives no disk identity out twice. The price is that a drill writes a few small objects, unless it is given another folder.
+
+## The ledger needs answers
+
+The first guess was that the log held every outcome. It held only what each handler decided, and a receiver forgets a closed effect. Replaying those decisions would be wrong, since they read the records of dropped commands.
+Cutting each key at its next quiet moment would need the borders between decisions, which entries lack. So an archived group now logs the answer in the step that closes an effect with a handler.
+COSTS
+
+Follow-ons are matched by command, destination, path and body, not by a count, since siblings may run in another order. The matches wait in one row for each command, which is read only for commands from before the cut.
+A later history's outcomes count only by ID. If it emitted a call of its own for a kept command, that command's open effects at the same destination become unknown, since two branches' equal calls cannot be paired.
+
+A test found that a follow-on which took its outcome from the ledger made its receiver look restored, as that had never taken the sequence. Such sequences are now excused.
+
+## Where doubt ends
+
+`repeat` says that a call was not made, so nothing that follows from it was. The effect carries that mark to its descendants, with the number of restores that it covers. `resolve` does not end doubt: if the lost history made the call, it may have made the next.
+A receiver's "not taken" does not end it either, since the lost history's operator may have given the effect up and run its handler.
+
+## Room for timers and messages
+
+`HistoryStart` is the one place that edits a restored state, and groups are cut by one reading of the hybrid clock. Timers and messages need only wait while a `RESTORE` or `DRILL` hold stands, and add their steps to the ledger.
+
+## Speed
+
+SPEED
