@@ -27,6 +27,9 @@ final class DestinationText {
    */
   private static final int MOST_ALARMS = 4;
 
+  /** More groups than this are counted, and not listed. */
+  private static final int MOST_GROUPS = 16;
+
   /** One group's report. A group has two for one name while effects of an earlier kind are open. */
   record InGroup(int group, DestinationReport report) {}
 
@@ -66,7 +69,15 @@ final class DestinationText {
     reasons.forEach(
         (group, text) -> groups.computeIfAbsent(text, _ -> new ArrayList<>()).add(group));
     return groups.entrySet().stream()
-        .map(each -> state + " in groups " + each.getValue() + ": " + Columns.plain(each.getKey()))
+        .map(
+            each ->
+                state
+                    + " in "
+                    + (each.getValue().size() > MOST_GROUPS
+                        ? each.getValue().size() + " groups"
+                        : "groups " + each.getValue())
+                    + ": "
+                    + Columns.plain(each.getKey()))
         .toList();
   }
 

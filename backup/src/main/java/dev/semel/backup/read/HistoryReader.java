@@ -5,6 +5,7 @@ import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.Series;
 import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.store.BadArchive;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.Executor;
 
 /** One history, as far as its streams reached when this reader was made. Thread-safe. */
 public final class HistoryReader {
@@ -75,6 +77,14 @@ public final class HistoryReader {
     return all;
   }
 
+  /** The group's last checkpoint that was made by this time, or else its first. */
+  public ArchivedCheckpoint checkpointAt(int group, long wallMillis) throws IOException {
+    Span kept = keptCheckpoints(group);
+    Series<ArchivedCheckpoint> series = history.checkpoints(group).series();
+    long later = series.search(kept.first(), kept.last(), it -> it.wallMillis() > wallMillis);
+    return series.get(Math.max(kept.first(), later - 1));
+  }
+
   public GroupEnd end(int group) throws IOException {
     ArchivedCheckpoint latest =
         history.checkpoints(group).series().get(keptCheckpoints(group).last());
@@ -115,7 +125,13 @@ public final class HistoryReader {
 
   /** Like {@link #replay}, but a group stops at a gap. Returns the op that each has reached. */
   public long[] replayAvailable(long[] afterOps, long[] throughOps, Sink sink) throws IOException {
-    StreamMerge merge = new StreamMerge(history, afterOps, throughOps);
+    return replayAvailable(afterOps, throughOps, Runnable::run, sink);
+  }
+
+  /** The same, with readers that fetch segments ahead. */
+  public long[] replayAvailable(long[] afterOps, long[] throughOps, Executor readers, Sink sink)
+      throws IOException {
+    StreamMerge merge = new StreamMerge(history, afterOps, throughOps, readers);
     for (Map.Entry<Integer, StreamEnd> end : ends.entrySet()) {
       merge.add(end.getKey(), manifest.stream(end.getKey()).first(), end.getValue().number());
     }

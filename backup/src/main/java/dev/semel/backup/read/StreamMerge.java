@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * clocks cost time and little memory.
  */
 final class StreamMerge {
-  private record Head(int node, long number, long last, StreamSegment segment) {}
+  private record Head(int node, long number, ReadAhead rest, StreamSegment segment) {}
 
   private record Early(long firstOp, int node, long number, int index) {}
 
   private final ArchivedHistory history;
+  private final Executor readers;
   private final long[] reachedOps;
   private final long[] throughOps;
 
@@ -37,7 +39,8 @@ final class StreamMerge {
   private final List<PriorityQueue<Early>> early = new ArrayList<>();
   private final ArrayDeque<Run> ready = new ArrayDeque<>();
 
-  StreamMerge(ArchivedHistory history, long[] afterOps, long[] throughOps) {
+  StreamMerge(ArchivedHistory history, long[] afterOps, long[] throughOps, Executor readers) {
+    this.readers = readers;
     this.history = history;
     this.throughOps = throughOps;
     reachedOps = afterOps.clone();
@@ -51,10 +54,9 @@ final class StreamMerge {
   void add(int node, long first, long last) throws IOException {
     Predicate<Mark> wanted =
         mark -> isOpen(mark.group()) && mark.lastOp() > reachedOps[mark.group()];
-    advance(
-        node,
-        history.stream(node).search(first, last, it -> it.marks().stream().anyMatch(wanted)),
-        last);
+    long start =
+        history.stream(node).search(first, last, it -> it.marks().stream().anyMatch(wanted));
+    advance(node, start, new ReadAhead(history.stream(node), start, last, readers));
   }
 
   long[] reachedOps() {
@@ -77,7 +79,7 @@ final class StreamMerge {
           early.get(run.group()).add(new Early(firstOp, head.node(), head.number(), index));
         }
       }
-      advance(head.node(), head.number() + 1, head.last());
+      advance(head.node(), head.number() + 1, head.rest());
     }
     Run next = ready.poll();
     if (next != null) {
@@ -90,9 +92,10 @@ final class StreamMerge {
     return reachedOps[group] < throughOps[group];
   }
 
-  private void advance(int node, long number, long last) throws IOException {
-    if (number <= last) {
-      heads.add(new Head(node, number, last, history.stream(node).get(number)));
+  private void advance(int node, long number, ReadAhead stream) throws IOException {
+    StreamSegment segment = stream.next();
+    if (segment != null) {
+      heads.add(new Head(node, number, stream, segment));
     }
   }
 

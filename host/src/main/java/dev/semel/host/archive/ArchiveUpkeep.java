@@ -34,6 +34,12 @@ final class ArchiveUpkeep {
   private static final int CHECKPOINTS_A_RETENTION = 8;
 
   private static final long LONGEST_PRUNE_PAUSE_MILLIS = 600_000;
+
+  /**
+   * A restore reads every segment since the oldest group's checkpoint, up to 40 a second a node.
+   */
+  private static final long LONGEST_PERIOD_MILLIS = 30 * 60_000;
+
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
 
   /**
@@ -85,7 +91,8 @@ final class ArchiveUpkeep {
     this.tasks = tasks;
     store = host.store();
     wallMillis = host.wallMillis();
-    periodMillis = ports.retention().toMillis() / CHECKPOINTS_A_RETENTION;
+    periodMillis =
+        Math.min(ports.retention().toMillis() / CHECKPOINTS_A_RETENTION, LONGEST_PERIOD_MILLIS);
     prunes = new Interval(MILLISECONDS.toNanos(Math.min(periodMillis, LONGEST_PRUNE_PAUSE_MILLIS)));
   }
 

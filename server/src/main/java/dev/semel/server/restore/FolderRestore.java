@@ -110,9 +110,10 @@ public final class FolderRestore {
         ExecutorService workers =
             Executors.newFixedThreadPool(
                 Math.min(16, 2 * Runtime.getRuntime().availableProcessors()));
+        ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       StoreBuilder builder =
-          new StoreBuilder(archive, plan, node, store.store(), workers, findings::add);
+          new StoreBuilder(archive, plan, node, store.store(), workers, readers, findings::add);
       timer.scheduleAtFixedRate(() -> progress.accept(builder.progress()), 2, 2, SECONDS);
       List<GroupRestore.Result> groups = builder.build();
       for (Deployment.Jar lacking :

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.BadArchive;
@@ -245,18 +247,13 @@ public final class Planner {
   }
 
   private ArchivedCheckpoint before(long atMillis, Step step, int group) throws IOException {
-    List<ArchivedCheckpoint> all = reader(step.history).checkpoints(group);
-    return all.reversed().stream()
-        .filter(checkpoint -> checkpoint.wallMillis() <= atMillis)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "history %s holds group %d only from %s on; name a later time"
-                        .formatted(
-                            step.history,
-                            group,
-                            Instant.ofEpochMilli(all.getFirst().wallMillis()))));
+    ArchivedCheckpoint found = reader(step.history).checkpointAt(group, atMillis);
+    if (found.wallMillis() > atMillis) {
+      throw new IllegalArgumentException(
+          "history %s holds group %d only from %s on; `semel backup status` shows the times that can be restored"
+              .formatted(step.history, group, Instant.ofEpochMilli(found.wallMillis())));
+    }
+    return found;
   }
 
   private Group withLater(Group planned, int group, Step step) throws IOException {
@@ -294,9 +291,13 @@ public final class Planner {
   }
 
   private boolean hasCheckpoint(Step step, int group) throws IOException {
-    var manifest = archive.history(step.history).manifests().latest();
-    return archive.history(step.history).checkpoints(group).series().last() > 0
-        || (manifest != null && manifest.checkpoints().get(group).last() > 0);
+    ArchivedHistory history = archive.history(step.history);
+    if (history.checkpoints(group).series().last() > 0) {
+      return true;
+    }
+    // One that a manifest lists has been lost, which the reader then reports.
+    HistoryManifest manifest = history.manifests().latest();
+    return manifest != null && manifest.checkpoints().get(group).last() > 0;
   }
 
   private HistoryReader reader(String history) throws IOException {

@@ -7,6 +7,7 @@ import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.read.IoTasks;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
 import dev.semel.engine.restore.Cut;
@@ -23,7 +24,6 @@ import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -56,6 +55,7 @@ public final class StoreBuilder {
   private final RestorePlan plan;
   private final StateStore store;
   private final Executor workers;
+  private final Executor readers;
   private final Consumer<Finding> findings;
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final LongAdder bytesRead = new LongAdder();
@@ -64,18 +64,23 @@ public final class StoreBuilder {
   private Map<Integer, List<Entry>> batch = new TreeMap<>();
   private long batchBytes;
 
-  /** The workers restore groups in parallel, and report the findings. */
+  /**
+   * The workers restore groups in parallel, and report the findings. The readers wait for the
+   * archive.
+   */
   public StoreBuilder(
       Archive archive,
       RestorePlan plan,
       int node,
       StateStore store,
       Executor workers,
+      Executor readers,
       Consumer<Finding> findings) {
     this.archive = archive;
     this.plan = plan;
     this.store = store;
     this.workers = workers;
+    this.readers = readers;
     this.findings = findings;
     for (int group = 0; group < plan.map().groups(); group++) {
       if (plan.map().placement().get(group).contains(node)) {
@@ -136,7 +141,7 @@ public final class StoreBuilder {
       }
       long[] reached =
           new HistoryReader(archive.history(history.getKey()))
-              .replayAvailable(after, through, this::add);
+              .replayAvailable(after, through, readers, this::add);
       applyBatch();
       await();
       for (Group group : history.getValue()) {
@@ -173,28 +178,20 @@ public final class StoreBuilder {
   private void start(Collection<Integer> numbers, Work work) {
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (int number : numbers) {
-      Runnable task =
-          () -> {
-            try {
-              work.on(requireNonNull(groups.get(number)));
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          };
-      tasks.add(CompletableFuture.runAsync(task, workers));
+      Group group = requireNonNull(groups.get(number));
+      tasks.add(
+          IoTasks.start(
+              () -> {
+                work.on(group);
+                return group;
+              },
+              workers));
     }
     running = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
   }
 
   private void await() throws IOException {
-    try {
-      running.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof UncheckedIOException failure) {
-        throw failure.getCause();
-      }
-      throw e;
-    }
+    IoTasks.await(running);
   }
 
   /** One of the node's groups. One worker at a time has it. */

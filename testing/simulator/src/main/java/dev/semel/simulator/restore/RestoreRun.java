@@ -232,7 +232,9 @@ public final class RestoreRun {
         FakeProcess process = new FakeProcess(world, cause -> history.fail(Violation.of(cause)));
         try (StateStore store =
             next.machine(node).data().store().open(process, shape.store(), (_, _, _, _) -> {})) {
-          new StoreBuilder(archive.direct(), plan, node, store, Runnable::run, findings).build();
+          new StoreBuilder(
+                  archive.direct(), plan, node, store, Runnable::run, Runnable::run, findings)
+              .build();
         } finally {
           process.end();
         }
