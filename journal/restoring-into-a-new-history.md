@@ -40,7 +40,14 @@ a second disaster with no clock, and gives no disk identity out twice. The price
 
 The first guess was that the log held every outcome. It held only what each handler decided, and a receiver forgets a closed effect. Replaying those decisions would be wrong, since they read the records of dropped commands.
 Cutting each key at its next quiet moment would need the borders between decisions, which entries lack. So an archived group now logs the answer in the step that closes an effect with a handler.
-COSTS
+
+| Each answer | Log an order, without and with it | A primary's time |
+|---|---|---|
+| `{}`, as in the lab | 727 and 747 bytes | Within the noise of 5% |
+| 1.5 KB of JSON with one random field | 727 and 1,005 bytes | 14% more, about 12 µs an order |
+
+Those are from `testing/primary-cost` on the plain Larkfield, with two processes of each kind taking turns. A cluster with no archive pays nothing.
+Logging only the status would be nearly free, but handlers read a charge's ID from the body. Answers are compressed with the steps, which every backup unpacks; a part that only a restore opens was not tried.
 
 Follow-ons are matched by command, destination, path and body, not by a count, since siblings may run in another order. The matches wait in one row for each command, which is read only for commands from before the cut.
 A later history's outcomes count only by ID. If it emitted a call of its own for a kept command, that command's open effects at the same destination become unknown, since two branches' equal calls cannot be paired.
@@ -58,4 +65,20 @@ A receiver's "not taken" does not end it either, since the lost history's operat
 
 ## Speed
 
-SPEED
+One node's folder on four cores, from a folder that held 512,000 orders of the plain Larkfield and was in the page cache:
+
+| From | A new process | Once the JVM is warm | With 20 ms added to each request |
+|---|---|---|---|
+| 432 MiB of log in 24,000 objects | 5.1 to 6.1 s | 1.9 to 2.9 s | 21 s, of which 12 for the plan |
+| 245 MiB of checkpoints | 4.0 to 4.3 s | 0.9 to 1.2 s | 10 s, of which 8 for the plan |
+| The log, dropping 392,000 commands and listing 2.4 million effects | 12.9 s | | |
+
+At the warm rate, 14 million orders would take about a minute from the log alone. That size was not run.
+
+The first version read one segment at a time, which took 6.0 to 6.4 s here and so looked harmless. At 20 ms it would have taken eight minutes. The number of segments follows time and not load, and
+a checkpoint was due only after 128 MiB or 21 hours, so an ordinary day's cluster could have had 15 million to read. Segments are now read 32 ahead in each stream, and a checkpoint is due after half an hour.
+
+## In the simulator
+
+`RestoreRun` restores up to three times in a seed. Its checker first demanded a fail-over of every archive for which effects waited, and one seed in 120 failed that after a history of six seconds.
+It now goes by the plan's word on completeness, since a history that is lost before it has archived that its effects wait counts as incomplete.
