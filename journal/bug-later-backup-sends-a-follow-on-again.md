@@ -1,6 +1,7 @@
 # A later backup, restored after an earlier one, sends a follow-on again
 
-Open for keyed providers, and in three cases for fenced receivers.
+Fixed by [restoring into a new history](restoring-into-a-new-history.md). The archive holds every history, and a restore reads the later ones. It remains if two separate archives of one cluster are both restored and released.
+The test is `NewHistoryTest.aFollowOnIsNotSentAgainAfterAnotherHistorySentItUnderItsOwnId`. The rest of this page describes `semel recover`.
 
 **Found by** a model, testing from outside.
 

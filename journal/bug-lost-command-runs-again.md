@@ -1,6 +1,7 @@
 # The retry of a command that a restore lost acts again
 
-Open.
+Fixed by [restoring into a new history](restoring-into-a-new-history.md). A command that a complete archive lacks has caused nothing, and one that a restore to an earlier time drops gets 409. It remains for fenced and at-most-once destinations after a restore from an incomplete archive.
+The test is `NewHistoryTest.theRetryOfADroppedCommandIsRefusedAndItsEffectsAreListed`. The rest of this page describes `semel recover`.
 
 **Found by.** A model, reading the code; then shown in a unit test.
 

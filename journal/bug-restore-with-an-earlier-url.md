@@ -1,5 +1,8 @@
 # A card is charged at two providers if a backup is restored with its own cluster file
 
+Fixed by [restoring into a new history](restoring-into-a-new-history.md). An address is archived before any call goes there. After a restore from an incomplete archive, `release` has the operator confirm the addresses.
+The test is `NewHistoryTest.anEffectIsNotSentToAnEarlierAddressAfterItWentToALaterOne`. The rest of this page describes `semel recover`.
+
 **Found by.** A model, reading the code.
 
 **How it shows.** A keyed effect waits unsent in a backup. The `url` changes, and the new provider takes the effect. The backup is restored

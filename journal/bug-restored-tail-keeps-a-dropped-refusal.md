@@ -1,6 +1,7 @@
 # After a restore, a card that was charged showed as refused
 
-Open.
+Fixed by [restoring into a new history](restoring-into-a-new-history.md). A live archive holds only committed entries. It remains for imported folders, whose unproved outcomes the restore lists.
+The test is `NewHistoryTest.aRefusalThatNeverCommittedDoesNotComeBack`. The rest of this page describes `semel recover`.
 
 **Found by** a model, testing [the fix for a backup's uncommitted entries](bug-restored-tail-charges-twice.md) from outside.
 

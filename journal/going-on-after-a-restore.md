@@ -1,5 +1,7 @@
 # Going on after the cluster is restored
 
+Replaced by [restoring into a new history](restoring-into-a-new-history.md).
+
 ## The problem
 
 A restored log issues its sequences again. If a fenced receiver had taken any later effect, the destination halted for good, and an open payout that had never

@@ -81,4 +81,4 @@ a checkpoint was due only after 128 MiB or 21 hours, so an ordinary day's cluste
 ## In the simulator
 
 `RestoreRun` restores up to three times in a seed. Its checker first demanded a fail-over of every archive for which effects waited, and one seed in 120 failed that after a history of six seconds.
-It now goes by the plan's word on completeness, since a history that is lost before it has archived that its effects wait counts as incomplete.
+A group that is lost before it has archived that its effects wait counts as incomplete. The checker now excuses only a group that has made no call.

@@ -120,7 +120,7 @@ class NewHistoryTest {
 
   private EffectId theUnknown() {
     group.runSeconds(60);
-    assertThat(unknown()).hasSize(1);
+    assertThat(unknown()).map(EffectReport::state).containsExactly(EffectReport.State.UNKNOWN);
     return unknown().getFirst().id();
   }
 
@@ -332,11 +332,12 @@ class NewHistoryTest {
 
   @Test
   void doubtEndsOnceAnOperatorHasAnEffectSent() {
-    start(DestinationKind.IDEMPOTENCY_KEY);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = body -> body.equals("a2") ? FakeServices.REFUSED : null;
     loseTheRest();
     pay.instead = _ -> null;
     pause(true);
+    group.ask(new GroupRequest.ResolveEffect(theUnknown(), FakeServices.OK, null, 0));
 
     group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
     group.checkpoint();
@@ -349,13 +350,13 @@ class NewHistoryTest {
 
   @Test
   void doubtGoesOnAfterAnEffectThatTheLostHistoryMade() {
-    start(DestinationKind.IDEMPOTENCY_KEY);
+    start(DestinationKind.FENCED);
     loseTheRest();
 
     group.ask(new GroupRequest.ResolveEffect(theUnknown(), FakeServices.OK, null, 0));
     group.runSeconds(5);
 
-    assertThat(group.read("a2")).isEqualTo("200");
+    assertThat(group.read("a1")).isEqualTo("200");
     assertThat(pay.actions).containsExactly("a1", "a2", "a3");
     assertThat(unknown()).hasSize(1);
   }

@@ -1,6 +1,7 @@
 package dev.semel.simulator.restore;
 
 import dev.semel.engine.restore.Finding;
+import dev.semel.server.restore.RestorePlan;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
@@ -8,6 +9,7 @@ import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,16 +18,34 @@ import java.util.Set;
  * No action is done twice or forgotten, and no outcome is false, whichever histories there were.
  */
 final class AcrossHistories implements Checker {
+  private record Sender(long history, int group) {}
+
+  private final Set<Sender> senders = new HashSet<>();
   private final Map<Integer, Event.Acted> actions = new HashMap<>();
   private final Set<Integer> exported = new HashSet<>();
 
   @Override
   public void observe(Event event) {
-    if (event instanceof Event.Acted acted) {
+    if (event instanceof Event.Sent(ObservedCall sent)) {
+      senders.add(new Sender(sent.id().cluster(), sent.id().group()));
+    } else if (event instanceof Event.Acted acted) {
       ObservedCall call = acted.call();
       Event.Acted earlier = actions.put(call.intent(), acted);
       if (earlier != null) {
         throw new Violation("no action twice across histories", earlier + ", and then " + acted);
+      }
+    }
+  }
+
+  /** Where effects wait, only a group that was lost before its first call may be incomplete. */
+  void checkCompleteness(RestorePlan plan) {
+    for (int number = 0; number < plan.groups().size(); number++) {
+      RestorePlan.Group group = plan.groups().get(number);
+      long source = HexFormat.fromHexDigitsToLong(group.source().history());
+      if (!group.complete()
+          && group.later().isEmpty()
+          && senders.contains(new Sender(source, number))) {
+        throw new Violation("an archive that effects wait for is complete", group.toString());
       }
     }
   }

@@ -240,8 +240,9 @@ public final class RestoreRun {
         }
         planner.claim(plan, node, new byte[0]);
         if (takeOver && plan.whyIncomplete() != null) {
-          // That is so even with effects that wait, if a group had yet to archive that they do.
-          world.trace(() -> "the archive is incomplete: " + plan.groups());
+          if (archive.effectsWait()) {
+            checker.checkCompleteness(plan);
+          }
           exact = false;
         }
       }
