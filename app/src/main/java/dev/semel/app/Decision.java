@@ -1,6 +1,6 @@
 package dev.semel.app;
 
-import dev.semel.format.Intent;
+import dev.semel.format.effect.Intent;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,7 @@ import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
-import dev.semel.format.Intent;
+import dev.semel.format.effect.Intent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

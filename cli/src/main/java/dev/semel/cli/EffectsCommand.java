@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.terminal.Output;
 import dev.semel.cli.terminal.TextOrFile;
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.semel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.cli.DestinationText.InGroup;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.report.DestinationReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package dev.semel.engine;
 
-import dev.semel.format.Applier;
+import dev.semel.format.entry.Applier;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.MemoryAccount;
 import dev.semel.primary.state.MemoryBudget;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.request.GroupReply;

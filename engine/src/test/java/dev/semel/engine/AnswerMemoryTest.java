@@ -3,8 +3,8 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Result;

@@ -3,7 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
-import dev.semel.format.EntryWriter;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;

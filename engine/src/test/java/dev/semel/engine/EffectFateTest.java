@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.base.TokenBucket;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;

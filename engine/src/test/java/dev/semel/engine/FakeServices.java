@@ -2,9 +2,9 @@ package dev.semel.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.format.DestinationKind;
 import dev.semel.format.Range;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;

@@ -4,12 +4,12 @@ import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.EffectId;
-import dev.semel.format.EntryWriter;
-import dev.semel.format.GroupMetadata;
-import dev.semel.format.Hold;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters;

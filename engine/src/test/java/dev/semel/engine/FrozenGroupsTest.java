@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
 import dev.semel.format.FeatureLevel;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Row;

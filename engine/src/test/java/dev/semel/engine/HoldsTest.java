@@ -2,10 +2,10 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EntryWriter;
-import dev.semel.format.GroupMetadata;
-import dev.semel.format.Hold;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest.Release;

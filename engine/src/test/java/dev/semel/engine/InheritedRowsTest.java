@@ -3,10 +3,10 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.AppKey;
-import dev.semel.format.Applier;
-import dev.semel.format.EntryWriter;
-import dev.semel.format.GroupMetadata;
-import dev.semel.format.InheritedRows;
+import dev.semel.format.entry.Applier;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.entry.InheritedRows;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;

@@ -3,7 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import org.junit.jupiter.api.Test;
 
 /** Every copy of a log has gone back, and only a third party knows what followed. */

@@ -3,9 +3,9 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.request.GroupReply;

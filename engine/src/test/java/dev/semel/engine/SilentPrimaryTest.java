@@ -2,8 +2,8 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
 import dev.semel.base.ThreadAbandoned;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;

@@ -4,7 +4,7 @@ import dev.semel.engine.restore.Cut;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
 import dev.semel.format.EntryTime;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.ArrayList;

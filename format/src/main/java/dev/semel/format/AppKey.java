@@ -20,7 +20,7 @@ public record AppKey(String app, String key, byte[] prefix) {
     return new AppKey(app, key, prefix.toArray());
   }
 
-  static AppKey parse(byte[] prefix) {
+  public static AppKey parse(byte[] prefix) {
     ByteReader in = new ByteReader(prefix);
     in.skip(1);
     return new AppKey(in.text(), in.text(), prefix);
@@ -44,7 +44,7 @@ public record AppKey(String app, String key, byte[] prefix) {
     return row(IDEMPOTENCY_RECORD, idempotencyKey);
   }
 
-  static boolean isIdempotencyRecord(byte[] rowKey) {
+  public static boolean isIdempotencyRecord(byte[] rowKey) {
     ByteReader in = new ByteReader(rowKey);
     if (in.int8() != RowKey.APP_KEY) {
       return false;

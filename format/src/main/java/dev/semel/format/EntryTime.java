@@ -42,15 +42,15 @@ public record EntryTime(long wallMillis, long hybrid) {
   }
 
   /** The time of the entry after this one. */
-  EntryTime next(long nowMillis) {
+  public EntryTime next(long nowMillis) {
     return new EntryTime(nowMillis, Math.max(hybrid + 1, nowMillis << COUNT_BITS));
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.varint(wallMillis).varint(hybrid - (wallMillis << COUNT_BITS));
   }
 
-  static EntryTime readFrom(ByteReader in) {
+  public static EntryTime readFrom(ByteReader in) {
     long wallMillis = in.varint();
     return new EntryTime(wallMillis, (wallMillis << COUNT_BITS) + in.varint());
   }

@@ -33,7 +33,7 @@ public final class FeatureLevel {
   private FeatureLevel() {}
 
   /** Reads the byte that starts an entry or the metadata row. Release 1.0.0 wrote 1 there. */
-  static int read(ByteReader in, String what) {
+  public static int read(ByteReader in, String what) {
     int level = in.int8();
     if (level < 1 || level > HIGHEST) {
       throw new ByteReader.Malformed(
@@ -43,7 +43,7 @@ public final class FeatureLevel {
   }
 
   /** Writes that byte: the highest level of which this release may use anything in that group. */
-  static void write(int groupLevel, ByteWriter out) {
+  public static void write(int groupLevel, ByteWriter out) {
     out.int8(Math.clamp(groupLevel, LOWEST_WRITTEN, HIGHEST));
   }
 }

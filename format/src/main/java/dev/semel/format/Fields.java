@@ -37,7 +37,7 @@ public final class Fields<F extends Fields.Field> {
   }
 
   /** Costs less than adding a field to none. The tag and the length must each be below 128. */
-  static <F extends Field> Fields<F> of(F field, int length, Consumer<ByteBuffer> value) {
+  public static <F extends Field> Fields<F> of(F field, int length, Consumer<ByteBuffer> value) {
     ByteBuffer out = ByteBuffer.allocate(2 + length).put((byte) field.tag()).put((byte) length);
     value.accept(out);
     return new Fields<>(out.array());
@@ -78,7 +78,7 @@ public final class Fields<F extends Fields.Field> {
     return with(field, number == 0 ? EMPTY : new ByteWriter(16).varint(number).toArray());
   }
 
-  Fields<F> with(int tag, byte[] value) {
+  public Fields<F> with(int tag, byte[] value) {
     int start = offsetOf(tag);
     int end = offsetOf(tag + 1);
     ByteWriter out = new ByteWriter(encoded.length + value.length + 24).raw(encoded, 0, start);
@@ -99,15 +99,15 @@ public final class Fields<F extends Fields.Field> {
     return offset;
   }
 
-  int encodedBytes() {
+  public int encodedBytes() {
     return encoded.length;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.bytes(encoded);
   }
 
-  static <F extends Field> Fields<F> readFrom(ByteReader in) {
+  public static <F extends Field> Fields<F> readFrom(ByteReader in) {
     return new Fields<>(in.bytes());
   }
 

@@ -1,5 +1,9 @@
 package dev.semel.format;
 
+import dev.semel.format.entry.FullRestart;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.entry.RestoreDoubts;
+
 /** The optional fields of the {@link GroupMetadata}, which every checkpoint rewrites. */
 public enum GroupField implements Fields.Field {
   /** The last {@link FullRestart}. */

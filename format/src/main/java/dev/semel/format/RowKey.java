@@ -6,9 +6,9 @@ import java.util.Arrays;
 /** A row's key as a value, for maps; and the layout of a group's keys, by their first byte. */
 public final class RowKey implements Comparable<RowKey> {
   static final byte METADATA = 0;
-  static final byte EFFECT = 1;
-  static final byte APP_KEY = 2;
-  static final byte SYSTEM = 3;
+  public static final byte EFFECT = 1;
+  public static final byte APP_KEY = 2;
+  public static final byte SYSTEM = 3;
 
   private static final int EFFECT_LENGTH = 1 + Integer.BYTES + Long.BYTES;
 
@@ -20,7 +20,7 @@ public final class RowKey implements Comparable<RowKey> {
     this.hash = Arrays.hashCode(bytes);
   }
 
-  static byte[] ofMetadata() {
+  public static byte[] ofMetadata() {
     return new byte[] {METADATA};
   }
 
@@ -43,19 +43,19 @@ public final class RowKey implements Comparable<RowKey> {
   }
 
   /** A page's key is that of its last effect, and a zero byte. */
-  static byte[] ofPage(int destination, long lastSequence) {
+  public static byte[] ofPage(int destination, long lastSequence) {
     return after(ofEffect(destination, lastSequence));
   }
 
-  static boolean isPage(byte[] key) {
+  public static boolean isPage(byte[] key) {
     return key.length == EFFECT_LENGTH + 1 && key[0] == EFFECT;
   }
 
-  static int destinationOf(byte[] effectKey) {
+  public static int destinationOf(byte[] effectKey) {
     return ByteBuffer.wrap(effectKey).getInt(1);
   }
 
-  static long sequenceOf(byte[] effectKey) {
+  public static long sequenceOf(byte[] effectKey) {
     return ByteBuffer.wrap(effectKey).getLong(1 + Integer.BYTES);
   }
 
@@ -64,7 +64,7 @@ public final class RowKey implements Comparable<RowKey> {
     return Arrays.copyOf(key, key.length + 1);
   }
 
-  boolean startsWith(byte[] prefix) {
+  public boolean startsWith(byte[] prefix) {
     return Arrays.equals(bytes, 0, Math.min(bytes.length, prefix.length), prefix, 0, prefix.length);
   }
 

@@ -1,6 +1,8 @@
 package dev.semel.format;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.entry.Applier;
 
 /**
  * The tables of rows that belong to no application. Entries put and delete their rows as they do
@@ -37,12 +39,12 @@ public enum SystemTable {
     return new ByteWriter().int8(RowKey.SYSTEM).int8(id);
   }
 
-  boolean isLoadedWhole() {
+  public boolean isLoadedWhole() {
     return access == Access.WHOLE;
   }
 
   /** The least key above all of this table's. */
-  byte[] endKey() {
+  public byte[] endKey() {
     return new byte[] {RowKey.SYSTEM, (byte) (id + 1)};
   }
 }

@@ -1,7 +1,4 @@
-/**
- * The formats of entries and rows, and the {@link dev.semel.format.Applier}, which turns committed
- * entries into blocks and changes to permanent rows. Every replica runs it.
- */
+/** What all of a group's formats share: feature levels, rows' keys, tagged fields and time. */
 @NullMarked
 package dev.semel.format;
 

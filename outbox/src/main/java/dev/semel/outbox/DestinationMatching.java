@@ -1,11 +1,11 @@
 package dev.semel.outbox;
 
-import dev.semel.format.AppliedDestination;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.GroupMetadata;
-import dev.semel.format.Hold;
-import dev.semel.format.Holds;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.Holds;
+import dev.semel.format.entry.AppliedDestination;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.state.DecisionLog;
 import java.time.Duration;

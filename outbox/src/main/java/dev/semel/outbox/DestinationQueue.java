@@ -2,13 +2,13 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.AppliedDestination;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.Nonce;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Nonce;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;

@@ -1,11 +1,11 @@
 package dev.semel.outbox;
 
 import dev.semel.base.Invariant;
-import dev.semel.format.AppliedDestination;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.Sequences;
-import dev.semel.format.StoredEffect;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.StoredEffect;
+import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;

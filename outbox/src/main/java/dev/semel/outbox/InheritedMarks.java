@@ -1,10 +1,10 @@
 package dev.semel.outbox;
 
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.Nonce;
-import dev.semel.format.RestoreRecord;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.RestoreRecord;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Nonce;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;

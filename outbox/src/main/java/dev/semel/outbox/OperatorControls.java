@@ -1,11 +1,11 @@
 package dev.semel.outbox;
 
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.Hold;
-import dev.semel.format.RestoreDoubts;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;

@@ -2,17 +2,17 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.AppliedDestination;
-import dev.semel.format.DestinationField;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.EffectId;
-import dev.semel.format.FullRestart;
-import dev.semel.format.GroupMetadata;
-import dev.semel.format.Hold;
-import dev.semel.format.Holds;
-import dev.semel.format.RestoreDoubts;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.Holds;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.entry.AppliedDestination;
+import dev.semel.format.entry.FullRestart;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.RateLimiter;

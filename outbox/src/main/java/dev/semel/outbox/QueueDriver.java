@@ -2,8 +2,8 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.DestinationKind;
-import dev.semel.format.Hold.Scope;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold.Scope;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;

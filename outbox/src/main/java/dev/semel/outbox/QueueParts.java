@@ -2,12 +2,12 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.AppliedDestination;
-import dev.semel.format.DestinationField;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.FullRestart;
-import dev.semel.format.RestoreDoubts;
-import dev.semel.format.Sequences;
+import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Sequences;
+import dev.semel.format.entry.AppliedDestination;
+import dev.semel.format.entry.FullRestart;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;

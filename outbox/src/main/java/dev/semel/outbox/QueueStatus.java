@@ -1,8 +1,8 @@
 package dev.semel.outbox;
 
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.Hold.Scope;
-import dev.semel.format.Sequences;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold.Scope;
+import dev.semel.format.destination.Sequences;
 import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;

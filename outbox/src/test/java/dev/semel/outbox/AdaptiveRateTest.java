@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.base.TokenBucket;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.RateLimiter;
 import dev.semel.primary.port.Destination;

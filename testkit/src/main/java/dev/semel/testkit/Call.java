@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.Decision;
 import dev.semel.app.json.ValueJson;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import java.util.Optional;
 
 /**

@@ -1,10 +1,10 @@
 package dev.semel.engine.command;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.LedgerCall;
-import dev.semel.format.RestoreDoubts;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.CommandId;
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import dev.semel.rows.Row;
 import java.util.List;
 import java.util.OptionalLong;

@@ -3,12 +3,12 @@ package dev.semel.engine.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.CommandId;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.ServiceAnswer;
-import dev.semel.format.StoredEffect;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;

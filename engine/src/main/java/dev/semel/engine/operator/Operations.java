@@ -1,8 +1,8 @@
 package dev.semel.engine.operator;
 
 import dev.semel.engine.command.HandlerRunner;
-import dev.semel.format.EffectId;
-import dev.semel.format.Hold;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;

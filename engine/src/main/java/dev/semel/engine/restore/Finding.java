@@ -1,8 +1,8 @@
 package dev.semel.engine.restore;
 
-import dev.semel.format.EffectId;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,17 +1,17 @@
 package dev.semel.engine.restore;
 
 import dev.semel.engine.command.IdempotencyRecord;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.EffectId;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.EffectStep;
-import dev.semel.format.EntryScanner;
 import dev.semel.format.EntryTime;
-import dev.semel.format.GroupMetadata;
-import dev.semel.format.PageCursor;
 import dev.semel.format.Range;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.entry.EffectStep;
+import dev.semel.format.entry.EntryScanner;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.page.PageCursor;
 import dev.semel.rows.Change;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;

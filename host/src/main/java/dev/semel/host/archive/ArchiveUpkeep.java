@@ -9,7 +9,7 @@ import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.layout.Retention;
 import dev.semel.base.Interval;
 import dev.semel.format.Attachment;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.status.KnownCluster;

@@ -2,9 +2,9 @@ package dev.semel.outbox.close;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.EffectProgress;
-import dev.semel.format.Sequences;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Stage;

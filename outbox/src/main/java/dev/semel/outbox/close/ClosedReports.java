@@ -1,8 +1,8 @@
 package dev.semel.outbox.close;
 
 import dev.semel.format.Range;
-import dev.semel.format.RestoreRecord;
-import dev.semel.format.SequenceSet;
+import dev.semel.format.destination.RestoreRecord;
+import dev.semel.format.destination.SequenceSet;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;

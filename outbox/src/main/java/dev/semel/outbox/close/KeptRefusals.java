@@ -3,8 +3,8 @@ package dev.semel.outbox.close;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.LogLimiter;
-import dev.semel.format.EffectRow;
-import dev.semel.format.Sequences;
+import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.MemoryShare;

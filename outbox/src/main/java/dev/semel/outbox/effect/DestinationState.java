@@ -2,12 +2,12 @@ package dev.semel.outbox.effect;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
-import dev.semel.format.DestinationField;
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.DestinationRecord.Stuck;
-import dev.semel.format.Hold;
-import dev.semel.format.Holds;
-import dev.semel.format.ReceiverRecord;
+import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.DestinationRecord.Stuck;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.Holds;
+import dev.semel.format.destination.ReceiverRecord;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;

@@ -1,12 +1,12 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.base.Invariant;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.Intent;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.ServiceAnswer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.semel.outbox.effect;
 
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import java.util.concurrent.TimeUnit;

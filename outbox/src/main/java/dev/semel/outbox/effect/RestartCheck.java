@@ -1,10 +1,10 @@
 package dev.semel.outbox.effect;
 
-import dev.semel.format.DestinationField;
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.FullRestart;
-import dev.semel.format.Hold;
+import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.entry.FullRestart;
 import dev.semel.primary.port.PrimaryPorts;
 
 /**

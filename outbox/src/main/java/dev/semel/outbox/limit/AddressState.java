@@ -3,7 +3,7 @@ package dev.semel.outbox.limit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Result;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,14 +1,14 @@
 package dev.semel.outbox.schedule;
 
-import dev.semel.format.AppliedDestination;
-import dev.semel.format.EffectPage;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
-import dev.semel.format.Intent;
-import dev.semel.format.PageCursor;
 import dev.semel.format.Range;
-import dev.semel.format.ServiceAnswer;
-import dev.semel.format.StoredEffect;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.StoredEffect;
+import dev.semel.format.entry.AppliedDestination;
+import dev.semel.format.page.EffectPage;
+import dev.semel.format.page.PageCursor;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.rows.Rows;
 import java.util.ArrayList;

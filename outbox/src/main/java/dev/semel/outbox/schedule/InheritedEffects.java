@@ -1,7 +1,7 @@
 package dev.semel.outbox.schedule;
 
-import dev.semel.format.AppliedDestination;
 import dev.semel.format.Range;
+import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.effect.RangeList;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
 import dev.semel.outbox.schedule.EffectReader.Selection;

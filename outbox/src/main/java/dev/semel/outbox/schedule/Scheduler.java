@@ -1,9 +1,9 @@
 package dev.semel.outbox.schedule;
 
 import dev.semel.base.Invariant;
-import dev.semel.format.EffectProgress;
 import dev.semel.format.Range;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;

@@ -1,6 +1,6 @@
 package dev.semel.outbox.schedule;
 
-import dev.semel.format.StoredEffect;
+import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
 import dev.semel.outbox.schedule.EffectReader.Selection;

@@ -1,7 +1,7 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.EffectProgress;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;

@@ -2,9 +2,9 @@ package dev.semel.outbox.send;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
-import dev.semel.format.EffectField;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.EffectRow;
+import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;

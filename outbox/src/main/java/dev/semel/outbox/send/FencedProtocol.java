@@ -1,10 +1,10 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.DestinationRecord;
-import dev.semel.format.EffectProgress;
 import dev.semel.format.Range;
-import dev.semel.format.RestoreDoubts;
-import dev.semel.format.Sequences;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.ClosedReports;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;

@@ -2,8 +2,8 @@ package dev.semel.outbox.send;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.format.DestinationField;
-import dev.semel.format.DestinationRecord;
+import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationRecord;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;

@@ -1,8 +1,8 @@
 package dev.semel.outbox.send;
 
 import dev.semel.format.Range;
-import dev.semel.format.ReceiverRecord;
-import dev.semel.format.Sequences;
+import dev.semel.format.destination.ReceiverRecord;
+import dev.semel.format.destination.Sequences;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;

@@ -2,8 +2,8 @@ package dev.semel.outbox.send;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.RestoreRecord;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.RestoreRecord;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;
 import dev.semel.outbox.effect.OpenEffect;

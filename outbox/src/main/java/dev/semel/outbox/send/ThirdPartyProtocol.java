@@ -1,9 +1,9 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.Intent;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;

@@ -2,7 +2,7 @@ package dev.semel.primary.expiry;
 
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
-import dev.semel.format.EffectRow;
+import dev.semel.format.effect.EffectRow;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 

@@ -2,7 +2,7 @@ package dev.semel.primary.expiry;
 
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
-import dev.semel.format.EffectRow;
+import dev.semel.format.effect.EffectRow;
 
 /**
  * Follows each key's busy spell: the time for which it has had open effects with handlers without a

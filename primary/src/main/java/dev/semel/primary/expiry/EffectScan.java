@@ -1,10 +1,10 @@
 package dev.semel.primary.expiry;
 
 import dev.semel.format.AppKey;
-import dev.semel.format.EffectPage;
-import dev.semel.format.EffectRow;
-import dev.semel.format.RecentEffects;
 import dev.semel.format.RowKey;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.page.EffectPage;
+import dev.semel.format.page.RecentEffects;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.ArrayList;

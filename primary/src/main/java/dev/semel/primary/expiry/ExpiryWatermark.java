@@ -2,7 +2,7 @@ package dev.semel.primary.expiry;
 
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
-import dev.semel.format.EffectRow;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;

@@ -1,6 +1,6 @@
 package dev.semel.primary.port;
 
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -1,6 +1,6 @@
 package dev.semel.primary.port;
 
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 
 /**
  * Identifies one view's calls to one destination. The engine passes the same object with every

@@ -1,6 +1,6 @@
 package dev.semel.primary.port;
 
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.semel.primary.report;
 
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import org.jspecify.annotations.Nullable;
 
 /**

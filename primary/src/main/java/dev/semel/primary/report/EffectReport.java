@@ -1,7 +1,7 @@
 package dev.semel.primary.report;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import java.util.Locale;
 
 /**

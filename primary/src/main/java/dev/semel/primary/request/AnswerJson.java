@@ -2,7 +2,7 @@ package dev.semel.primary.request;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import java.util.Arrays;
 import java.util.List;
 

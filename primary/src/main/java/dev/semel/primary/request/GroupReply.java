@@ -1,6 +1,6 @@
 package dev.semel.primary.request;
 
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.report.BarReport;
 import dev.semel.primary.report.EffectReport;
 import java.util.List;

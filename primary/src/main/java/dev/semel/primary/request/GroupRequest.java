@@ -1,7 +1,7 @@
 package dev.semel.primary.request;
 
-import dev.semel.format.EffectId;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import java.util.Map;
 import java.util.UUID;

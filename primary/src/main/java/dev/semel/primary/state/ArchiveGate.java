@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.primary.port.PrimaryPorts;

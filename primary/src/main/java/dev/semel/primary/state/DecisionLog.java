@@ -1,11 +1,11 @@
 package dev.semel.primary.state;
 
 import dev.semel.base.Invariant;
-import dev.semel.format.EntryWriter;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;

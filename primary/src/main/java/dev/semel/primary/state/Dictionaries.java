@@ -1,6 +1,6 @@
 package dev.semel.primary.state;
 
-import dev.semel.format.EntryWriter;
+import dev.semel.format.entry.EntryWriter;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.rows.BlockCompressor;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.semel.primary.state;
 
 import dev.semel.format.CommandId;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.rows.Row;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package dev.semel.primary.state;
 
 import dev.semel.app.HandlerLimits;
 import dev.semel.base.Invariant;
-import dev.semel.format.InheritedRows;
+import dev.semel.format.entry.InheritedRows;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;

@@ -1,7 +1,7 @@
 package dev.semel.server.api;
 
-import dev.semel.format.EffectId;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.http.server.Responder;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupRequest;

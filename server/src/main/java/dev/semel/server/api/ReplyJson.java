@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.semel.client.routing.ApiNames;
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.primary.request.GroupReply;

@@ -3,8 +3,8 @@ package dev.semel.server.destinations;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 
-import dev.semel.format.EffectId;
 import dev.semel.format.Range;
+import dev.semel.format.effect.EffectId;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.client.HttpClient;

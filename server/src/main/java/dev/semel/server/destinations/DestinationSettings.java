@@ -1,6 +1,6 @@
 package dev.semel.server.destinations;
 
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.http.Headers;
 import dev.semel.http.Tls;
 import dev.semel.primary.port.Destination;

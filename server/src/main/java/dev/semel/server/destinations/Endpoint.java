@@ -1,7 +1,7 @@
 package dev.semel.server.destinations;
 
-import dev.semel.format.DestinationKind;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.http.Headers;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;

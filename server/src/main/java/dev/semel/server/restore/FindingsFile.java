@@ -3,8 +3,8 @@ package dev.semel.server.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.engine.restore.Finding;
-import dev.semel.format.EffectProgress;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.server.map.StatusJson;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;

@@ -15,7 +15,7 @@ import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
 import dev.semel.format.Deployment;
 import dev.semel.format.EntryTime;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.rows.GroupChanges;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.restore.RestorePlan.Log;

@@ -3,7 +3,7 @@ package dev.semel.server.destinations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.Destination;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.semel.server.destinations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpHandler;

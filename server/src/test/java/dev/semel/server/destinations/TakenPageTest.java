@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Result;
 import java.io.IOException;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import static dev.semel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.FeatureLevel;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.history.Event;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Outcome;
 import dev.semel.app.json.Verbatim;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Objects;

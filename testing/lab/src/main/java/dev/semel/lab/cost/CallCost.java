@@ -3,7 +3,7 @@ package dev.semel.lab.cost;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;

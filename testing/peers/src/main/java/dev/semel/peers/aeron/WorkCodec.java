@@ -2,7 +2,7 @@ package dev.semel.peers.aeron;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.peers.app.Work;
 import dev.semel.primary.request.GroupRequest;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.semel.peers.app;
 
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.request.GroupRequest;
 
 /** One input to a group's state machine. */

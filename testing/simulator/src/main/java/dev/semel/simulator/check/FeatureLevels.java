@@ -1,7 +1,7 @@
 package dev.semel.simulator.check;
 
 import dev.semel.format.FeatureLevel;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.history.Checker;

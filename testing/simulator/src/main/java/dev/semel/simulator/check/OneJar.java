@@ -2,7 +2,7 @@ package dev.semel.simulator.check;
 
 import dev.semel.client.Keys;
 import dev.semel.format.Deployment;
-import dev.semel.format.GroupMetadata;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Event;

@@ -1,6 +1,6 @@
 package dev.semel.simulator.check;
 
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;

@@ -1,8 +1,8 @@
 package dev.semel.simulator.check;
 
-import dev.semel.format.EffectPage;
-import dev.semel.format.RecentEffects;
 import dev.semel.format.RowKey;
+import dev.semel.format.page.EffectPage;
+import dev.semel.format.page.RecentEffects;
 import dev.semel.rows.Row;
 import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.history.Checker;

@@ -1,6 +1,6 @@
 package dev.semel.simulator.history;
 
-import dev.semel.format.DestinationKind;
+import dev.semel.format.destination.DestinationKind;
 import java.util.Locale;
 
 /** The outside services of every run. */

@@ -1,6 +1,6 @@
 package dev.semel.simulator.history;
 
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

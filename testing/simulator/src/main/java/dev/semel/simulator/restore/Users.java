@@ -2,7 +2,7 @@ package dev.semel.simulator.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.format.ServiceAnswer;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;

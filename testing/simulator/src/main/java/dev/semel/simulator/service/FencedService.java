@@ -245,8 +245,8 @@ final class FencedService {
     ledger.record(call, outcome.status(), answer(outcome).succeeded());
   }
 
-  private static dev.semel.format.ServiceAnswer answer(Outcome outcome) {
-    return new dev.semel.format.ServiceAnswer(
+  private static dev.semel.format.effect.ServiceAnswer answer(Outcome outcome) {
+    return new dev.semel.format.effect.ServiceAnswer(
         outcome.status() < 300, outcome.status(), new byte[0]);
   }
 

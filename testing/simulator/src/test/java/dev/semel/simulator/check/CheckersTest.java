@@ -3,7 +3,7 @@ package dev.semel.simulator.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;

@@ -3,7 +3,7 @@ package dev.semel.simulator.check;
 import static dev.semel.simulator.check.CheckersTest.rejects;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.format.EffectId;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;

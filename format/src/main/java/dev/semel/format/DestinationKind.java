@@ -1,8 +1,0 @@
-package dev.semel.format;
-
-/** How a service protects against repeated calls. The order is part of the stored format. */
-public enum DestinationKind {
-  FENCED,
-  IDEMPOTENCY_KEY,
-  AT_MOST_ONCE
-}

@@ -1,4 +1,0 @@
-package dev.semel.format;
-
-/** An open effect's row, as the store or the log has it. */
-public record StoredEffect(long sequence, EffectRow row) {}

@@ -1,0 +1,32 @@
+package dev.semel.format.destination;
+
+import dev.semel.format.Fields;
+
+/** The optional fields of a {@link DestinationRecord}. */
+public enum DestinationField implements Fields.Field {
+  /** The op at which an operator last released it. */
+  RELEASED_OP(1),
+  /** The primaries that may still call a third party. */
+  CALLERS(2),
+  /** 1 plus the history that begins its effects' IDs, if that is not the present cluster. */
+  HISTORY(8),
+  /**
+   * Set once a restore has ended its sequences: to 1 if the log has them all, and to 2 if another
+   * history may have issued more.
+   */
+  RETIRED(9),
+  /** What a retired destination adds to its views, to stay above another history's fence. */
+  VIEW_LIFT(10),
+  ;
+
+  private final int tag;
+
+  DestinationField(int tag) {
+    this.tag = tag;
+  }
+
+  @Override
+  public int tag() {
+    return tag;
+  }
+}

@@ -1,0 +1,173 @@
+package dev.semel.format.destination;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.format.Fields;
+import java.time.Duration;
+
+/**
+ * What a group has committed about a destination.
+ *
+ * @param keyLifetimeMillis the shortest that was declared since the destination last had no open
+ *     effect. It holds for a mark that names none.
+ * @param receiver {@link ReceiverRecord#NONE} for a third party
+ * @param stuck lets a new primary count them before it has loaded their rows
+ */
+public record DestinationRecord(
+    String name,
+    DestinationKind kind,
+    long keyLifetimeMillis,
+    Holds holds,
+    ReceiverRecord receiver,
+    CallRecord calls,
+    RestoreRecord restore,
+    Stuck stuck,
+    Fields<DestinationField> fields) {
+
+  /**
+   * How many open effects are unknown, how many have an answer that a handler has yet to take, and
+   * how many refusals are kept. The last needs the fourth feature level, and may be too low.
+   */
+  public record Stuck(long unknown, long pendingOutcomes, long refusals) {
+    public static final Stuck NONE = new Stuck(0, 0, 0);
+  }
+
+  private static final DestinationKind[] KINDS = DestinationKind.values();
+
+  public static DestinationRecord of(String name, DestinationKind kind, Duration keyLifetime) {
+    return new DestinationRecord(
+        name,
+        kind,
+        keyLifetime.toMillis(),
+        Holds.NONE,
+        ReceiverRecord.NONE,
+        CallRecord.NONE,
+        RestoreRecord.NONE,
+        Stuck.NONE,
+        Fields.none());
+  }
+
+  public boolean halted() {
+    return holds.has(Hold.ALARM);
+  }
+
+  /** Why the destination is halted, or empty. */
+  public String alarm() {
+    return holds.reasons().getOrDefault(Hold.ALARM, "");
+  }
+
+  public boolean paused() {
+    return holds.has(Hold.PAUSE);
+  }
+
+  public long leaseMillis() {
+    return calls.leaseMillis();
+  }
+
+  public DestinationRecord withKeyLifetime(long millis) {
+    return new DestinationRecord(
+        name, kind, millis, holds, receiver, calls, restore, stuck, fields);
+  }
+
+  public DestinationRecord withHold(Hold hold, String why) {
+    return withHolds(holds.with(hold, why));
+  }
+
+  public DestinationRecord withHolds(Holds next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, next, receiver, calls, restore, stuck, fields);
+  }
+
+  public DestinationRecord withReceiver(ReceiverRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, holds, next, calls, restore, stuck, fields);
+  }
+
+  public DestinationRecord withLease(long millis) {
+    return withCalls(new CallRecord(millis, calls.timeoutMillis(), calls.address()));
+  }
+
+  public DestinationRecord withTimeout(long millis) {
+    return withCalls(new CallRecord(calls.leaseMillis(), millis, calls.address()));
+  }
+
+  public DestinationRecord withAddress(String address) {
+    return withCalls(new CallRecord(calls.leaseMillis(), calls.timeoutMillis(), address));
+  }
+
+  private DestinationRecord withCalls(CallRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, holds, receiver, next, restore, stuck, fields);
+  }
+
+  public DestinationRecord withRestore(RestoreRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, holds, receiver, calls, next, stuck, fields);
+  }
+
+  public DestinationRecord withStuck(Stuck counts) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, holds, receiver, calls, restore, counts, fields);
+  }
+
+  public DestinationRecord withFields(Fields<DestinationField> next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, holds, receiver, calls, restore, stuck, next);
+  }
+
+  /** The record once a log that had issued these sequences has been restored. */
+  public DestinationRecord afterRestore(long issued) {
+    return withRestore(restore.begun(issued, calls.address()));
+  }
+
+  /** The history whose name begins the IDs of this destination's effects. */
+  public long history(long presentCluster) {
+    long stored = fields.number(DestinationField.HISTORY);
+    return stored == 0 ? presentCluster : stored - 1;
+  }
+
+  public DestinationRecord withHistory(long history) {
+    return withFields(fields.with(DestinationField.HISTORY, history + 1));
+  }
+
+  /** Whether it only finishes its open effects. New ones go to the name's next number. */
+  public boolean isRetired() {
+    return fields.number(DestinationField.RETIRED) != 0;
+  }
+
+  /** Whether another history may have issued sequences beyond this log's. */
+  public boolean mayLackSequences() {
+    return fields.number(DestinationField.RETIRED) == 2;
+  }
+
+  /** Ends its sequences, in a log that was this cluster's until now. */
+  public DestinationRecord retired(long cluster, boolean hasAllSequences) {
+    long how = hasAllSequences && !mayLackSequences() ? 1 : 2;
+    return withFields(fields.with(DestinationField.RETIRED, how)).withHistory(history(cluster));
+  }
+
+  public void writeTo(ByteWriter out) {
+    holds.writeTo(out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis));
+    out.text(receiver.store()).varint(receiver.forgivenThrough());
+    out.varint(receiver.highest()).varint(receiver.reservations());
+    out.varint(calls.leaseMillis()).varint(calls.timeoutMillis()).text(calls.address());
+    out.varint(restore.through() + 1).text(restore.address()).bool(restore.jumped());
+    out.list(restore.gaps(), SequenceSet::writeRange);
+    out.varint(stuck.unknown()).varint(stuck.pendingOutcomes()).varint(stuck.refusals());
+    fields.writeTo(out);
+  }
+
+  public static DestinationRecord readFrom(ByteReader in) {
+    String name = in.text();
+    DestinationKind kind = in.oneOf(KINDS);
+    long keyLifetimeMillis = in.varint();
+    Holds holds = Holds.readFrom(in);
+    ReceiverRecord receiver = new ReceiverRecord(in.text(), in.varint(), in.varint(), in.varint());
+    CallRecord calls = new CallRecord(in.varint(), in.varint(), in.text());
+    RestoreRecord restore =
+        new RestoreRecord(in.varint() - 1, in.text(), in.bool(), in.list(SequenceSet::readRange));
+    Stuck stuck = new Stuck(in.varint(), in.varint(), in.varint());
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, holds, receiver, calls, restore, stuck, Fields.readFrom(in));
+  }
+}

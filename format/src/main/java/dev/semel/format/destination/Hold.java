@@ -1,0 +1,41 @@
+package dev.semel.format.destination;
+
+/** Why a group holds calls to a destination back. The order is part of the stored format. */
+public enum Hold {
+  /** An operator has paused it. */
+  PAUSE(Scope.EFFECTS),
+  /** A fenced receiver's store and this log no longer belong together. */
+  ALARM(Scope.ALL_BUT_FENCES),
+  /** Every member has restarted, perhaps on a snapshot, so inherited effects may have been sent. */
+  RESTART(Scope.INHERITED_EFFECTS),
+  /** Another destination's receiver has proved that this log went back in time. */
+  ROLLBACK(Scope.EFFECTS),
+  /** The cluster was restored from an archive. */
+  RESTORE(Scope.ALL),
+  /** The cluster is a trial restore, whose fences would stop the live cluster. It never ends. */
+  DRILL(Scope.ALL);
+
+  /** Starts the reason of a {@link #RESTORE} that needs an operator's word on an address. */
+  public static final String ADDRESS_UNCHECKED =
+      "the archive was incomplete, so check that the old cluster called ";
+
+  /** The calls that a hold stops. Each scope includes those before it. */
+  public enum Scope {
+    NOTHING,
+    INHERITED_EFFECTS,
+    EFFECTS,
+    ALL_BUT_FENCES,
+    ALL
+  }
+
+  /** Whether {@code release} ends it. A pause and an alarm have commands of their own. */
+  public boolean endsOnRelease() {
+    return this == RESTART || this == ROLLBACK || this == RESTORE;
+  }
+
+  final Scope scope;
+
+  Hold(Scope scope) {
+    this.scope = scope;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.semel.format.effect;
+
+import dev.semel.format.Fields;
+import dev.semel.format.entry.RestoreDoubts;
+
+/** The optional fields of an {@link EffectRow}. */
+public enum EffectField implements Fields.Field {
+  /** A {@link Lineage}. */
+  LINEAGE(1),
+  /** 1 if an operator has had it sent although its chosen key belongs to a different call. */
+  MAY_SHARE_KEY(2),
+  /**
+   * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
+   */
+  DOUBTS_CLEARED(8),
+  ;
+
+  private final int tag;
+
+  EffectField(int tag) {
+    this.tag = tag;
+  }
+
+  @Override
+  public int tag() {
+    return tag;
+  }
+}

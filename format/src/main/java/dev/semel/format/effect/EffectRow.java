@@ -1,0 +1,92 @@
+package dev.semel.format.effect;
+
+import dev.semel.format.AppKey;
+import dev.semel.format.Fields;
+
+/**
+ * An effect from its emission until its outcome has been handled, which deletes the row.
+ *
+ * @param nonce see {@link Nonce}. A fenced effect needs none, and keeps here how often restores had
+ *     made it uncertain when it was last repeated.
+ * @param repeats how often an operator has had it sent again while it was unknown
+ */
+public record EffectRow(
+    long commandId,
+    AppKey appKey,
+    Intent intent,
+    EffectProgress progress,
+    long nonce,
+    int repeats,
+    Fields<EffectField> fields) {
+  public EffectRow(long commandId, AppKey appKey, Intent intent, EffectProgress progress) {
+    this(commandId, appKey, intent, progress, Nonce.NONE, 0, Fields.none());
+  }
+
+  public EffectRow with(EffectProgress next) {
+    return new EffectRow(commandId, appKey, intent, next, nonce, repeats, fields);
+  }
+
+  public EffectRow withFields(Fields<EffectField> next) {
+    return new EffectRow(commandId, appKey, intent, progress, nonce, repeats, next);
+  }
+
+  public EffectRow withNonce(long drawn) {
+    return new EffectRow(commandId, appKey, intent, progress, drawn, repeats, fields);
+  }
+
+  /** The key that a third party gets. An effect of older data keeps the one that it had. */
+  public String idempotencyKey(EffectId id) {
+    if (intent.hasChosenKey()) {
+      return intent.idempotencyKey();
+    }
+    Lineage lineage = Lineage.of(fields);
+    return lineage == null || lineage.call() == Lineage.NO_CALL
+        ? Nonce.idempotencyKey(id, nonce)
+        : lineage.idempotencyKey();
+  }
+
+  /** Whether its key is sure to be the same in every history, whatever its body is there. */
+  public boolean hasRecurringKey() {
+    Lineage lineage = Lineage.of(fields);
+    return intent.hasChosenKey()
+        || (lineage != null && lineage.call() != Lineage.NO_CALL && !lineage.forked());
+  }
+
+  /** The row of an unknown effect that an operator wants sent once more. */
+  public EffectRow repeated() {
+    return new EffectRow(
+        commandId, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1, fields);
+  }
+
+  /** Whether a fenced effect has been repeated since it last became uncertain, if it ever did. */
+  public boolean isRepeatedSince(int timesUncertain) {
+    return nonce >= timesUncertain;
+  }
+
+  /** The row that is kept of a refused effect with no handler. It holds neither body. */
+  public EffectRow refused(int status) {
+    byte[] none = new byte[0];
+    Intent call = new Intent("", "", intent.path(), none, intent.idempotencyKey());
+    EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
+    return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
+  }
+
+  /** Whether this is such a row: closed, and kept only for an operator to see. */
+  public boolean isKeptRefusal() {
+    return !intent.hasHandler()
+        && progress instanceof EffectProgress.Answered(ServiceAnswer answer)
+        && !answer.succeeded();
+  }
+
+  /** About how much memory it takes. */
+  public long heapBytes() {
+    long objects = 256;
+    return objects
+        + intent.context().length()
+        + intent.path().length()
+        + intent.idempotencyKey().length()
+        + intent.body().length
+        + fields.encodedBytes()
+        + (progress instanceof EffectProgress.Answered done ? done.answer().body().length : 0);
+  }
+}

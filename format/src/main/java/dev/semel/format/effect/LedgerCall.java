@@ -1,0 +1,41 @@
+package dev.semel.format.effect;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.format.SystemTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A call that a command led to in the part of the log that a restore to an earlier time dropped. A
+ * row of {@link SystemTable#LEDGER} lists those of one command, until its handlers have emitted
+ * them again.
+ *
+ * @param fate its answer, or why that is unknown
+ */
+public record LedgerCall(String destination, String path, byte[] body, EffectProgress fate) {
+  /** The key of the row for this effect's command. */
+  public static byte[] rowKey(EffectRow effect) {
+    return SystemTable.LEDGER.key().varint(effect.commandId()).toArray();
+  }
+
+  public boolean isSameCall(String otherDestination, Intent intent) {
+    return destination.equals(otherDestination)
+        && path.equals(intent.path())
+        && Arrays.equals(body, intent.body());
+  }
+
+  /** A row is its calls, one after another. */
+  public void writeTo(ByteWriter out) {
+    EffectProgress.write(fate, out.text(destination).text(path).bytes(body));
+  }
+
+  public static List<LedgerCall> decodeRow(byte[] value) {
+    List<LedgerCall> calls = new ArrayList<>();
+    for (ByteReader in = new ByteReader(value); in.hasMore(); ) {
+      calls.add(new LedgerCall(in.text(), in.text(), in.bytes(), EffectProgress.readFrom(in)));
+    }
+    return calls;
+  }
+}

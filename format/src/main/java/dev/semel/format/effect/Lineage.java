@@ -1,0 +1,68 @@
+package dev.semel.format.effect;
+
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.Fields;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names an effect by what caused it, so that a restored history gives the same action the same
+ * idempotency key. Only an effect that has a drawn key or an outcome handler stores one.
+ *
+ * @param rootHigh with {@code rootLow}, a hash of 96 bits of what began the chain of effects
+ * @param forked whether the chain has had several outcome handlers waiting at once, so that their
+ *     order could differ in another history
+ * @param earlier the hashes of the calls that the chain's outcome handlers made, and that no row
+ *     counts; never modified
+ * @param call tells this call from the chain's others, or {@link #NO_CALL} if it has no drawn key
+ */
+public record Lineage(long rootHigh, int rootLow, boolean forked, long[] earlier, long call) {
+  public static final long NO_CALL = 0;
+
+  private static final int ROOT_BYTES = Long.BYTES + Integer.BYTES + 1;
+
+  /** Null if the row stores none, as no row below {@link FeatureLevel#TAGGED_FIELDS} does. */
+  public static @Nullable Lineage of(Fields<EffectField> fields) {
+    ByteBuffer in = ByteBuffer.wrap(fields.bytes(EffectField.LINEAGE));
+    if (!in.hasRemaining()) {
+      return null;
+    }
+    long rootHigh = in.getLong();
+    int rootLow = in.getInt();
+    int shape = in.get();
+    long[] earlier = new long[shape >> 1];
+    for (int i = 0; i < earlier.length; i++) {
+      earlier[i] = in.getLong();
+    }
+    return new Lineage(
+        rootHigh, rootLow, (shape & 1) != 0, earlier, in.hasRemaining() ? in.getLong() : NO_CALL);
+  }
+
+  public Lineage with(boolean hasForked, long[] hashes, long nextCall) {
+    return new Lineage(rootHigh, rootLow, hasForked, hashes, nextCall);
+  }
+
+  public Fields<EffectField> toFields() {
+    return Fields.of(
+        EffectField.LINEAGE,
+        ROOT_BYTES + Long.BYTES * (earlier.length + (call == NO_CALL ? 0 : 1)),
+        this::writeTo);
+  }
+
+  private void writeTo(ByteBuffer out) {
+    out.putLong(rootHigh).putInt(rootLow).put((byte) (earlier.length << 1 | (forked ? 1 : 0)));
+    for (long hash : earlier) {
+      out.putLong(hash);
+    }
+    if (call != NO_CALL) {
+      out.putLong(call);
+    }
+  }
+
+  /** It has the form of a random UUID, which is what providers ask for. */
+  String idempotencyKey() {
+    return new UUID((rootHigh & ~0xF000L) | 0x4000L, (call & (-1L >>> 2)) | Long.MIN_VALUE)
+        .toString();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.semel.format.effect;
+
+import java.util.Arrays;
+
+/**
+ * A service's final word on an effect.
+ *
+ * @param succeeded false if it refused for good, as with a declined card
+ * @param status the HTTP status that it gave
+ * @param body never modified
+ * @param truncated whether the body is only the start of what the service sent, or was undecodable
+ */
+public record ServiceAnswer(boolean succeeded, int status, byte[] body, boolean truncated) {
+  public static final int MAX_BODY_BYTES = 64 << 10;
+
+  public ServiceAnswer(boolean succeeded, int status, byte[] body) {
+    this(succeeded, status, body, false);
+  }
+
+  /** A fenced receiver's answer, which is a success if its status is 2xx. */
+  public static ServiceAnswer ofStatus(int status, byte[] body, boolean truncated) {
+    return new ServiceAnswer(status / 100 == 2, status, body, truncated).bounded();
+  }
+
+  /** This answer with a body of at most {@link #MAX_BODY_BYTES}. */
+  public ServiceAnswer bounded() {
+    return body.length <= MAX_BODY_BYTES
+        ? this
+        : new ServiceAnswer(succeeded, status, Arrays.copyOf(body, MAX_BODY_BYTES), true);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.semel.format.entry;
+
+import dev.semel.format.AppKey;
+import dev.semel.rows.BlockReader;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Opens one entry after another and tells what each decided, without storing any of it. */
+public final class EntryScanner {
+  private final Rows unread;
+  private GroupMetadata metadata;
+
+  /**
+   * Starts after the entry that a metadata row reflects.
+   *
+   * @param unread any rows, since following entries reads none
+   */
+  public EntryScanner(Rows unread, byte[] metadataRow) {
+    this.unread = unread;
+    metadata = GroupMetadata.decode(metadataRow);
+  }
+
+  /** As of the last entry that was scanned. */
+  public GroupMetadata metadata() {
+    return metadata;
+  }
+
+  /** Returns the next entry's steps on effects, and shows the idempotency records that it wrote. */
+  public List<EffectStep> scan(Entry entry, BiConsumer<byte[], byte[]> idempotencyRecords) {
+    metadata = GroupMetadata.decode(metadata.encode()); // This forgets the last entry's effects.
+    Applier applier = new Applier(unread, metadata);
+    List<EffectStep> steps = applier.describe(entry);
+    applier.forEachBlock(
+        block ->
+            BlockReader.ofThread()
+                .open(block)
+                .forEach(
+                    (key, value) -> {
+                      if (value != null && AppKey.isIdempotencyRecord(key)) {
+                        idempotencyRecords.accept(key, value);
+                      }
+                    }));
+    return steps;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.semel.format.entry;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.format.GroupField;
+import dev.semel.format.destination.RestoreRecord;
+import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The restores of a group after which another history may have gone on to act: those to an earlier
+ * time, and those from an incomplete archive. That history may have run the outcome handlers of the
+ * commands that both share, and sent what they emit under other IDs.
+ *
+ * @param all oldest first
+ */
+public record RestoreDoubts(List<Doubt> all) {
+  /**
+   * One such restore.
+   *
+   * @param throughCommandId the last command that both histories may share
+   * @param sinceMillis the wall time at which they parted, or 0 if the log did not show it
+   * @param addresses where the other history called each third party, as far as is known
+   */
+  public record Doubt(long throughCommandId, long sinceMillis, Map<String, String> addresses) {
+    private void writeTo(ByteWriter out) {
+      out.varint(throughCommandId).varint(sinceMillis);
+      out.list(
+          List.copyOf(new TreeMap<>(addresses).entrySet()),
+          (address, item) -> item.text(address.getKey()).text(address.getValue()));
+    }
+
+    private static Doubt readFrom(ByteReader in) {
+      Doubt doubt = new Doubt(in.varint(), in.varint(), new TreeMap<>());
+      for (int left = in.varint32(); left > 0; left--) {
+        doubt.addresses.put(in.text(), in.text());
+      }
+      return doubt;
+    }
+  }
+
+  /** A restore below feature level 5 left only a command ID, and counts as the first doubt. */
+  public static RestoreDoubts of(GroupMetadata metadata) {
+    byte[] stored = metadata.fields.bytes(GroupField.RESTORE_DOUBTS);
+    if (stored.length > 0) {
+      return new RestoreDoubts(new ByteReader(stored).list(Doubt::readFrom));
+    }
+    return new RestoreDoubts(
+        metadata.wasRestoredInPlace()
+            ? List.of(new Doubt(metadata.restoredCommandId, 0, Map.of()))
+            : List.of());
+  }
+
+  /** The value of {@link GroupField#RESTORE_DOUBTS} after one more restore. */
+  public byte[] encodeWith(Doubt next) {
+    List<Doubt> longer = new ArrayList<>(all);
+    longer.add(next);
+    return new ByteWriter().list(longer, Doubt::writeTo).toArray();
+  }
+
+  /** Whether another history may have gone on with this command's effects. */
+  public boolean covers(long commandId) {
+    return !all.isEmpty() && commandId <= all.getLast().throughCommandId;
+  }
+
+  /**
+   * Notes that an operator has found that no other history made this call. None can then have made
+   * the calls that follow from its outcome either.
+   */
+  public EffectRow cleared(EffectRow row) {
+    return covers(row.commandId())
+        ? row.withFields(row.fields().with(EffectField.DOUBTS_CLEARED, all.size()))
+        : row;
+  }
+
+  /** Whether the effect has been {@link #cleared} since the latest of these restores. */
+  public boolean isCleared(EffectRow row) {
+    return row.fields().number(EffectField.DOUBTS_CLEARED) == all.size();
+  }
+
+  /** No other history made a call of its own for this covered command before this wall time. */
+  public long sinceMillis(long commandId) {
+    return covering(commandId).mapToLong(Doubt::sinceMillis).min().orElseThrow();
+  }
+
+  /** Where other histories may have made such a call. Several addresses match no single one. */
+  public String origin(long commandId, String destination) {
+    return covering(commandId)
+        .map(doubt -> doubt.addresses.getOrDefault(destination, RestoreRecord.UNNAMED_ADDRESS))
+        .distinct()
+        .collect(joining(" or "));
+  }
+
+  private Stream<Doubt> covering(long commandId) {
+    return all.stream().filter(doubt -> commandId <= doubt.throughCommandId);
+  }
+}

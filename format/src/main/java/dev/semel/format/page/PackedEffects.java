@@ -1,0 +1,136 @@
+package dev.semel.format.page;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.EffectTail;
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockReader;
+import dev.semel.rows.RowHash;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect rows in the tails of a run of entries, numbered from 0 in the order of the log. Nearly
+ * all are closed within seconds, and their tails are never opened.
+ */
+public final class PackedEffects {
+  /** Tails are kept packed only if they take no more than this, and unpack to no more than that. */
+  private static final int MOST_KEPT_BYTES = 4 << 20;
+
+  private static final int MOST_KEPT_PLAIN_BYTES = 32 << 20;
+
+  /** A tail is compressed against its block's rows, so it cannot be kept without them. */
+  private record Tail(Block block, int offset, int length) {
+    int bytes() {
+      return offset + length - block.payloadOffset();
+    }
+  }
+
+  private final List<Tail> tails = new ArrayList<>();
+  private final IntArrayList firstNumbers = new IntArrayList();
+  private int claimed;
+  private int added;
+
+  // The tail that was opened last.
+  private EffectTail.@Nullable Reader reader;
+  private int opened;
+
+  /** Reads what {@link #keep} wrote. The reader must be over {@code bytes}. */
+  static PackedEffects readFrom(ByteReader in, byte[] bytes) {
+    PackedEffects kept = new PackedEffects();
+    for (byte[] dictionary = new byte[0]; in.hasMore(); ) {
+      kept.firstNumbers.add(in.varint32());
+      dictionary = in.bool() ? in.bytes() : dictionary;
+      int length = in.varint32();
+      Block block =
+          new Block(0, 0, RowHash.UNKEYED, dictionary, bytes, 0, 0, in.skip(length), length);
+      length = in.varint32();
+      kept.tails.add(new Tail(block, in.skip(length), length));
+    }
+    return kept;
+  }
+
+  /** The number of the row that belongs to the step being read. */
+  public int claim() {
+    return claimed++;
+  }
+
+  /** Reads what follows a block in its entry. */
+  public void readTail(Block block, ByteReader in) {
+    int length = in.varint32();
+    if (length > 0) {
+      tails.add(new Tail(block, in.skip(length), length));
+      firstNumbers.add(added);
+      added += in.varint32();
+    }
+  }
+
+  public void endEntry() {
+    if (added != claimed) {
+      throw new ByteReader.Malformed("an entry's steps and tails differ in their effects");
+    }
+  }
+
+  /** Numbers that ascend are the cheapest to ask for. */
+  public EffectRow row(int number) {
+    int index = tailOf(number);
+    if (reader == null || opened != index) {
+      Tail tail = tails.get(index);
+      reader =
+          new EffectTail.Reader(BlockReader.ofThread().tail(tail.block, tail.offset, tail.length));
+      opened = index;
+    }
+    return reader.read(number - firstNumbers.getInt(index));
+  }
+
+  /**
+   * Returns {@code head} and then the tails that hold these rows, unopened. It returns null if they
+   * are too large, or if they are most of the tails. That shows a backlog, which takes a fifth of
+   * the space as {@link EffectPage}s.
+   */
+  byte @Nullable [] keep(ByteWriter head, int[] numbers) {
+    BitSet kept = new BitSet();
+    long plainBytes = 0;
+    long bytes = 0;
+    for (int number : numbers) {
+      int index = tailOf(number);
+      Tail tail = tails.get(index);
+      plainBytes += BlockReader.plainBytes(tail.block.bytes(), tail.offset, tail.length);
+      bytes += kept.get(index) ? 0 : tail.bytes();
+      kept.set(index);
+    }
+    if (plainBytes > MOST_KEPT_PLAIN_BYTES
+        || bytes > MOST_KEPT_BYTES
+        || 3 * kept.cardinality() > 2 * tails.size()) {
+      return null;
+    }
+    ByteWriter out =
+        new ByteWriter(head.size() + (int) bytes + (16 << 10)).raw(head.array(), 0, head.size());
+    byte[] dictionary = new byte[0];
+    for (int index : kept.stream().toArray()) {
+      Block block = tails.get(index).block;
+      boolean isNew = !Arrays.equals(dictionary, block.dictionary());
+      dictionary = block.dictionary();
+      out.varint(firstNumbers.getInt(index)).bool(isNew);
+      if (isNew) {
+        out.bytes(dictionary);
+      }
+      out.varint(block.payloadLength())
+          .raw(block.bytes(), block.payloadOffset(), tails.get(index).bytes());
+    }
+    return out.toArray();
+  }
+
+  private int tailOf(int number) {
+    int found = Arrays.binarySearch(firstNumbers.elements(), 0, firstNumbers.size(), number);
+    if (found == -1) {
+      throw new ByteReader.Malformed("no tail holds effect row " + number);
+    }
+    return found < 0 ? -found - 2 : found;
+  }
+}
