@@ -19,7 +19,7 @@ public enum CallFault {
   GATEWAY_FAILS_LATE,
   /** The gateway passes the call on, and stops waiting while the third party still works on it. */
   GATEWAY_GIVES_UP,
-  /** A firewall passes the call on, and rewrites the reply to 403. */
+  /** A firewall passes the call on, and rewrites the reply to 403 or 429. */
   FIREWALL_REWRITES,
   CUT_BODY,
   /** The third party itself turns every call away with the very same JSON error. */

@@ -122,7 +122,8 @@ final class ThirdParty {
     if (suffers.test(CallFault.GATEWAY_FAILS_LATE)) {
       spoilt = orImitation(Responses.page(prng.oneOf(500, 502, 503, 504)));
     } else if (suffers.test(CallFault.FIREWALL_REWRITES)) {
-      spoilt = prng.nextBoolean() ? Responses.page(403) : Responses.json(403, "blocked", 0);
+      int status = dialect.isJudgedByStatus() ? 403 : 429;
+      spoilt = prng.nextBoolean() ? Responses.page(status) : Responses.json(status, "blocked", 0);
     } else if (suffers.test(CallFault.CUT_BODY)) {
       spoilt = Responses.cut(response);
     } else {
