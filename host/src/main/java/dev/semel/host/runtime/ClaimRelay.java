@@ -6,6 +6,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.NotPrimary;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,12 @@ public final class ClaimRelay {
   /** A claim is safe to repeat, and is sent this often until it has its answer. */
   private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Two primaries may be connected only through other nodes, which pass a claim on this often. */
+  private static final int MOST_HOPS = 3;
+
+  /** After this long, a claim tries the direct way again. */
+  private static final long DETOUR_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Takes a message to a group on a node, which may be this one. It may lose the message. */
   public interface Post {
     void send(int to, int group, ClaimMessage message);
@@ -33,7 +40,6 @@ public final class ClaimRelay {
     final Consumer<GroupReply> then;
     final long askedNanos;
     long sentNanos;
-    boolean redirected;
 
     Open(ClaimKey claim, Consumer<GroupReply> then, long askedNanos) {
       this.claim = claim;
@@ -50,8 +56,10 @@ public final class ClaimRelay {
   /** By nonce, oldest first. */
   private final SequencedMap<Long, Open> open = new LinkedHashMap<>();
 
-  /** The node that last answered for each group, or was named as its primary. */
-  private final Map<Integer, Integer> primaries = new HashMap<>();
+  /** The node through which each group last answered. */
+  private final Map<Integer, Integer> firstHops = new HashMap<>();
+
+  private long hopsForgottenNanos;
 
   public ClaimRelay(
       GroupTasks tasks,
@@ -68,62 +76,77 @@ public final class ClaimRelay {
     long nonce = tasks.random().nextLong();
     Open asked = new Open(claim, then, tasks.nanos());
     open.put(nonce, asked);
-    send(nonce, asked);
+    int group = groupOf(asked);
+    send(nonce, asked, orAnyOf(group, firstHops.getOrDefault(group, cluster.primary(group))));
   }
 
   public void onMessage(int from, ClaimMessage message) {
-    Open asked = open.get(message.nonce());
     switch (message) {
       case ClaimMessage.Request request ->
           ownGroup.accept(request.claim(), reply -> answer(from, request, reply));
-      case ClaimMessage.Response response when asked != null -> {
-        open.remove(response.nonce());
-        primaries.put(groupOf(asked), from);
-        asked.then.accept(response.claimed());
+      case ClaimMessage.Response(long nonce, List<Integer> route, var claimed)
+          when !route.isEmpty() ->
+          post.send(
+              route.getLast(),
+              tasks.group(),
+              new ClaimMessage.Response(nonce, route.subList(0, route.size() - 1), claimed));
+      case ClaimMessage.Response response -> {
+        Open asked = open.remove(response.nonce());
+        if (asked != null) {
+          firstHops.put(groupOf(asked), from);
+          asked.then.accept(response.claimed());
+        }
       }
-      // Two nodes may each name the other, so only one redirect is followed at once.
-      case ClaimMessage.Redirect redirect when asked != null && !asked.redirected -> {
-        primaries.put(groupOf(asked), redirect.node());
-        send(redirect.nonce(), asked);
-        asked.redirected = true;
-      }
-      case ClaimMessage.Response _, ClaimMessage.Redirect _ -> {}
     }
   }
 
   public void tick() {
     long nowNanos = tasks.nanos();
+    if (nowNanos - hopsForgottenNanos > DETOUR_NANOS) {
+      hopsForgottenNanos = nowNanos;
+      firstHops.clear();
+    }
     while (!open.isEmpty() && nowNanos - open.firstEntry().getValue().askedNanos > PATIENCE_NANOS) {
       open.pollFirstEntry().getValue().then.accept(new NotPrimary(NotPrimary.UNKNOWN));
     }
     open.forEach(
         (nonce, asked) -> {
           if (nowNanos - asked.sentNanos > RESEND_NANOS) {
-            primaries.remove(groupOf(asked));
-            send(nonce, asked);
+            firstHops.remove(groupOf(asked));
+            int among = tasks.random().nextBoolean() ? groupOf(asked) : tasks.group();
+            send(nonce, asked, orAnyOf(among, NotPrimary.UNKNOWN));
           }
         });
   }
 
-  private void send(long nonce, Open asked) {
+  private void send(long nonce, Open asked, int node) {
     asked.sentNanos = tasks.nanos();
-    asked.redirected = false;
-    int group = groupOf(asked);
-    int node = cluster.primary(group);
-    if (node == NotPrimary.UNKNOWN) {
-      List<Integer> nodes = cluster.nodesOf(group);
-      node = primaries.getOrDefault(group, nodes.get(tasks.random().nextInt(nodes.size())));
-    }
-    post.send(node, group, new ClaimMessage.Request(nonce, tasks.group(), asked.claim));
+    post.send(
+        node,
+        groupOf(asked),
+        new ClaimMessage.Request(nonce, List.of(), tasks.group(), asked.claim));
   }
 
   /** A refusal is not passed on, since the claim will be sent again anyway. */
-  private void answer(int to, ClaimMessage.Request request, GroupReply reply) {
+  private void answer(int from, ClaimMessage.Request request, GroupReply reply) {
     if (reply instanceof GroupReply.Claimed claimed) {
-      post.send(to, request.fromGroup(), new ClaimMessage.Response(request.nonce(), claimed));
-    } else if (reply instanceof NotPrimary(int node) && node != NotPrimary.UNKNOWN) {
-      post.send(to, request.fromGroup(), new ClaimMessage.Redirect(request.nonce(), node));
+      post.send(
+          from,
+          request.fromGroup(),
+          new ClaimMessage.Response(request.nonce(), request.route(), claimed));
+    } else if (reply instanceof NotPrimary(int node) && request.route().size() < MOST_HOPS) {
+      List<Integer> route = new ArrayList<>(request.route());
+      route.add(from);
+      post.send(
+          orAnyOf(tasks.group(), node),
+          tasks.group(),
+          new ClaimMessage.Request(request.nonce(), route, request.fromGroup(), request.claim()));
     }
+  }
+
+  private int orAnyOf(int group, int node) {
+    List<Integer> nodes = cluster.nodesOf(group);
+    return node == NotPrimary.UNKNOWN ? nodes.get(tasks.random().nextInt(nodes.size())) : node;
   }
 
   private int groupOf(Open asked) {

@@ -4,6 +4,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
+import java.util.List;
 import java.util.UUID;
 
 /** One group's claim to a chosen idempotency key at another group, or what comes back. */
@@ -11,17 +12,18 @@ public sealed interface ClaimMessage {
   /** Drawn by the group that asks, and echoed. */
   long nonce();
 
-  record Request(long nonce, int fromGroup, ClaimKey claim) implements ClaimMessage {}
+  /** The nodes that the claim passed before the last, which its answer passes in reverse. */
+  List<Integer> route();
 
-  record Response(long nonce, Claimed claimed) implements ClaimMessage {}
+  record Request(long nonce, List<Integer> route, int fromGroup, ClaimKey claim)
+      implements ClaimMessage {}
 
-  /** The sender does not lead the group, and this node may. */
-  record Redirect(long nonce, int node) implements ClaimMessage {}
+  record Response(long nonce, List<Integer> route, Claimed claimed) implements ClaimMessage {}
 
   default ByteWriter writeTo(ByteWriter out) {
-    out.int64(nonce());
+    out.int64(nonce()).list(route(), (node, item) -> item.varint(node));
     return switch (this) {
-      case Request(_, int fromGroup, ClaimKey claim) ->
+      case Request(_, _, int fromGroup, ClaimKey claim) ->
           out.int8(0)
               .varint(fromGroup)
               .int64(claim.key().getMostSignificantBits())
@@ -29,23 +31,25 @@ public sealed interface ClaimMessage {
               .int64(claim.call())
               .text(claim.effect())
               .varint(claim.seconds());
-      case Response(_, Claimed claimed) ->
+      case Response(_, _, Claimed claimed) ->
           out.int8(1).int8(claimed.standing().ordinal()).text(claimed.first());
-      case Redirect(_, int node) -> out.int8(2).varint(node);
     };
   }
 
   static ClaimMessage readFrom(ByteReader in) {
     long nonce = in.int64();
+    List<Integer> route = in.list(ByteReader::varint32);
     int tag = in.int8();
     return switch (tag) {
       case 0 ->
           new Request(
               nonce,
+              route,
               in.varint32(),
               new ClaimKey(new UUID(in.int64(), in.int64()), in.int64(), in.text(), in.varint()));
-      case 1 -> new Response(nonce, new Claimed(in.oneOf(Claimed.Standing.values()), in.text()));
-      case 2 -> new Redirect(nonce, in.varint32());
+      case 1 ->
+          new Response(nonce, route, new Claimed(in.oneOf(Claimed.Standing.values()), in.text()));
+
       default -> throw new ByteReader.Malformed("unknown message about a claim: " + tag);
     };
   }
