@@ -205,6 +205,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Effect"
         - $ref: "#/components/parameters/Repeats"
+        - name: follow-ons
+          in: query
+          description: After a restore, says that no lost history had an outcome of it, so that what follows from it is not held.
+          schema: { type: string, enum: [send] }
       responses: *effects
   /v1/effects/{id}/discard:
     post:

@@ -56,7 +56,9 @@ A test found that a follow-on which took its outcome from the ledger made its re
 
 ## Where doubt ends
 
-`repeat` says that a call was not made, so nothing that follows from it was. The effect carries that mark to its descendants, with the number of restores that it covers. `resolve` does not end doubt: if the lost history made the call, it may have made the next.
+The first version took any `repeat` to say that a call was not made, so that nothing which follows from it was. The simulator showed a double action in 2 of 400 seeds: a third party had rejected the lost history's call
+and kept no record, and that history had gone on from the refusal. Ending doubt only on a success would have passed both seeds, but not a refusal that is followed by a success.
+So a `repeat` ends doubt at a fenced destination, and elsewhere only with `--and-follow-ons`. The effect carries that mark to its descendants, with the number of restores that it covers. `resolve` does not end doubt: if the lost history made the call, it may have made the next.
 A receiver's "not taken" does not end it either, since the lost history's operator may have given the effect up and run its handler.
 
 ## Room for timers and messages

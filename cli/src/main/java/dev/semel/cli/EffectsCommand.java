@@ -156,9 +156,16 @@ final class EffectsCommand {
     @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
     private int repeats;
 
+    @Option(
+        names = "--and-follow-ons",
+        description =
+            "After a restore, also send what follows from it. The old cluster must have had no outcome of it, not even a refusal.")
+    private boolean andFollowOns;
+
     @Override
     Request request(String path) {
-      return Request.post(path + "/repeat?repeats=" + repeats);
+      return Request.post(
+          path + "/repeat?repeats=" + repeats + (andFollowOns ? "&follow-ons=send" : ""));
     }
 
     @Override

@@ -303,7 +303,7 @@ class NewHistoryTest {
     archive().at(first).run();
     pay.instead = _ -> null;
     release();
-    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
+    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0, true));
     group.runSeconds(5);
     assertThat(pay.actions).containsExactly("a1", "a2", "a3");
 
@@ -339,13 +339,28 @@ class NewHistoryTest {
     pause(true);
     group.ask(new GroupRequest.ResolveEffect(theUnknown(), FakeServices.OK, null, 0));
 
-    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
+    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0, true));
     group.checkpoint();
     group.newView();
     pause(false);
 
     assertThat(pay.actions).containsExactly("a1", "a2", "a3");
     assertThat(unknown()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FENCED", "AT_MOST_ONCE"})
+  void aPlainRepeatEndsDoubtOnlyWhereARefusalWouldHaveLeftARecord(DestinationKind kind) {
+    start(kind);
+    pay.instead = body -> body.equals("a2") ? FakeServices.REFUSED : null;
+    loseTheRest();
+    pay.instead = _ -> null;
+    group.ask(new GroupRequest.ResolveEffect(theUnknown(), FakeServices.OK, null, 0));
+
+    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
+    group.runSeconds(5);
+
+    assertThat(pay.actions).endsWith(kind == DestinationKind.FENCED ? "a3" : "a2");
   }
 
   @Test

@@ -85,10 +85,15 @@ public final class OperatorControls {
   /**
    * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
    */
-  public void repeat(OpenEffect effect) {
+  public void repeat(OpenEffect effect, boolean andFollowOns) {
     scheduler.release(effect);
     int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
-    EffectRow repeated = doubts.cleared(ChosenKeys.repeated(effect.row));
+    EffectRow repeated = ChosenKeys.repeated(effect.row);
+    // A third party may have refused a lost history's call and kept no record. A receiver keeps
+    // one.
+    if (andFollowOns || fence != null) {
+      repeated = doubts.cleared(repeated);
+    }
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = 0;

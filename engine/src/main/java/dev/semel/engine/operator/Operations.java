@@ -260,7 +260,7 @@ public final class Operations {
     DestinationQueue queue = outbox.queueOf(effect);
     switch (change) {
       case GroupRequest.RetryEffect _ -> queue.controls.retryNow(effect);
-      case GroupRequest.RepeatEffect _ -> queue.controls.repeat(effect);
+      case GroupRequest.RepeatEffect repeat -> queue.controls.repeat(effect, repeat.andFollowOns());
       case GroupRequest.ResolveEffect resolve when effect.row.intent().hasHandler() -> {
         queue.controls.resolve(effect, resolve.answer().bounded());
         runner.runOutcome(effect);

@@ -72,8 +72,13 @@ public sealed interface GroupRequest {
    * Sends an unknown effect again, at the risk that it happens twice.
    *
    * @param repeats how often the operator knows it to have been repeated before
+   * @param andFollowOns whether the operator knows that no lost history acted on an outcome of it
    */
-  record RepeatEffect(EffectId id, int repeats) implements EffectChange {}
+  record RepeatEffect(EffectId id, int repeats, boolean andFollowOns) implements EffectChange {
+    public RepeatEffect(EffectId id, int repeats) {
+      this(id, repeats, false);
+    }
+  }
 
   /**
    * Closes an open effect as if the service had given this answer.

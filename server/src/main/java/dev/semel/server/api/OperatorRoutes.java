@@ -111,7 +111,12 @@ final class OperatorRoutes {
   }
 
   private static GroupRequest repeat(EffectId id, RouteRequest request) {
-    return new GroupRequest.RepeatEffect(id, repeats(request.parametersAmong(List.of("repeats"))));
+    Map<String, String> parameters = request.parametersAmong(List.of("repeats", "follow-ons"));
+    String followOns = parameters.get("follow-ons");
+    if (followOns != null && !followOns.equals("send")) {
+      throw Problem.MALFORMED.raise("the parameter follow-ons can only be send");
+    }
+    return new GroupRequest.RepeatEffect(id, repeats(parameters), followOns != null);
   }
 
   /** The request's body stands for the body of the service's answer. */
