@@ -106,7 +106,7 @@ class UpgradeTest {
   }
 
   @Test
-  void openEffectsKeepTheirKeysAndNewOnesGetLongerKeys() throws Exception {
+  void openEffectsKeepTheirKeysAndNewOnesGetUuids() throws Exception {
     status = 200;
     startAndResume();
 
@@ -120,9 +120,12 @@ class UpgradeTest {
 
     String json = "{'effects': [{'destination': 'cards', 'path': '/new'}]}";
     Call order = Requests.command("outbox", "new", "transact", json);
-    String id = client.send(order.at(cluster.urls().getFirst())).join().effects().getFirst();
+    client.send(order.at(cluster.urls().getFirst())).join();
     until(() -> keys.containsKey("/new"));
-    assertThat(keys.get("/new")).singleElement().asString().matches(id + "-[0-9a-f]{16}");
+    assertThat(keys.get("/new"))
+        .singleElement()
+        .asString()
+        .matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   }
 
   @Test

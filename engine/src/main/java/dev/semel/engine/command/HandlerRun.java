@@ -64,6 +64,10 @@ final class HandlerRun extends WriteSet<RowRef> {
           : null;
     }
 
+    Lineage chainOf(EffectRow effect) {
+      return ActionKeys.chainOf(log.secret(), effect);
+    }
+
     /** A null {@code allowedDestinations} allows all. */
     HandlerRun begin(
         AppKey appKey,
@@ -167,7 +171,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (parent != null
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.hasEffects()) {
-      Lineage chain = ActionKeys.chainOf(primary.log.secret(), parent.row);
+      Lineage chain = primary.chainOf(parent.row);
       keys =
           new ActionKeys(
               primary.pending,
