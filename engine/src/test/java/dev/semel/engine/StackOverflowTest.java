@@ -82,6 +82,25 @@ class StackOverflowTest {
     assertThat(overflowsInTheStore).isZero();
   }
 
+  @Test
+  void theSmallerCheckHoldsOnceItIsCompiled() {
+    for (int round = 0; round < 5; round++) {
+      for (int call = 0; call < 100_000; call++) {
+        HandlerStack.requireSomeRoom();
+      }
+      atTheDeepestPlace(
+          () -> {
+            HandlerStack.requireSomeRoom();
+            try {
+              recurse(FRAMES_OF_A_LOOK_UP / 4);
+            } catch (StackOverflowError e) {
+              overflowsInTheStore++;
+            }
+          });
+    }
+    assertThat(overflowsInTheStore).isZero();
+  }
+
   /** It reads at every tenth level, so that the names stay within a run's limit. */
   private static long walk(Records records, int depth) {
     int value = depth % 10 == 0 ? records.get("entry/" + depth, Integer.class).orElse(1) : 0;

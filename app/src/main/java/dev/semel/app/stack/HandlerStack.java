@@ -8,7 +8,6 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 
 /** The stack that a handler shares with the engine's code that it calls. */
@@ -48,12 +47,14 @@ public final class HandlerStack {
    * the interpreter at a call. It touches one word in each page.
    */
   private static Runnable frameOf(int roomBytes) {
+    ClassDesc name = ClassDesc.of(HandlerStack.class.getPackageName(), "Frame" + roomBytes);
     byte[] bytes =
         ClassFile.of()
             .build(
-                ClassDesc.of(HandlerStack.class.getPackageName(), "Frame" + roomBytes),
+                name,
                 type ->
                     type.withInterfaceSymbols(ClassDesc.of(Runnable.class.getName()))
+                        .withField("recurses", CD_boolean, ClassFile.ACC_VOLATILE)
                         .withMethodBody(
                             INIT_NAME,
                             MTD_void,
@@ -69,13 +70,11 @@ public final class HandlerStack {
                             code ->
                                 code.iconst_0()
                                     .istore(roomBytes / Long.BYTES)
-                                    // This is a cheap call that no compiler can leave out.
+                                    // The field stays false, but no compiler can rely on that.
                                     .aload(0)
-                                    .invokestatic(
-                                        ClassDesc.of("java.lang.Thread"),
-                                        "holdsLock",
-                                        MethodTypeDesc.of(CD_boolean, CD_Object))
-                                    .pop()
+                                    .getfield(name, "recurses", CD_boolean)
+                                    .ifThen(
+                                        then -> then.aload(0).invokevirtual(name, "run", MTD_void))
                                     .return_()));
     try {
       return (Runnable) MethodHandles.lookup().defineClass(bytes).getConstructor().newInstance();
