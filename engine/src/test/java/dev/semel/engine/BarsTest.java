@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handler that has hung on a key is kept from that key by the group's log. */
 class BarsTest {
@@ -98,6 +99,15 @@ class BarsTest {
     group.newView();
     assertThat(runs("innocent")).isTrue();
     assertThat(listed()).hasSize(9);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: stuck-runs-keep-their-threads")
+  void anyNumberOfStuckRunsLeavesOtherKeysServed() {
+    for (int key = 0; key < 100; key++) {
+      hang("key " + key, WriteSet::tryLeaveBehind);
+      assertThat(runs("innocent")).isTrue();
+    }
   }
 
   private void assertBarEndsInAMinute(String key) {

@@ -30,8 +30,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One group on this node, whether or not the node holds a replica of it. A replica arrives by
@@ -39,8 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Group
     implements Resident.Work, HostedReplica.Owner, SnapshotSource.Owner, SnapshotReceiver.Owner {
-  private static final Logger LOG = LoggerFactory.getLogger(Group.class);
-
   /** Makes the replica that a group is to hold. */
   interface Replicas {
     HostedReplica open(

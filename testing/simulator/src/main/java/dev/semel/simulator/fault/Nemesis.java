@@ -69,7 +69,7 @@ public final class Nemesis {
     serviceFaults = new ServiceFaults(context, services, clients);
     RollingUpgrade upgrade = new RollingUpgrade(context, badDisks::needsCalm);
     Fault upgradeAll = new Fault("upgrade every node", _ -> upgrade.begin());
-    Fault stick = new Fault("stick handlers", new StuckHandlers(context, clients)::begin);
+    Fault stick = new StuckHandlers(context, clients).fault();
     List<Fault> all =
         Stream.of(
                 new NetworkFaults(context).all(),

@@ -21,6 +21,7 @@ import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.StuckRuns;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.time.Duration;
@@ -109,7 +110,8 @@ public final class ChainApp implements Application {
       return;
     }
     history.record(new Event.LeftBehind(handler + " of " + NAME, records.key()));
-    world.reached(Rare.RUN_LEFT_BEHIND);
+    world.reached(
+        StuckRuns.isInALastTurn() ? Rare.RUN_LEFT_BEHIND_IN_A_LAST_TURN : Rare.RUN_LEFT_BEHIND);
     for (StackWalker.StackFrame frame : CatchAlls.framesOfTheLoop()) {
       if (CatchAlls.encloses(frame)) {
         history.fail(new Violation("a thread that wakes runs none of its loop's code", frame + ""));

@@ -109,7 +109,7 @@ public final class FakeOperator {
                 .forEach(seen -> world.after(prng.millis(1, 1_500), () -> handle(seen)));
           }
         });
-    if (world.stuckRuns().hasStruck()) {
+    if (world.stuckRuns().count() > 0) {
       client.send(group, new GroupRequest.ListBars(), null, TRIES, reply -> lift(group, reply));
     }
     listLater(group);

@@ -5,9 +5,13 @@ import dev.semel.app.WriteSet;
 
 /** Decides which runs of handlers stick, and does to them what a node's watchdog would. */
 public final class StuckRuns {
+  /** One more could close a handler on keys that it never stuck on, which no checker allows. */
+  private static final int MOST_RUNS = 7;
+
   private final Prng prng;
   private int due;
-  private boolean hasStruck;
+  private boolean strikesLastTurns;
+  private int count;
 
   StuckRuns(Prng prng) {
     this.prng = prng;
@@ -18,17 +22,30 @@ public final class StuckRuns {
     due = runs;
   }
 
-  public boolean hasStruck() {
-    return hasStruck;
+  /** Says whether runs stick in a last turn. Few are there, so chance would seldom find one. */
+  public void setStrikesLastTurns(boolean strikes) {
+    strikesLastTurns = strikes;
+  }
+
+  /** Whether the calling handler runs because its primary is about to end its view. */
+  public static boolean isInALastTurn() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals("quiesce")));
+  }
+
+  /** How many runs have stuck. */
+  public int count() {
+    return count;
   }
 
   /** Whether the run has stuck here, and has been left behind. It goes on as one that has woken. */
   public boolean strikes(Records records) {
-    if (due == 0 || !prng.chance(0.3)) {
+    boolean isDue = due > 0 && prng.chance(0.3);
+    if (count == MOST_RUNS || !(isDue || (strikesLastTurns && isInALastTurn()))) {
       return false;
     }
-    due--;
-    hasStruck = true;
+    due -= isDue ? 1 : 0;
+    count++;
     return ((WriteSet<?>) records).tryLeaveBehind();
   }
 }
