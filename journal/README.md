@@ -7,7 +7,7 @@ code that is gone; its measurements still say why.
 ## Bugs
 
 Each file `bug-NAME.md` is one bug: who found it, how it showed, its cause, its fix with what that costs, and its test. The open ones are the
-README's [known issues](../README.md#known-issues). [The fix for stuck handlers](bug-stuck-handler-halts-nodes.md) replaces the choices in
+README's [known issues](../README.md#known-issues). [Replacing a stuck loop's thread](replacing-a-stuck-thread.md) replaces the choices in
 `handlers-on-the-loop.md` and `guard-by-public-means.md`.
 
 ## The shape of the system
@@ -102,6 +102,8 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Every handler on its loop](handlers-on-the-loop.md)
 - [Leaving a stuck handler behind](handlers-left-behind.md). *Its fibers were replaced* by [public means](guard-by-public-means.md).
 - [Guarding handlers by public means](guard-by-public-means.md)
+- [Replacing a stuck loop's thread, and bars in the log](replacing-a-stuck-thread.md)
+- [Sealing less often, and lighter runs](sealing-less-often.md)
 - [Binding plain records without Jackson](binding-without-jackson.md). *Replaced* by [one binder](one-binder.md).
 - [One binder, and one bound on numbers](one-binder.md)
 - [A closed set of types, and no lossy write](closed-set-of-types.md)

@@ -12,7 +12,7 @@ The check calls a generated method with that many local variables, for which the
 look-up halts the node, where the handler could have swallowed it.
 
 **Cost.** Some tens of nanoseconds a call, and an eighth of a handler's stack. Binding a value that is nested hundreds of levels deep can need more
-than is checked for; that fails the run.
+than is checked for; that fails the run. Most calls [now check for less](sealing-less-often.md).
 
 **Tried and failed.** A plain recursion as the check took 3.4 µs for 47 KiB, which an order would pay some thirty times.
 

@@ -1,5 +1,7 @@
 # Guarding handlers by public means
 
+The present design is in [replacing a stuck loop's thread](replacing-a-stuck-thread.md).
+
 This replaces the virtual thread of [leaving a stuck handler behind](handlers-left-behind.md), and the rule in
 [every handler on the loop](handlers-on-the-loop.md) that a second restart bars every key.
 

@@ -1,5 +1,7 @@
 # Leaving a stuck handler behind
 
+The present design is in [replacing a stuck loop's thread](replacing-a-stuck-thread.md).
+
 This narrows the halt that [every handler on the loop](handlers-on-the-loop.md) chose.
 
 ## The problem

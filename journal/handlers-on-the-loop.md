@@ -1,5 +1,7 @@
 # Every handler on the loop
 
+The present design is in [replacing a stuck loop's thread](replacing-a-stuck-thread.md).
+
 This replaces the choice between two paths in [handlers that hang](handlers-that-hang.md). Most runs that cannot be stopped
 are now [left behind](handlers-left-behind.md), and halt no node.
 
