@@ -71,6 +71,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [What a third party's reply means](replies-of-third-parties.md). *Its defaults were replaced* by [true outcomes](true-outcomes.md).
 - [An outcome is the service's own verdict](true-outcomes.md)
 - [No default verdicts](no-default-verdicts.md)
+- [Auditing a restore from outside](auditing-a-restore.md)
 - [Faults at the edge of HTTP](faults-at-the-edge-of-http.md)
 - [A call at its socket](calls-at-the-socket.md)
 - [A fence with no gap, and a receiver that notices its restore](fence-lease.md)

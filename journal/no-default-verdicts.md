@@ -47,4 +47,5 @@ The lab's third parties have no gateway and use `http-status`. With two provider
 ## Checks
 
 Half of the simulator's third parties now have only their own rules, and a gateway that answers 200, 202, 400, 401, 402, 422, 425 or 429 with JSON,
-before or after it passes the call on. The planted mistake `18b-unmatched-429-believed` brings one default back.
+before or after it passes the call on. The planted mistake `18c-unmatched-reply-judged-by-status` brings the defaults back, and seed 11 caught it.
+`18b-unmatched-429-believed` survived 400 seeds, since few gateways chose 429 after a call had acted. Firewalls now rewrite replies to 429 too, and seed 29 caught it.
