@@ -31,7 +31,7 @@ that same key. So is B's if B alone emits. In program 2 neither handler knows wh
 The first guess was to add the body only while a sibling is still open. That depends on the order: A's call has the body in its key when A comes first, and not when it comes last. Whether a chain
 has *ever* forked is decided by ancestors alone, so it is one inherited bit.
 
-A command's own calls are counted apart from the follow-ons, so they need no row. A follow-on's count is a record of its application key, under a name that no handler can spell. Expiry already keeps
+A command's own calls are counted apart from the follow-ons, so they need no row. A follow-on's count, unless it can be [passed down](#cost), is a record of its application key, under a name that no handler can spell. Expiry already keeps
 such records while a handler is waiting. One row for a whole chain was dropped on paper, since it grows with every new path of a loop.
 
 ## The root
@@ -59,7 +59,10 @@ An operator's `repeat` keeps the key, as the manual promised: if the operator is
 | Action keys with no count row, which is wrong | 77.0 | 1.034 | 31,906 | 761 | 3.4 |
 | Action keys | 81.0 | 1.049 | 32,175 | 786 | 4.4 |
 
-The first version made a digest for each hash, and a map for each run. It allocated 3,600 bytes an order more than random keys, at ratios of 1.086 and 1.045 in two runs. The row was expected to be most of the cost, and is under a third of it,
-so passing counts down in memory where no sibling needs them was not built.
+The first version made a digest for each hash, and a map for each run. It allocated 3,600 bytes an order more than random keys, at ratios of 1.086 and 1.045 in two runs. The row was expected to be most of the cost, and was under a third of it.
+
+A cluster also pays for a row at every replica's store, which that tool does not count. So the row was then taken out of the usual chain. While a handler is the only one of its chain that waits, every later handler
+descends from it, and it passes up to four hashes down in its effects' rows. The primary knows that from a counter in memory. After a fail-over, a spill, or a call beside a waiting sibling, the count is in a row as before,
+and starts from what was passed down. Both ways give the same keys. Against the row alone, that took store reads from 4.4 to 3.4 and logged bytes from 791 to 771, at a ratio of 1.000 in the primary's time.
 
 **Tests.** `ActionKeysTest`. In the simulator `TrueOutcomes` and `ExactlyOnce`, with mistake 25c.

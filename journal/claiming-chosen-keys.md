@@ -18,9 +18,17 @@ rules for doubt already wait for the provider's replay.
 - **A different call becomes unknown, not refused.** It may be the same action with a new time in its body. A refusal would then cancel an order that was paid.
 - **The first claimant can reach the provider second.** So an effect that gets a refusal claims once more before believing it.
 - **Claims are addressed to nodes, not disks.** The first version sent them only to nodes that it heard. Nodes that share no group exchange no heartbeats, and the simulator found a claim that waited for ever.
+- **Nodes pass a claim on, and do not redirect it.** With redirects, five seeds left two groups with majorities whose primaries could reach each other only through a third node. A group that is wholly cut off from the key's group still waits.
 - **The scope is the provider's origin,** since two destinations often share one account. Two accounts at one origin cause a false alarm, which `repeat` overrides.
 
-A claim costs its call one more commit, at another group.
+A claim costs its call one more commit, at another group. These are times until a command had settled, with drawn and chosen keys in turn: three nodes, eight groups and a Python provider, on four busy cores. The cost at peak load was not measured.
+
+| Effects of a command | Commands | Drawn keys: median, worst | Chosen keys: median, worst |
+|---|---|---|---|
+| 1 | 150 | 12.6 ms, 28 ms | 16.5 ms, 52 ms |
+| 64 | 40 | 31.9 ms, 49 ms | 40.7 ms, 110 ms |
+
+The worst times leave out the first five commands.
 
 Drawn keys need no claim, and now survive a restore, so few effects have a reason to pay this.
 

@@ -35,4 +35,4 @@ A node that is [paused just before a write](bug-pause-before-a-write.md) makes i
 Refusing while any member is silent would block decisions whenever a backup is down. So a primary logs itself in a third party's record before its first call, and its successor notes the last sequence that it had. It is forgotten once it answers in a later view or
 leaves the group, and its call then gets one more `timeout`. A closed connection is not taken for its death, since a proxy or a firewall can close one too. The price is that a killed primary must be started or removed before its unknown effects can be decided.
 
-**Tests.** `HoldsTest`, `FullRestartTest`, `SilentPrimaryTest`. In the simulator `RestartHolds` and `OperatorInformed`, with mistakes 24d and 26f.
+**Tests.** `HoldsTest`, `FullRestartTest`, `SilentPrimaryTest`. In the simulator `RestartHolds` and `OperatorInformed`, with mistakes 24d and 26k.

@@ -109,6 +109,14 @@ class DestinationsTest extends ProcessTest {
     assertThat(actions).containsExactly("/new");
 
     restartWith("texts", "sms");
+    eventually(
+        () ->
+            assertThat(semel("status").exitedWith(3).out())
+                .contains("held in groups", "restarted"));
+    semel("destinations", "release").exitedWith(2);
+    semel("destinations", "release", "texs").exitedWith(2);
+    assertThat(semel("destinations", "release", "--all").succeeded().out())
+        .contains("2 of 2 groups");
     awaitOutcome("kept", "succeeded");
     assertThat(actions).containsExactly("/new", "/kept");
   }
@@ -379,7 +387,10 @@ class DestinationsTest extends ProcessTest {
   }
 
   private String status() {
-    return semel("status").succeeded().out();
+    Run run = semel("status");
+    boolean needsOperator =
+        run.out().contains("Unknown effects: ") || run.out().contains("halted in groups");
+    return run.exitedWith(needsOperator ? 3 : 0).out();
   }
 
   private String metrics() throws IOException {

@@ -91,6 +91,8 @@ class RecoveredDataTest {
     String config = cluster.config().toString();
     assertThat(Semel.execute(Ports.REAL, "destinations", "resume", "sms", "--config", config))
         .isZero();
+    assertThat(Semel.execute(Ports.REAL, "destinations", "release", "sms", "--config", config))
+        .isZero();
     await().atMost(LocalCluster.PATIENCE).until(() -> texts.contains("/logged"));
 
     cluster.node(3).kill();
