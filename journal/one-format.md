@@ -54,4 +54,6 @@ only 15 is free: it must become an escape, whose number is the real kind.
 - The translator of release 1.0.0's entries makes them again with today's writer. Had a first byte of 5 raised the group's level, the level 2 entries after them would have been read in the wrong layout.
   So only the step raises the level, and the first byte picks the layout.
 - The tests of old levels ran today's code at those levels, and went with the branches. `FrozenGroupsTest` has 80 groups that build 2521bc68 wrote at levels 2 to 4 instead.
+- `under_load.py` at first upgraded the application with the nodes. From 1.0.0 and 8faf95b the audit then failed on one or two reads in each of three runs. The one answer that was printed had the status `unknown`,
+  which the new Larkfield gives an old order until its first outcome. The script now keeps the old jar, as a user would, and the audit is unchanged.
 - The frozen folders held 48 MB of ballast, which is random bytes.
