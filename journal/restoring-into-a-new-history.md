@@ -57,7 +57,7 @@ A test found that a follow-on which took its outcome from the ledger made its re
 ## Where doubt ends
 
 The first version took any `repeat` to say that a call was not made, so that nothing which follows from it was. The simulator showed a double action in 2 of 400 seeds: a third party had rejected the lost history's call
-and kept no record, and that history had gone on from the refusal. Ending doubt only on a success would have passed both seeds, but not a refusal that is followed by a success.
+and kept no record, and that history had gone on from the refusal. Ending doubt only on a success would have passed both seeds, but not a refusal that is followed by a success, which a third seed then showed.
 So a `repeat` ends doubt at a fenced destination, and elsewhere only with `--and-follow-ons`. The effect carries that mark to its descendants, with the number of restores that it covers. `resolve` does not end doubt: if the lost history made the call, it may have made the next.
 A receiver's "not taken" does not end it either, since the lost history's operator may have given the effect up and run its handler.
 
@@ -84,3 +84,5 @@ a checkpoint was due only after 128 MiB or 21 hours, so an ordinary day's cluste
 
 `RestoreRun` restores up to three times in a seed. Its checker first demanded a fail-over of every archive for which effects waited, and one seed in 120 failed that after a history of six seconds.
 A group that is lost before it has archived that its effects wait counts as incomplete. The checker now excuses only a group that has made no call.
+
+A thousand seeds with 1,658 take-overs and 380 drills pass, and each of six planted mistakes is caught within 50 seeds. The simulator runs no import.

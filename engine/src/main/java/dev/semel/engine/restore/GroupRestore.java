@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Restores one group whose checkpoint has been installed. It stores the entries up to the cut,
- * reads the later ones into a {@link Ledger}, and then has {@link HistoryStart} begin the new
- * history. Use it from one thread at a time.
+ * reads the later ones into a {@link RestoreLedger}, and then has {@link HistoryStart} begin the
+ * new history. Use it from one thread at a time.
  */
 public final class GroupRestore {
 
@@ -38,7 +38,7 @@ public final class GroupRestore {
   public record Result(long wallMillis, long openEffects, long droppedCommands, long highestView) {}
 
   /** The state once the last entry to be kept has been stored. */
-  private record AfterCut(HistoryStart start, Ledger ledger) {}
+  private record AfterCut(HistoryStart start, RestoreLedger ledger) {}
 
   private final Cut cut;
   private final Rows rows;
@@ -108,7 +108,7 @@ public final class GroupRestore {
       afterCut =
           new AfterCut(
               new HistoryStart(cut, rows, metadata, store),
-              new Ledger(cut.group(), cut.history(), metadata, findings));
+              new RestoreLedger(cut.group(), cut.history(), metadata, findings));
     }
     return afterCut;
   }

@@ -68,7 +68,7 @@ final class HistoryStart {
    * @param proved the metadata after the last entry that is sure to have committed, if others
    *     follow
    */
-  void write(Ledger ledger, boolean exact, @Nullable GroupMetadata proved) {
+  void write(RestoreLedger ledger, boolean exact, @Nullable GroupMetadata proved) {
     Map<String, String> addresses = ledger.addresses();
     for (int number = 1; number <= restored.destinations().size(); number++) {
       AppliedDestination destination = restored.destinations().get(number - 1);
@@ -132,7 +132,7 @@ final class HistoryStart {
   }
 
   /** Gives each open effect the progress that the ledger has for it. */
-  private DestinationRecord settle(int number, DestinationRecord record, Ledger ledger) {
+  private DestinationRecord settle(int number, DestinationRecord record, RestoreLedger ledger) {
     ReceiverRecord receiver = record.receiver();
     long forgiven = receiver.forgivenThrough();
     // Storing an entry rewrites pages, so each page gets a new cursor.

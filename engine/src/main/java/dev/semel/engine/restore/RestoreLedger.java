@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * every later one. It keeps the effects of the commands that the restore keeps, and passes the
  * others on as they end.
  */
-final class Ledger {
+final class RestoreLedger {
   /** Calls beyond this much of one command's row are left out, so an operator gets them. */
   private static final int MOST_ROW_BYTES = 512 << 10;
 
@@ -83,7 +83,7 @@ final class Ledger {
   private boolean inLaterHistory;
   private long lastSharedCommandId;
 
-  Ledger(int group, long history, GroupMetadata cut, Consumer<Finding> findings) {
+  RestoreLedger(int group, long history, GroupMetadata cut, Consumer<Finding> findings) {
     this.group = group;
     this.history = history;
     this.findings = findings;
