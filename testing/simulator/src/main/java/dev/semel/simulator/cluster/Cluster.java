@@ -258,8 +258,4 @@ public final class Cluster {
     Address peer = new Address("peer.invalid", node);
     return new NodeEntry(node, FakeHttp.addressOf(node), peer, "", NodeEntry.State.ACTIVE);
   }
-
-  private static List<Integer> nodesOf(Members members) {
-    return members.slots().stream().map(Member::node).toList();
-  }
 }
