@@ -57,3 +57,25 @@ A first test ran 100 races of eight in turn with no retry, and timed out. It now
 ## What the simulator found
 
 Seed 12: a new group's first effect left once its own entry was archived, but before the entry that says that effects wait. A restore would have called a complete archive incomplete. The gate now waits for that entry too.
+
+Seed 4617: an operator heard "done" while a detachment was decided but had not committed. Answers now ask the same question as calls.
+
+Seed 5022: a group stopped for good. Checkpoints left up to 4 KB of unarchived entries in the log, so that a restart would open no gap. Those unpacked to more than the backups' memory allowed, so the backups took no further entry, and nothing
+pushed the held ones over the limit. The guess had been that idle entries always would. Checkpoints now leave only entries of up to 64 plain bytes, which lets an idle node upload three objects in 70 s and restart with no gap.
+
+`ArchivedFirst` at first missed a detachment that was undone in the same entry, and reported false violations (seeds 381, 3192 and 3561). Nine planted mistakes are caught, each by seed 39 or earlier.
+
+## What it costs, and both sides
+
+`effects-wait = false` is the other side: the same uploads with no gate. One node with 13 groups took 3,000 orders a second, with third parties and 2 ms syncs, on four shared cores. Each setting ran three times, in turn.
+The compiler still took half of the processor, so only these columns mean anything: dispatch p99 ranged from 0.1 to 1.2 s, with no order among the settings.
+
+| | Dispatch p50, ms | Loops, µs an order | Threads that include the uploader, µs an order |
+|---|---|---|---|
+| No archive | 21.7, 21.1, 20.1 | 255, 241, 248 | 8, 9, 9 |
+| Effects wait | 31.3, 44.5, 42.8 | 226, 230, 234 | 25, 33, 32 |
+| They do not | 22.1, 30.3, 22.8 | 230, 307, 236 | 30, 41, 28 |
+
+Waiting costs about 20 ms for each stage of calls, and no processor time that shows. Uploading costs a node about 6% of a core at this rate.
+At the peak, on five nodes, three runs with a folder took 302, 309 and 323 µs an order, against 303, 295 and 300 with none: 1.04 times. Dispatch p50 rose by 35 ms. That build refused 5 to 7% even with no archive, so it gave no p99 to judge by.
+Effects may be late and must never be doubled, so waiting is the default.
