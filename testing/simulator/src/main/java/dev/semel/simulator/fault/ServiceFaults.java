@@ -186,17 +186,23 @@ final class ServiceFaults {
   private void pauseBeforeAWrite(Machine victim) {
     long leadNanos = prng.millis(200, 400);
     long nanos = prng.millis(4_000, 8_000);
-    services.beforeNextWrite(
-        victim.node(),
-        () -> {
-          NodeProcess process = victim.process();
-          if (process != null && context.mayHarm(victim)) {
-            process.pause(nanos);
-            context.after(nanos, () -> {});
-          }
-        });
+    // Only a primary writes, so the pause befalls whichever node does so first.
+    List<Machine> machines = context.around(victim, Integer.MAX_VALUE);
+    Runnable disarm = () -> machines.forEach(each -> services.takeBeforeWrite(each.node()));
+    for (Machine machine : machines) {
+      services.beforeNextWrite(
+          machine.node(),
+          () -> {
+            disarm.run();
+            NodeProcess process = machine.process();
+            if (process != null && context.mayHarm(machine)) {
+              process.pause(nanos);
+              context.after(nanos, () -> {});
+            }
+          });
+    }
     burstBefore(leadNanos);
-    context.after(leadNanos, () -> services.takeBeforeWrite(victim.node()));
+    context.after(leadNanos, disarm);
   }
 
   /**
