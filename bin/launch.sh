@@ -85,6 +85,7 @@ use_node_options() {
 
 # launch MODULE MAIN_CLASS [ARGUMENT...]
 # Becomes the JVM. Options come from the array java_options, then from SEMEL_JAVA_OPTS, which wins.
+# node-jvm.options gives the reason for -XX:-SplitIfBlocks, which holds for a restore too.
 launch() {
   local module=$1 main=$2 class_path extra
   shift 2
@@ -96,6 +97,6 @@ launch() {
   fi
   find_java java
   read -ra extra <<<"${SEMEL_JAVA_OPTS:-}"
-  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-SplitIfBlocks \
     ${java_options[@]+"${java_options[@]}"} ${extra[@]+"${extra[@]}"} -cp "$class_path" "$main" "$@"
 }

@@ -842,6 +842,7 @@ components:
         deployment: { type: integer, format: int64, description: "The deployment whose jars it runs, or 0." }
         pendingOutcomes: { type: integer, format: int64, description: Answers whose outcome handlers keep failing. }
         destinations: { type: array, items: { $ref: "#/components/schemas/Backlog" } }
+        barredKeys: { type: object, additionalProperties: { type: integer }, description: On how many keys each handler is barred. }
     Backlog:
       type: object
       description: One group's effects for one destination.

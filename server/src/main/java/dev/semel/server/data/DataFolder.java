@@ -33,6 +33,7 @@ public final class DataFolder implements Closeable {
   private static final String LOCK = "lock";
   private static final String CURRENT = "current";
   private static final String SET_ASIDE = "set-aside-";
+  private static final String SPOOL = "spool";
   private static final String MAP = "cluster-map";
   private static final int MAP_FORMAT = 1;
   private static final String OFFER = "offered-disk";
@@ -72,7 +73,7 @@ public final class DataFolder implements Closeable {
 
   /** Where answers wait that find no memory. {@link #open} empties it. */
   public static Path spoolOf(Path root) {
-    return root.resolve("spool");
+    return root.resolve(SPOOL);
   }
 
   private static DataFolder locked(Path root, FileChannel lock, boolean shared) throws IOException {
@@ -105,7 +106,7 @@ public final class DataFolder implements Closeable {
    */
   public void sync() throws IOException {
     List<Path> parts = new ArrayList<>(setAside());
-    Stream.of(MAP, CURRENT).map(root::resolve).filter(Files::exists).forEach(parts::add);
+    Stream.of(MAP, CURRENT, SPOOL).map(root::resolve).filter(Files::exists).forEach(parts::add);
     for (Path part : parts) {
       Folders.syncTree(part);
     }

@@ -131,7 +131,7 @@ public final class Simulation {
             new TrueOutcomes(world),
             new OperatorInformed(),
             new OperatorWaits(world, FakeServices.TIMEOUT.toNanos()),
-            new RestoreNoticed(world),
+            new RestoreNoticed(),
             new Expiry(world),
             new AnsweredOnce(world),
             new BarsHold(world),

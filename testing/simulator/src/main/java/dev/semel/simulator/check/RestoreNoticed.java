@@ -7,7 +7,6 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Violation;
-import dev.semel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreNoticed implements Checker {
   private record GroupDestination(Provider provider, int group) {}
 
-  private final World world;
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
   private final List<ObservedCall> lost = new ArrayList<>();
   private final Set<GroupDestination> alarmed = new HashSet<>();
@@ -34,10 +32,6 @@ public final class RestoreNoticed implements Checker {
 
   /** The intents that have acted under a reservation that the backup lacks. */
   private final Set<Integer> actedAfterBackup = new HashSet<>();
-
-  public RestoreNoticed(World world) {
-    this.world = world;
-  }
 
   @Override
   public void observe(Event event) {

@@ -19,6 +19,7 @@ import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.history.Resolution;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.List;
@@ -126,7 +127,7 @@ class EffectCheckersTest {
 
   @Test
   void aLostEffectMustBeFollowedByAnAlarmInItsOwnGroup() {
-    Checker checker = new RestoreNoticed(world);
+    Checker checker = new RestoreNoticed();
     checker.observe(new Event.Restored(Provider.PAYMENT, List.of(FENCED)));
     checker.observe(new Event.Alarmed(Provider.PAYMENT, 1, "restored"));
     assertThat(checker.unfinished()).contains("no alarm");
@@ -141,6 +142,8 @@ class EffectCheckersTest {
     Members members = new Members(0, List.of(new Member(1, 1)));
     CommittedLogs logs =
         new CommittedLogs(world, new History(world), new Catalogues(), List.of(members));
+    Entry start = new Entry(1, 6, 0, Entry.Kind.VIEW_START, new byte[0]).chainedTo(0);
+    logs.observe(new Event.Learnt(1, 0, start));
     rejects(
         new OldViewsRejected(world, logs),
         "old view",

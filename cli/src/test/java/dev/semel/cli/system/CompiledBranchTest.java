@@ -1,0 +1,49 @@
+package dev.semel.cli.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import dev.semel.processes.JavaProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node's JVM options avoid a fault of the optimising compiler. */
+class CompiledBranchTest {
+  /** Reads a provider's answers, which are an empty object until one is empty. */
+  static final class Answers {
+    private static final ObjectReader JSON = new ObjectMapper().reader();
+
+    private Answers() {}
+
+    public static void main(String[] arguments) throws IOException {
+      byte[] object = {'{', '}'};
+      for (int i = 0; i < 3_000_000; i++) {
+        read(object);
+      }
+      read(new byte[0]);
+    }
+
+    private static void read(byte[] answer) throws IOException {
+      try (JsonParser in = JSON.createParser(answer)) {
+        in.nextToken();
+      }
+    }
+  }
+
+  @Test
+  void compiledCodeTakesABranchThatItHasNeverTakenBefore(@TempDir Path folder) throws Exception {
+    List<String> options = new ArrayList<>(JavaProcess.NODE_OPTIONS);
+    options.addAll(List.of("-Xms256m", "-Xmx256m"));
+    try (JavaProcess jvm =
+        new JavaProcess(options, Answers.class, List.of(), folder.resolve("out"))) {
+      int exit = jvm.process().waitFor();
+      assertThat(exit).as(jvm.output()).isZero();
+    }
+  }
+}
