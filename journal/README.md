@@ -116,6 +116,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [How a call ends, and connections that go bad](how-a-call-ends.md)
 - [One write a turn for a third party's calls](one-write-a-turn.md). *Reverted, and [built again](a-call-as-two-objects.md).*
 - [Noticing every restore of a receiver](noticing-every-restore.md)
+- [A reservation acts only once it is counted](counted-reservations.md)
 - [Going on after the cluster is restored](going-on-after-a-restore.md)
 - [Restoring into a new history](restoring-into-a-new-history.md)
 
