@@ -6,7 +6,6 @@ import dev.semel.base.ResendTimer;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.runtime.StoreQueue;
-import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.SnapshotMessage.Chunk;
 import dev.semel.host.wire.SnapshotMessage.GetChunk;
@@ -51,7 +50,6 @@ public final class SnapshotSource {
   private final BiConsumer<Member, SnapshotMessage> sender;
   private final StateStore store;
   private final Function<Boolean, StoreQueue> queueByUrgency;
-  private final KnownCluster cluster;
   private final HostSettings settings;
   private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
 
@@ -61,14 +59,12 @@ public final class SnapshotSource {
       BiConsumer<Member, SnapshotMessage> sender,
       StateStore store,
       Function<Boolean, StoreQueue> queueByUrgency,
-      KnownCluster cluster,
       HostSettings settings) {
     this.group = group;
     this.executor = executor;
     this.sender = sender;
     this.store = store;
     this.queueByUrgency = queueByUrgency;
-    this.cluster = cluster;
     this.settings = settings;
   }
 

@@ -44,7 +44,7 @@ public final class Snapshots {
 
   public SnapshotSource sourceFor(SnapshotSource.Owner group, GroupTasks tasks) {
     return new SnapshotSource(
-        group, tasks, sender(tasks), store, urgent -> queue(tasks, urgent), cluster, settings);
+        group, tasks, sender(tasks), store, urgent -> queue(tasks, urgent), settings);
   }
 
   /** Starts to fetch a snapshot, or returns null if the node fetches enough of them already. */
