@@ -117,6 +117,7 @@ class ImportAndRestoreTest extends CopiedFoldersTest {
           "{\"effects\":[{\"destination\":\"sms\",\"path\":\"/send\",\"text\":\"hi\"}]}");
       backUp(1);
       cluster.await(ClusterStatus::healthy);
+      Run.on(cluster, "destinations", "release", "sms").succeeded();
       Run.on(cluster, "destinations", "resume", "sms").succeeded();
       await().atMost(LocalCluster.PATIENCE).until(() -> calls.get() == 1);
       cluster.close();

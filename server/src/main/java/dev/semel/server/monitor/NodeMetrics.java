@@ -145,9 +145,10 @@ final class NodeMetrics implements MultiCollector {
 
   private static List<MetricSnapshot> archive(ArchiveStatus archive) {
     Map<String, Long> states = new HashMap<>();
-    archive
-        .groups()
-        .forEach((state, count) -> states.put(state.name().toLowerCase(Locale.ROOT), (long) count));
+    for (ArchiveStatus.State state : ArchiveStatus.State.values()) {
+      states.put(
+          state.name().toLowerCase(Locale.ROOT), (long) archive.groups().getOrDefault(state, 0));
+    }
     return List.of(
         flag(
             "archive_failing",
