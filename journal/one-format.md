@@ -28,7 +28,7 @@ so both take 7 bytes as a rule, or 2 an order at the peak's 3.75 orders an entry
 carries the hybrid clock with it until true time catches up, which is why the wall time is kept beside it.
 
 **The first byte** of an entry is the highest level that its writer may have used, and no longer the group's level. So the simulator can roll nodes to a level 6 that brings nothing,
-and planted mistakes 27a and 27b still test the mechanism that the next upgrade will need.
+and planted mistakes 27a and 27b still test the mechanism that the next upgrade will need. Seeds 37 and 807 catch them.
 
 ## The later rows, on paper
 
@@ -48,6 +48,11 @@ None of these is built. Each needs a tag or a table's byte and a level to gate i
 
 Two things are missing outside the format. `Rows.scan` sees only the store, so the index needs a cursor that merges pending writes. And a step has four bits of kind, of which
 only 15 is free: it must become an escape, whose number is the real kind.
+
+## The engine's seams
+
+A run returns a `Decision` of bytes, which `DecisionWriter` or the test kit applies, so timers and messages will be two more lists in it. It reuses the run's own lists.
+With the plain jar, four builds in turn took 71.7 and 70.0 µs an order before that change, and 70.3 and 71.9 after it. A turn polls a list of `WorkSource`s, which was not measured by itself.
 
 ## What went wrong
 
