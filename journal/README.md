@@ -131,6 +131,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A second check from outside](second-outside-check.md)
 - [A third check from outside](third-outside-check.md)
 - [Checking changed tests](checking-changed-tests.md)
+- [Checking the tests that level 5 changed](checking-the-tests-of-level-5.md)
 - [A scenario that counted twice](counted-twice.md)
 - [What the code assumes of Netty, RocksDB, HTTP and files](assumptions.md)
 - [An audit that follows the run](audit.md)

@@ -149,7 +149,9 @@ def check_third_party(run: Run, ids: dict[str, str]) -> None:
         if name.startswith("cards"):
             outcome = f"/v1/apps/outbox/{key}/outcome?name={name}"
             wait_until(f"{path} succeeded", lambda: bool(run.ask(outcome)["result"]["state"] == "succeeded"))
-            assert len(set(calls[path])) == 1, f"{path} was sent with the keys {calls[path]}"
+            keys = calls[path]
+            assert len(set(keys)) == 1, f"{path} was sent with the keys {keys}"
+            assert str(keys[0]).startswith(effect), f"{path} lost the key that the earlier release drew"
         else:
             show = f"/v1/effects/{effect}"
             wait_until(f"{path} was unknown", lambda: bool(run.ask(show)["effects"][0]["state"] == "unknown"))

@@ -60,7 +60,9 @@ public final class TrueOutcomes implements Checker {
             && world.now() - usedNanos > FakeServices.KEY_LIFETIME.toNanos()) {
           intentsByKey.remove(key); // The provider has forgotten it.
         }
-        int first = intentsByKey.computeIfAbsent(key, _ -> call.intent());
+        // A chosen key may serve again at another address, which precedes it. A drawn one may not.
+        String scoped = chosen == null ? key.substring(key.lastIndexOf(' ') + 1) : key;
+        int first = intentsByKey.computeIfAbsent(scoped, _ -> call.intent());
         if (first != call.intent()) {
           throw new Violation("P8 a key serves one action", event + " after intent " + first);
         }

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * No action is done twice or forgotten, and no outcome is false, whichever histories there were.
@@ -41,13 +42,16 @@ final class AcrossHistories implements Checker {
   void checkCompleteness(RestorePlan plan) {
     for (int number = 0; number < plan.groups().size(); number++) {
       RestorePlan.Group group = plan.groups().get(number);
-      long source = HexFormat.fromHexDigitsToLong(group.source().history());
-      if (!group.complete()
-          && group.later().isEmpty()
-          && senders.contains(new Sender(source, number))) {
+      if (!group.complete() && hasCalledInEachHistory(number, group)) {
         throw new Violation("an archive that effects wait for is complete", group.toString());
       }
     }
+  }
+
+  private boolean hasCalledInEachHistory(int number, RestorePlan.Group group) {
+    return Stream.concat(Stream.of(group.source()), group.later().stream())
+        .map(log -> new Sender(HexFormat.fromHexDigitsToLong(log.history()), number))
+        .allMatch(senders::contains);
   }
 
   void onFinding(Finding finding) {

@@ -78,7 +78,7 @@ public final class FakeOperator {
       Listing listing = listings.get(group);
       List<EffectReport> open =
           listing.effects().stream()
-              .filter(it -> !(nodesAreGone && it.detail().contains("have been silent since")))
+              .filter(it -> !(nodesAreGone && awaitsASilentNode(it)))
               .toList();
       if (!open.isEmpty()) {
         return List.of("group " + group + " still lists " + open.getFirst());
@@ -113,6 +113,13 @@ public final class FakeOperator {
       client.send(group, new GroupRequest.ListBars(), null, TRIES, reply -> lift(group, reply));
     }
     listLater(group);
+  }
+
+  /** A fenced effect, or one that has had no call, needs no former primary. */
+  private static boolean awaitsASilentNode(EffectReport effect) {
+    return effect.mayHaveActed()
+        && !Provider.named(effect.destination()).isFenced()
+        && effect.detail().contains("have been silent since");
   }
 
   private void lift(int group, GroupReply reply) {
