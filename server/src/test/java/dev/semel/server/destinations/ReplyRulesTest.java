@@ -207,6 +207,9 @@ class ReplyRulesTest {
           paypal       | DOUBT     | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'ORDER_COMPLETION_IN_PROGRESS'}]}
           paypal       | DOUBT     | 409 |                           | {'name':'RESOURCE_CONFLICT','debug_id':'1'}
           paypal       | RETRY     | 429 |                           | {'name':'RATE_LIMIT_REACHED'}
+          paypal       | RETRY     | 401 |                           | {'error':'invalid_token','error_description':'Access Token not found in cache'}
+          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'DECLINED'},{'status':'COMPLETED'}]}}]}
+          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'authorizations':[{'status':'DENIED'},{'status':'CREATED'}]}}]}
           book-courier | DONE      | 200 |                           | {'delivery_status':'created'}
           book-courier | REFUSED   | 400 |                           | {'code':'validation_error'}
           book-courier | DUPLICATE | 409 |                           | {'code':'duplicate_delivery_id'}
