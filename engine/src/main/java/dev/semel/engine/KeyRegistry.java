@@ -52,17 +52,19 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
     byte[] stored = pending.read(row);
     Owner owner =
         stored == null ? new Owner(claim.call(), claim.effect(), false) : Owner.decode(stored);
-    if (owner.call != claim.call()) {
+    boolean shared = owner.shared || !owner.first.equals(claim.effect());
+    // A sole owner's call changes when its destination gets another address.
+    boolean sameCall = owner.call == claim.call();
+    if (shared && !sameCall) {
       log.await(Waiter.ofRead(new Claimed(Standing.TAKEN, owner.first), then));
       return;
     }
-    boolean shared = owner.shared || !owner.first.equals(claim.effect());
     GroupReply reply = new Claimed(shared ? Standing.SHARED : Standing.SOLE, owner.first);
     long bucket = clock.bucketFor(Duration.ofSeconds(claim.seconds()));
-    if (stored != null && shared == owner.shared && bucket <= row.bucket()) {
+    if (stored != null && sameCall && shared == owner.shared && bucket <= row.bucket()) {
       log.await(Waiter.ofRead(reply, then));
     } else if (log.hasRoom()) {
-      pending.write(row, new Owner(owner.call, owner.first, shared).encode(), bucket);
+      pending.write(row, new Owner(claim.call(), owner.first, shared).encode(), bucket);
       log.await(Waiter.ofWrite(reply, then));
       log.sealIfFull();
     } else {

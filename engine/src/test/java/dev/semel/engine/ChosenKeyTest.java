@@ -16,11 +16,13 @@ import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +112,33 @@ class ChosenKeyTest {
     group.ask(new GroupRequest.RepeatEffect(refund.effects().getFirst(), 0));
     group.runSeconds(1);
     assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge", "/refund");
+  }
+
+  @Test
+  void aDuplicateReplyIsNoSuccessForACallThatWasRepeatedUnderAnothersKey() {
+    Scripted app = new Scripted(group);
+    start();
+    group.ask(app.command(tx -> emit(tx, "/charge")));
+    var refund = (GroupReply.Done) group.ask(app.command(tx -> emit(tx, "/refund")));
+    group.runSeconds(1);
+    pay.instead = _ -> response(409, "{}");
+    group.ask(new GroupRequest.RepeatEffect(refund.effects().getFirst(), 0));
+    group.runSeconds(1);
+    assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge", "/refund");
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  void anEffectTakesItsOwnClaimToANewAddressUnlessAnotherSharesIt() {
+    start();
+    assertThat(List.of(claim("a", 1), claim("a", 2), claim("b", 1), claim("b", 2), claim("a", 3)))
+        .containsExactly(
+            Standing.SOLE, Standing.SOLE, Standing.TAKEN, Standing.SHARED, Standing.TAKEN);
+  }
+
+  private Standing claim(String effect, long call) {
+    GroupRequest claim = new GroupRequest.ClaimKey(new UUID(0, 7), call, effect, 60);
+    return ((GroupReply.Claimed) group.ask(claim)).standing();
   }
 
   /** Either call may reach the provider second, and be told that the other is in progress. */

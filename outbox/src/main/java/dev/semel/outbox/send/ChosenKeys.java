@@ -36,6 +36,11 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
         .repeated();
   }
 
+  /** Whether an operator has let this effect use a key that belongs to a different call. */
+  static boolean mayShare(EffectRow row) {
+    return row.fields().number(EffectField.MAY_SHARE_KEY) != 0;
+  }
+
   /** Runs {@code send} once the call may be made, or else gives {@code instead} the reason. */
   void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unclaimed> instead) {
     claim(
@@ -45,8 +50,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             instead.accept(
                 new Result.Unclaimed(
                     "the group that keeps its chosen key has not answered", false));
-          } else if (standing == Standing.TAKEN
-              && effect.row.fields().number(EffectField.MAY_SHARE_KEY) == 0) {
+          } else if (standing == Standing.TAKEN && !mayShare(effect.row)) {
             instead.accept(
                 new Result.Unclaimed(
                     TAKEN
