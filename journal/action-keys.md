@@ -47,6 +47,8 @@ A client may use an idempotency key again after its retention, and the command t
 | Put the time divided by the retention into the root | Free and exact. But a lost command's retry that crosses a boundary doubles: one restore in 24, after an hour's outage with a day's retention. |
 | **Keep the record for twice `key-lifetime`, and hash the last run's command ID into the next root** | Costs nothing with the default 7 days and a key of 24 hours. Otherwise records stay longer. A provider that remembers for longer still replays. |
 
+The last alone [proved too little](bug-command-that-runs-again-draws-its-old-keys.md), so the root now has the time's period as well.
+
 An operator's `repeat` keeps the key, as the manual promised: if the operator is wrong, the provider can still recognise the call.
 
 ## Cost

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -196,6 +198,26 @@ class ActionKeysTest {
       group.runSeconds(10);
       app.run(tx -> tx.put("traffic", 0));
     }
+    assertThat(takeCalls()).hasSize(3);
+  }
+
+  /**
+   * The first run's effect outlasts its idempotency record, so nothing stored tells of that run.
+   */
+  @Test
+  void aCommandThatRunsAgainAfterItsRecordHasGoneIsAnotherAction() {
+    Destination cards =
+        Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(5));
+    group.destinations = List.of(cards, Destination.fenced("ship"));
+    group.newView().ask(new GroupRequest.SetPaused("pay", true));
+    GroupRequest renew = command(tx -> tx.emit(call("/charge", "10")));
+    for (int i = 0; i < 3; i++) {
+      group.ask(renew);
+      group.runSeconds(30);
+      app.run(tx -> tx.put("traffic", 0));
+    }
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(2);
     assertThat(takeCalls()).hasSize(3);
   }
 

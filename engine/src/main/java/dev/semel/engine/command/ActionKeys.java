@@ -146,11 +146,20 @@ final class ActionKeys {
    * @param secret the group's, which keeps two clusters on one provider account apart
    * @param recordKey of its idempotency record, which holds the application and both keys
    * @param earlierCommandId that of the same command's last run, whose retention has ended; or 0
+   * @param keptSeconds for how long the idempotency record stays. A run that finds none is at least
+   *     that much later than the last, and so in another period of this length.
+   * @param nowSeconds the group's time
    */
   static Lineage rootOf(
-      long secret, byte[] recordKey, Fingerprint fingerprint, long earlierCommandId) {
+      long secret,
+      byte[] recordKey,
+      Fingerprint fingerprint,
+      long earlierCommandId,
+      long keptSeconds,
+      long nowSeconds) {
     ByteWriter out = new ByteWriter(64 + recordKey.length).int8(COMMAND).int64(secret);
     out.int64(fingerprint.first()).varint(earlierCommandId);
+    out.varint(keptSeconds).varint(nowSeconds / Math.max(1, keptSeconds));
     return root(out.bytes(recordKey));
   }
 

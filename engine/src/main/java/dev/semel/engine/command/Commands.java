@@ -209,8 +209,16 @@ final class Commands {
           long commandId = nextCommandId(decision.hasEffects());
           ActionKeys keys = null;
           if (decision.hasEffects()) {
+            long keptSeconds =
+                Math.max(limits.idempotencyRetention().toSeconds(), outbox.keyMemory().toSeconds());
             Lineage root =
-                ActionKeys.rootOf(log.secret(), recordRef.key, fingerprint, earlierCommandId);
+                ActionKeys.rootOf(
+                    log.secret(),
+                    recordRef.key,
+                    fingerprint,
+                    earlierCommandId,
+                    keptSeconds,
+                    clock.seconds());
             keys =
                 new ActionKeys(
                     pending, outbox, appKey, root, new LiveChain(), false, decision.effects());
