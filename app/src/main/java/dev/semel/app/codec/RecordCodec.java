@@ -3,7 +3,6 @@ package dev.semel.app.codec;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.RequiredFields;
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -19,9 +18,6 @@ final class RecordCodec implements ValueCodec {
     final Part field;
     final byte[] name;
 
-    /** Jackson writes a reply from the accessors, which may differ from the fields. */
-    final MethodHandle accessor;
-
     final boolean mayBeNull;
     final boolean mayBeNullInInput;
 
@@ -29,7 +25,6 @@ final class RecordCodec implements ValueCodec {
       RecordComponent component = field.component();
       this.field = field;
       name = JsonOutput.encodeName(field.name());
-      accessor = component == null ? field.getter() : RecordFields.accessorOf(component);
       mayBeNull = component != null && !component.getType().isPrimitive();
       mayBeNullInInput = component != null && mayBeNull && RequiredFields.isOptional(component);
     }
@@ -176,13 +171,11 @@ final class RecordCodec implements ValueCodec {
   }
 
   void writeFields(Object record, JsonOutput out) {
-    @Nullable Object[] arguments = new Object[fields.components()];
+    // Jackson writes a reply from the accessors, which may differ from the fields.
+    @Nullable Object[] arguments = out.isRecord ? fields.heldBy(record) : fields.shownBy(record);
     for (int i = 0; i < slots.length; i++) {
       Part field = slots[i].field;
-      Object value = RecordFields.call(out.isRecord ? field.getter() : slots[i].accessor, record);
-      if (i < arguments.length) {
-        arguments[i] = value;
-      }
+      Object value = i < arguments.length ? arguments[i] : field.valueIn(record);
       try {
         writeField(slots[i], value, out);
       } catch (NotStorable e) {
@@ -228,9 +221,9 @@ final class RecordCodec implements ValueCodec {
    * refuses a list which has changed since, would spoil the record, and only a call can show that.
    */
   private void checkConstructor(@Nullable Object[] arguments) {
-    Object copy;
+    @Nullable Object[] copy;
     try {
-      copy = fields.construct(arguments);
+      copy = fields.heldBy(fields.construct(arguments));
     } catch (RuntimeException e) {
       throw new NotStorable(
               "has fields that its constructor refuses (" + e + ")",
@@ -238,8 +231,8 @@ final class RecordCodec implements ValueCodec {
           .at(type.getName());
     }
     for (int i = 0; i < arguments.length; i++) {
-      Part field = fields.all().get(i);
-      Object again = field.valueIn(copy);
+      Part field = slots[i].field;
+      Object again = copy[i];
       if (!Objects.equals(again, arguments[i])
           && !Arrays.equals(
               field.codec().toJson(again, true), field.codec().toJson(arguments[i], true))) {
