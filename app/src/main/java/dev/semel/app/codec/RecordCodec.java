@@ -3,6 +3,7 @@ package dev.semel.app.codec;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.RequiredFields;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -18,6 +19,9 @@ final class RecordCodec implements ValueCodec {
     final Part field;
     final byte[] name;
 
+    /** Jackson writes a reply from the accessors, which may differ from the fields. */
+    final MethodHandle accessor;
+
     final boolean mayBeNull;
     final boolean mayBeNullInInput;
 
@@ -25,6 +29,7 @@ final class RecordCodec implements ValueCodec {
       RecordComponent component = field.component();
       this.field = field;
       name = JsonOutput.encodeName(field.name());
+      accessor = component == null ? field.getter() : RecordFields.accessorOf(component);
       mayBeNull = component != null && !component.getType().isPrimitive();
       mayBeNullInInput = component != null && mayBeNull && RequiredFields.isOptional(component);
     }
@@ -171,11 +176,13 @@ final class RecordCodec implements ValueCodec {
   }
 
   void writeFields(Object record, JsonOutput out) {
-    // Jackson writes a reply from the accessors, which may differ from the fields.
-    @Nullable Object[] arguments = out.isRecord ? fields.heldBy(record) : fields.shownBy(record);
+    @Nullable Object[] arguments = new Object[fields.components()];
     for (int i = 0; i < slots.length; i++) {
       Part field = slots[i].field;
-      Object value = i < arguments.length ? arguments[i] : field.valueIn(record);
+      Object value = RecordFields.call(out.isRecord ? field.getter() : slots[i].accessor, record);
+      if (i < arguments.length) {
+        arguments[i] = value;
+      }
       try {
         writeField(slots[i], value, out);
       } catch (NotStorable e) {
@@ -221,9 +228,9 @@ final class RecordCodec implements ValueCodec {
    * refuses a list which has changed since, would spoil the record, and only a call can show that.
    */
   private void checkConstructor(@Nullable Object[] arguments) {
-    @Nullable Object[] copy;
+    Object copy;
     try {
-      copy = fields.heldBy(fields.construct(arguments));
+      copy = fields.construct(arguments);
     } catch (RuntimeException e) {
       throw new NotStorable(
               "has fields that its constructor refuses (" + e + ")",
@@ -231,8 +238,8 @@ final class RecordCodec implements ValueCodec {
           .at(type.getName());
     }
     for (int i = 0; i < arguments.length; i++) {
-      Part field = slots[i].field;
-      Object again = copy[i];
+      Part field = fields.all().get(i);
+      Object again = field.valueIn(copy);
       if (!Objects.equals(again, arguments[i])
           && !Arrays.equals(
               field.codec().toJson(again, true), field.codec().toJson(arguments[i], true))) {

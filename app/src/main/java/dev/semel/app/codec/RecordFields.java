@@ -43,21 +43,15 @@ import org.jspecify.annotations.Nullable;
  * @param all its components in order, and then the fields that its getters add, which nobody reads
  * @param ignored the names that it drops from a stored record
  * @param isWhole whether its one component is its whole JSON, by {@code @JsonValue}
- * @param held gives an array of the components' fields. The compiler cannot inline a handle that is
- *     no constant, so a call for each field would cost several times as much.
- * @param shown the same, from the components' accessors
  */
 record RecordFields(
     List<Part> all,
     int components,
     Set<String> ignored,
     boolean isWhole,
-    MethodHandle constructor,
-    MethodHandle held,
-    MethodHandle shown) {
-  private static final MethodHandle NO_HANDLE = MethodHandles.zero(Object.class);
+    MethodHandle constructor) {
   static final RecordFields NONE =
-      new RecordFields(List.of(), 0, Set.of(), false, NO_HANDLE, NO_HANDLE, NO_HANDLE);
+      new RecordFields(List.of(), 0, Set.of(), false, MethodHandles.zero(Object.class));
 
   /** How a field appears in its record's JSON. */
   enum Role {
@@ -92,14 +86,6 @@ record RecordFields(
 
   Object construct(@Nullable Object[] arguments) {
     return requireNonNull(call(constructor, arguments));
-  }
-
-  @Nullable Object[] heldBy(Object record) {
-    return (Object[]) requireNonNull(call(held, record));
-  }
-
-  @Nullable Object[] shownBy(Object record) {
-    return (Object[]) requireNonNull(call(shown, record));
   }
 
   static RecordFields of(
@@ -137,9 +123,7 @@ record RecordFields(
           components.length,
           ignored,
           isWhole,
-          generic(make.asSpreader(Object[].class, components.length)),
-          allOf(all.stream().limit(components.length).map(Part::getter)),
-          allOf(Stream.of(components).map(RecordFields::accessorOf)));
+          generic(make.asSpreader(Object[].class, components.length)));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("an application's records are open to Semel", e);
     }
@@ -248,19 +232,7 @@ record RecordFields(
     }
   }
 
-  /** One handle that gives an array of what each getter gives for a record. */
-  private static MethodHandle allOf(Stream<MethodHandle> getters) {
-    MethodHandle[] each = getters.toArray(MethodHandle[]::new);
-    MethodHandle collect =
-        MethodHandles.identity(Object[].class).asCollector(Object[].class, each.length);
-    return generic(
-        MethodHandles.permuteArguments(
-            MethodHandles.filterArguments(collect, 0, each),
-            MethodType.methodType(Object[].class, Object.class),
-            new int[each.length]));
-  }
-
-  private static MethodHandle accessorOf(RecordComponent component) {
+  static MethodHandle accessorOf(RecordComponent component) {
     Method accessor = component.getAccessor();
     accessor.setAccessible(true);
     try {
@@ -274,7 +246,7 @@ record RecordFields(
     return handle.asType(MethodType.genericMethodType(1));
   }
 
-  private static @Nullable Object call(MethodHandle handle, Object argument) {
+  static @Nullable Object call(MethodHandle handle, Object argument) {
     try {
       return (Object) handle.invokeExact(argument);
     } catch (RuntimeException | Error e) {
