@@ -98,13 +98,46 @@ final class LoopPlacement {
       // Moving less than the gap narrows it. The margin keeps a group from going back and forth.
       double mostWork = loads[busiest] - loads[idlest] - Placement.EVEN_SHARE;
       int group = heaviestOn(busiest, wanted, mostWork / workATask);
-      if (group < 0) {
+      if (group >= 0) {
+        move(group, idlest, wanted, loads, workATask);
+      } else if (!swap(busiest, wanted, loads, workATask)) {
         return wanted;
       }
-      wanted[group] = idlest;
-      loads[busiest] -= tasks[group] * workATask;
-      loads[idlest] += tasks[group] * workATask;
     }
+  }
+
+  /**
+   * Trades a group of the busiest loop for a lighter one, and returns whether any trade was worth
+   * it. At peak a group takes a fifth of a loop, so moves alone would leave gaps wider than that.
+   */
+  private boolean swap(int busiest, int[] loopOf, double[] loads, double workATask) {
+    double bestGain = Placement.LEAST_SWAP_SHARE;
+    int heavier = -1;
+    int lighter = -1;
+    for (int leaver = 0; leaver < tasks.length; leaver++) {
+      for (int other = 0; loopOf[leaver] == busiest && other < tasks.length; other++) {
+        if (loopOf[other] != NOT_LED) {
+          double shifted = (tasks[leaver] - tasks[other]) * workATask;
+          double gain = Math.min(shifted, loads[busiest] - loads[loopOf[other]] - shifted);
+          if (gain > bestGain) {
+            bestGain = gain;
+            heavier = leaver;
+            lighter = other;
+          }
+        }
+      }
+    }
+    if (heavier >= 0) {
+      move(heavier, loopOf[lighter], loopOf, loads, workATask);
+      move(lighter, busiest, loopOf, loads, workATask);
+    }
+    return heavier >= 0;
+  }
+
+  private void move(int group, int loop, int[] loopOf, double[] loads, double workATask) {
+    loads[loopOf[group]] -= tasks[group] * workATask;
+    loads[loop] += tasks[group] * workATask;
+    loopOf[group] = loop;
   }
 
   /** The loop's group with the most tasks below the limit, or -1 if none has a task at all. */

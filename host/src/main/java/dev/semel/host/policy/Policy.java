@@ -89,6 +89,9 @@ public interface Policy {
      */
     double EVEN_SHARE = 0.1;
 
+    /** Two groups trade loops only if that takes this much off the busier, which noise does not. */
+    double LEAST_SWAP_SHARE = 0.03;
+
     /** How far back a group's share of the work looks. It is long, so that chance moves nothing. */
     double SHARE_MEMORY_NANOS = 2e9;
   }

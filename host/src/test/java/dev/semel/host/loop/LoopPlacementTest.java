@@ -87,6 +87,20 @@ class LoopPlacementTest {
   }
 
   @Test
+  void groupsTradeLoopsWhereNoSingleMoveWouldHelp() {
+    System.arraycopy(new double[] {0.45, 0.45, 0.25, 0.25, 0.35, 0.35}, 0, demand, 0, 6);
+    Arrays.fill(loopOf, 6, GROUPS, LoopPlacement.NOT_LED);
+    runSeconds(10);
+    System.arraycopy(new int[] {0, 0, 1, 1, 2, 2}, 0, loopOf, 0, 6);
+    runSeconds(1);
+    moves = 0;
+    runSeconds(600);
+
+    assertThat(loads()).containsOnly(0.7);
+    assertThat(moves).isZero();
+  }
+
+  @Test
   void aHotGroupGetsALoopToItself() {
     Arrays.fill(demand, 0.03);
     demand[4] = 0.7;
