@@ -33,11 +33,11 @@ public final class ByteReader {
   }
 
   public int int32() {
-    return int8() << 24 | int8() << 16 | int8() << 8 | int8();
+    return (int) ByteWriter.INT.get(array, skip(Integer.BYTES));
   }
 
   public long int64() {
-    return (long) int32() << 32 | Integer.toUnsignedLong(int32());
+    return (long) ByteWriter.LONG.get(array, skip(Long.BYTES));
   }
 
   public long varint() {

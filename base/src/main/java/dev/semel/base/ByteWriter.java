@@ -2,12 +2,18 @@ package dev.semel.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 
 /** Builds the binary formats, big-endian, in an array that grows. {@link ByteReader} reads them. */
 public final class ByteWriter {
+  static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] array;
   private int size;
 
@@ -30,11 +36,17 @@ public final class ByteWriter {
   }
 
   public ByteWriter int32(int value) {
-    return int8(value >>> 24).int8(value >>> 16).int8(value >>> 8).int8(value);
+    reserve(Integer.BYTES);
+    INT.set(array, size, value);
+    size += Integer.BYTES;
+    return this;
   }
 
   public ByteWriter int64(long value) {
-    return int32((int) (value >>> 32)).int32((int) value);
+    reserve(Long.BYTES);
+    LONG.set(array, size, value);
+    size += Long.BYTES;
+    return this;
   }
 
   /** Seven bits a byte, low bits first. A negative value takes ten bytes. */

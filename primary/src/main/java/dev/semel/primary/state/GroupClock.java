@@ -29,6 +29,9 @@ public final class GroupClock {
   /** For each time at which the clock stood still, how long it had in all by then, in this view. */
   private final TreeMap<Long, Long> stoppedNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
+  /** The last key of {@link #stoppedNanos}, so that most calls need not search that. */
+  private long lastStopMillis = Long.MIN_VALUE;
+
   private long lastCommandId;
 
   /** As of the last decision, so that a row seen to be gone stays gone in every later view. */
@@ -55,6 +58,7 @@ public final class GroupClock {
     long millis = startMillis + TimeUnit.NANOSECONDS.toMillis(runNanos);
     if (stepNanos < gapNanos) {
       stoppedNanos.put(millis, stoppedNanos.lastEntry().getValue() + gapNanos - stepNanos);
+      lastStopMillis = millis;
     }
     return millis;
   }
@@ -65,6 +69,9 @@ public final class GroupClock {
    */
   public long elapsedSince(long earlierMillis) {
     long runMillis = millis() - earlierMillis;
+    if (earlierMillis > lastStopMillis) {
+      return runMillis;
+    }
     long stopped =
         stoppedNanos.lastEntry().getValue() - stoppedNanos.lowerEntry(earlierMillis).getValue();
     return runMillis + TimeUnit.NANOSECONDS.toMillis(stopped);
