@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys jars from outside the cluster. Nothing changes until one request commits the deployment,
@@ -36,6 +37,11 @@ import java.util.function.Function;
  */
 public final class Deployer {
   private static final int MOST_ATTEMPTS = 10;
+
+  /** One attempt to commit a deployment. It gives null if no answer came. */
+  interface Proposal {
+    @Nullable HttpResponse send() throws IOException, InterruptedException;
+  }
 
   private final ClusterAdmin admin;
   private final Consumer<String> progress;
@@ -156,29 +162,34 @@ public final class Deployer {
     }
     Deployment next = current.next(jars);
     progress.accept("Every node that answers can run it. Switching the groups.");
-    propose(next);
+    propose(() -> send(next));
     return next;
+  }
+
+  private @Nullable HttpResponse send(Deployment next) throws IOException, InterruptedException {
+    ClusterStatus now = admin.settledStatus();
+    Integer primary = now.groups().get(MapAuthority.groupIn(now.map())).primary();
+    return primary == null
+        ? null
+        : DeploymentCalls.propose(admin.client(), admin.addressOf(primary, now.map()), next)
+            .exceptionally(_ -> null)
+            .join();
   }
 
   /**
    * The authority takes a repeat of the deployment that it has, so an attempt in doubt is repeated.
    */
-  private void propose(Deployment next) throws IOException, InterruptedException {
+  static void propose(Proposal proposal) throws IOException, InterruptedException {
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      ClusterStatus now = admin.settledStatus();
-      Integer primary = now.groups().get(MapAuthority.groupIn(now.map())).primary();
-      HttpResponse answer =
-          primary == null
-              ? null
-              : DeploymentCalls.propose(admin.client(), admin.addressOf(primary, now.map()), next)
-                  .exceptionally(_ -> null)
-                  .join();
+      HttpResponse answer = proposal.send();
       if (answer != null && answer.status() == 200) {
         return;
       } else if (answer != null && Set.of(400, 409, 500).contains(answer.status())) {
         String why = StatusJson.read(answer.body(), JsonNode.class).path("detail").asText();
         throw new IOException(
-            "nothing was deployed, because "
+            (attempt == 0
+                    ? "nothing was deployed, because "
+                    : "an unanswered attempt may have deployed the jars. Its repeat failed, because ")
                 + (answer.status() == 409
                     ? "another deployment came first; see `semel status`"
                     : why));
