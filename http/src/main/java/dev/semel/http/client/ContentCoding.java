@@ -46,6 +46,10 @@ public final class ContentCoding {
     return decoded;
   }
 
+  public static boolean isEncoded(HttpResponse response) {
+    return !codings(response.headers()).isEmpty();
+  }
+
   /** In the order in which they were applied. */
   private static List<String> codings(Headers headers) {
     List<String> codings = new ArrayList<>();

@@ -3,7 +3,11 @@ package dev.semel.server.destinations;
 import dev.semel.http.Body;
 import dev.semel.primary.port.SpoolFile;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +20,48 @@ final class ArrivingBodies {
   /** A write to the spool is worth no less, and a call in flight takes about this much anyway. */
   private static final int LEAST_WRITE_BYTES = 4 << 10;
 
-  private final Spool spool;
-  private long memoryBytes;
+  /** Unpacking and spooling this much takes about 10 ms. */
+  private static final long UNPACKED_BYTES_A_TURN = 4 << 20;
 
-  ArrivingBodies(Spool spool) {
+  private final Spool spool;
+  private final Executor inALaterTurn;
+  private final ArrayDeque<Runnable> packed = new ArrayDeque<>();
+  private long memoryBytes;
+  private long unpackedBytes;
+
+  ArrivingBodies(Spool spool, Executor inALaterTurn) {
     this.spool = spool;
+    this.inALaterTurn = inALaterTurn;
+  }
+
+  /**
+   * Whether this turn may unpack another body. One turn can read thousands that each unpack to a
+   * megabyte, and a node whose loop is held up for seconds loses its groups and their answers.
+   */
+  boolean mayUnpack() {
+    return unpackedBytes < UNPACKED_BYTES_A_TURN;
+  }
+
+  void onUnpacked(int bytes) {
+    boolean hadRoom = mayUnpack();
+    unpackedBytes += bytes;
+    if (hadRoom && !mayUnpack()) {
+      inALaterTurn.execute(this::unpackSome);
+    }
+  }
+
+  /** Keeps a whole body as if it were still arriving, until a turn may unpack it. */
+  void awaitTurn(byte[] body, Consumer<Arriving> unpack) {
+    Arriving kept = new Arriving();
+    kept.fill(Unpooled.wrappedBuffer(body), body.length);
+    packed.add(() -> unpack.accept(kept));
+  }
+
+  private void unpackSome() {
+    unpackedBytes = 0;
+    while (mayUnpack() && !packed.isEmpty()) {
+      packed.remove().run();
+    }
   }
 
   /** One reply's body. Its start may be in a spool file, and the rest is in memory. */

@@ -4,6 +4,7 @@ import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ContentCoding;
 import dev.semel.http.client.Exchange;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.primary.port.CallListener;
@@ -67,13 +68,34 @@ final class EffectExchange extends Exchange {
 
   @Override
   public void onResponse(HttpResponse response) {
+    if (head.bodies.mayUnpack() || !ContentCoding.isEncoded(response)) {
+      pass(response);
+      return;
+    }
+    // The waiting task must not hold the response, whose body may have gone to the spool.
+    int status = response.status();
+    Headers fields = response.headers();
+    boolean truncated = response.truncated();
+    head.bodies.awaitTurn(
+        response.body(),
+        kept -> {
+          reply = kept;
+          pass(new HttpResponse(status, fields, kept.take(), truncated));
+        });
+  }
+
+  private void pass(HttpResponse response) {
     if (reply != null && reply.isLost()) {
       listener.accept(sequence, SpoolFile.LOST);
       return;
     }
     Result.OfSend result;
     try {
-      result = read(ReplyBodies.decode(response, head.maxReplyBytes));
+      HttpResponse decoded = ReplyBodies.decode(response, head.maxReplyBytes);
+      if (decoded.body().length != response.body().length) {
+        head.bodies.onUnpacked(decoded.body().length);
+      }
+      result = read(decoded);
     } catch (RuntimeException e) {
       result = CallFailures.unreadable(response, e);
     }

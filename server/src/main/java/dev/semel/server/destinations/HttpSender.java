@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,13 @@ final class HttpSender implements Sender {
 
   HttpSender(EventLoop loop, Collection<Endpoint> endpoints, Spool spool) {
     this.spool = spool;
-    bodies = new ArrivingBodies(spool);
+    // A timer, unlike a task, lets the loop end its turn first.
+    bodies =
+        new ArrivingBodies(
+            spool,
+            task -> {
+              var _ = loop.schedule(task, 1, TimeUnit.MILLISECONDS);
+            });
     for (Endpoint endpoint : endpoints) {
       routes.put(
           endpoint.settings.name(),

@@ -2,15 +2,25 @@ package dev.semel.server.destinations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.http.Headers;
+import dev.semel.http.HttpResponse;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
 import dev.semel.server.destinations.ArrivingBodies.Arriving;
 import io.netty.buffer.Unpooled;
+import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,7 +59,7 @@ class ArrivingBodiesTest {
 
   @Test
   void theyTakeBoundedMemoryAndEndWhole() {
-    List<Arriving> replies = receive(new ArrivingBodies(new Spool(folder)));
+    List<Arriving> replies = receive(new ArrivingBodies(new Spool(folder), Runnable::run));
 
     assertThat(memoryOf(replies)).isLessThan(17 << 20);
     assertThat(replies.getLast().fill(Unpooled.wrappedBuffer(noise), REPLY_BYTES)).isFalse();
@@ -59,7 +69,7 @@ class ArrivingBodiesTest {
 
   @Test
   void failedRepliesGiveTheirMemoryAndFilesBack() {
-    ArrivingBodies bodies = new ArrivingBodies(new Spool(folder));
+    ArrivingBodies bodies = new ArrivingBodies(new Spool(folder), Runnable::run);
     List<Arriving> failed = receive(bodies);
     failed.forEach(Arriving::discard);
 
@@ -69,12 +79,55 @@ class ArrivingBodiesTest {
 
   @Test
   void theyStayInMemoryIfTheSpoolTakesNothing() {
-    assertAllAreWhole(receive(new ArrivingBodies(new Spool(folder.resolve("absent")))));
+    assertAllAreWhole(
+        receive(new ArrivingBodies(new Spool(folder.resolve("absent")), Runnable::run)));
+  }
+
+  @Test
+  void aBurstOfCompressedRepliesIsUnpackedOverManyTurns() throws IOException {
+    byte[] body = new byte[1 << 20];
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(gzip)) {
+      out.write(body);
+    }
+    Queue<Runnable> turns = new ArrayDeque<>();
+    DestinationSettings settings =
+        Rig.settings(
+                folder, "kind = 'at-most-once'\nprovider = 'http-status'\nurl = 'http://127.0.0.1'")
+            .getFirst();
+    var head =
+        new EffectExchange.Head(
+            settings,
+            new Headers(),
+            AsciiString.EMPTY_STRING,
+            0,
+            body.length,
+            new ArrivingBodies(new Spool(folder), turns::add));
+    List<Result.OfSend> results = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      var call = new EffectCall.ThirdParty(i, "/", new byte[0], "key", () -> false);
+      new EffectExchange(head, "/", call, (_, result) -> results.add(result))
+          .onResponse(
+              new HttpResponse(201, Headers.of("content-encoding", "gzip"), gzip.toByteArray()));
+    }
+
+    for (int turn = 1; turn <= 7; turn++) {
+      assertThat(results.size()).isEqualTo(4 * turn);
+      turns.remove().run();
+    }
+    assertThat(results)
+        .hasSize(30)
+        .allMatch(
+            each ->
+                each instanceof Result.Response it
+                    && it.status() == 201
+                    && !it.truncated()
+                    && Arrays.equals(it.body(), body));
   }
 
   @Test
   void aDamagedSpoolFileGivesNoAnswer() throws IOException {
-    List<Arriving> replies = receive(new ArrivingBodies(new Spool(folder)));
+    List<Arriving> replies = receive(new ArrivingBodies(new Spool(folder), Runnable::run));
     Files.write(folder.resolve("1.answer"), new byte[REPLY_BYTES]);
 
     assertThat(replies.stream().filter(each -> each.take().length == 0))

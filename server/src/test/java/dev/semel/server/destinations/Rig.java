@@ -53,11 +53,15 @@ final class Rig implements AutoCloseable {
   }
 
   static Destinations configure(Path folder, String settings) throws IOException {
+    return new Destinations(settings(folder, settings), folder, ENVIRONMENT);
+  }
+
+  static List<DestinationSettings> settings(Path folder, String settings) throws IOException {
     SettingsTable file =
         new SettingsTable(new TomlMapper().readTree("[destinations.service]\n" + settings), folder);
     List<DestinationSettings> all = DestinationSettings.readAll(file.table("destinations"));
     file.refuseUnknown();
-    return new Destinations(all, folder, ENVIRONMENT);
+    return all;
   }
 
   /** Returns the server's host and port. */
