@@ -35,7 +35,6 @@ The shared factory was not measured apart. Each thread replaces its factory afte
 - A modifier sees `long` as the class of a `Long`, since Jackson shares their descriptions. The first version so refused every missing `Long`.
 - The plain Larkfield itself relied on a missing `boolean` reading as false.
 
-## What is left
+## What was left at first
 
-A copy has only the fields of its class. So a jar that copies a newer record in one run, and deletes it in another without reading it, still drops the newer fields.
-The second run asked for that deletion, and cannot be told from any other.
+A jar could copy a newer record in one run, and delete it unread in another. [The copy is now refused](bug-copy-through-a-narrower-class.md).

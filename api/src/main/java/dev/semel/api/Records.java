@@ -9,7 +9,7 @@ public interface Records {
 
   /**
    * Reads a record, seeing this handler's own writes. Stored fields that {@code type} lacks are
-   * ignored, and the run can then neither replace nor delete the record. A primitive that is
+   * ignored, and the run then cannot replace, copy or delete the record. A primitive that is
    * missing throws, unless it has {@code @JsonProperty(defaultValue)}. {@code byte[].class} gives a
    * copy of the stored bytes.
    *

@@ -67,6 +67,9 @@ public abstract class WriteSet<R> implements Transaction {
   /** By a record's name, what a class that the run has read it as lacks. */
   private Map<String, String> partlyRead = Map.of();
 
+  /** Those classes. A copy made of one would lose fields once a later run deleted the original. */
+  private Map<Class<?>, String> narrowClasses = Map.of();
+
   private List<Emitted> emitted = List.of();
   private long decidedBytes;
 
@@ -188,6 +191,13 @@ public abstract class WriteSet<R> implements Transaction {
     if (record.lacks() != null) {
       partlyRead = partlyRead.isEmpty() ? new HashMap<>() : partlyRead;
       partlyRead.put(name, record.lacks());
+      narrowClasses = new HashMap<>(narrowClasses);
+      for (Class<?> narrow : record.narrow()) {
+        narrowClasses.put(
+            narrow,
+            "this run cannot store a %s, which may be a copy of the record %s, because %s"
+                .formatted(narrow.getName(), name, record.lacks()));
+      }
     }
     return Optional.of(record.value());
   }
@@ -284,7 +294,7 @@ public abstract class WriteSet<R> implements Transaction {
   private byte[] toRecord(Object value) {
     HandlerStack.requireSomeRoom();
     checkRunning();
-    return Codecs.write(value);
+    return Codecs.write(value, narrowClasses);
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.semel.api.Transaction;
 import dev.semel.primary.request.GroupReply;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +34,7 @@ class UndeclaredFieldsTest {
   }
 
   @Test
-  void itsRecordIsNeitherOverwrittenNorMovedNorDeleted() {
+  void itsRecordIsNeitherOverwrittenNorCopiedNorDeleted() {
     List<BiConsumer<Transaction, Order>> losses =
         List.of(
             (tx, order) -> tx.put("order", order),
@@ -43,6 +45,9 @@ class UndeclaredFieldsTest {
               tx.get("order", Map.class);
               tx.put("order", order);
             },
+            (tx, order) -> tx.put("copy", order),
+            (tx, order) -> tx.put("lines", Map.of("old", order.lines())),
+            (tx, _) -> tx.delete("order"),
             (tx, order) -> {
               tx.put("history", List.of(order));
               tx.delete("order");
@@ -55,8 +60,19 @@ class UndeclaredFieldsTest {
   }
 
   @Test
-  void theRunMayWriteOtherRecords() {
-    app.run(tx -> tx.put("summary", tx.get("order", Order.class).orElseThrow()));
+  void theRunMayStoreOtherClassesInOtherRecords() {
+    record Summary(int lines) {}
+    app.run(
+        tx ->
+            tx.put(
+                "summary", new Summary(tx.get("order", Order.class).orElseThrow().lines().size())));
+    assertThat(app.read("summary")).isEqualTo("{\"lines\":1}");
+    assertThat(app.read("order")).isEqualTo(ORDER);
+  }
+
+  @Test
+  void bytesAreStoredAsTheyAreWhateverTheyWereMadeFrom() {
+    app.run(tx -> tx.put("summary", tx.toJson(tx.get("order", Order.class).orElseThrow())));
     assertThat(app.read("summary")).isEqualTo(TRIMMED);
     assertThat(app.read("order")).isEqualTo(ORDER);
   }
@@ -68,6 +84,14 @@ class UndeclaredFieldsTest {
     record Later(List<Plain> lines) {}
     app.run(tx -> tx.put("order", tx.get("order", Later.class).orElseThrow()));
     assertThat(app.read("order")).isEqualTo(TRIMMED);
+  }
+
+  @Test
+  void aFieldThatTheClassDeclaresKeepsOnlyWhatItsTypeHolds() {
+    record Visit(LocalDate at, Set<Integer> rooms) {}
+    app.run(tx -> tx.put("visit", Map.of("at", "2027-01-08T10:30:00", "rooms", List.of(4, 4))));
+    app.run(tx -> tx.put("visit", tx.get("visit", Visit.class).orElseThrow()));
+    assertThat(app.read("visit")).isEqualTo("{\"at\":\"2027-01-08\",\"rooms\":[4]}");
   }
 
   @Test

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,11 +82,18 @@ public final class Codecs {
    * @throws IllegalArgumentException if the value would not read back as it is
    */
   public static byte[] write(Object value) {
+    return write(value, Map.of());
+  }
+
+  /** Also refuses a value that holds one of these classes, each of which is given with why. */
+  public static byte[] write(Object value, Map<Class<?>, String> refused) {
     if (requireNonNull(value, "value") instanceof byte[] bytes) {
       return bytes.clone();
     }
     try {
-      return BY_CLASS.get(value.getClass()).toJson(value, true);
+      JsonOutput out = new JsonOutput(true, refused);
+      BY_CLASS.get(value.getClass()).write(value, out);
+      return out.toArray();
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
     }
@@ -93,7 +102,7 @@ public final class Codecs {
   /** As {@link StoredJson#read}. */
   public static <T> StoredJson.Bound<T> read(byte[] json, Class<T> type) {
     T value = readIfOrdinary(json, type, true);
-    return value == null ? StoredJson.read(json, type) : new StoredJson.Bound<>(value, null);
+    return value == null ? StoredJson.read(json, type) : new StoredJson.Bound<>(value);
   }
 
   /** As {@link ValueJson#readInput}. */
@@ -178,6 +187,7 @@ public final class Codecs {
     } else if (type.isArrayType()) {
       return Containers.array(of(type.getContentType(), format));
     } else if (Containers.isKnown(raw)) {
+      requireOrderOfOneClass(type);
       ValueCodec elements = of(type.getContentType(), format);
       if (raw == List.class || raw == Set.class) {
         return Containers.readable(
@@ -221,6 +231,15 @@ public final class Codecs {
       isPlain &= fields.all().size() == fields.components() && StoredAnnotations.arePlain(raw);
     }
     return codec;
+  }
+
+  /** Longs would read back as integers and longs, which cannot be compared, or as keys of text. */
+  private static void requireOrderOfOneClass(JavaType type) {
+    JavaType sorted = type.isMapLikeType() ? type.getKeyType() : type.getContentType();
+    if ((type.isTypeOrSubTypeOf(SortedSet.class) || type.isTypeOrSubTypeOf(SortedMap.class))
+        && (sorted.isJavaLangObject() || sorted.hasRawClass(Number.class))) {
+      throw new NotStorable("is sorted by values of no declared class", "Declare their class");
+    }
   }
 
   private static void requireNoFormat(@Nullable JsonFormat format) {

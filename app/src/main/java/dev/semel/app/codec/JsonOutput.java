@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Map;
 
 /**
  * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
@@ -19,12 +20,20 @@ final class JsonOutput {
   /** False for a reply or an effect's body, which nobody reads back. */
   final boolean isRecord;
 
+  /** The record classes that the document may not hold, each with why. */
+  final Map<Class<?>, String> refused;
+
   private byte[] bytes = new byte[384];
   private int size;
   private int depth;
 
   JsonOutput(boolean isRecord) {
+    this(isRecord, Map.of());
+  }
+
+  JsonOutput(boolean isRecord, Map<Class<?>, String> refused) {
     this.isRecord = isRecord;
+    this.refused = refused;
   }
 
   /** A field's name with its quotes and colon, for {@link #name(byte[])}. */

@@ -176,6 +176,9 @@ final class RecordCodec implements ValueCodec {
   }
 
   void writeFields(Object record, JsonOutput out) {
+    if (!out.refused.isEmpty() && out.refused.containsKey(type)) {
+      throw new IllegalStateException(out.refused.get(type));
+    }
     @Nullable Object[] arguments = new Object[fields.components()];
     for (int i = 0; i < slots.length; i++) {
       Part field = slots[i].field;

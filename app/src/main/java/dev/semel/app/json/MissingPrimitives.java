@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.CreatorProperty;
@@ -47,8 +48,7 @@ final class MissingPrimitives extends BeanDeserializerModifier {
       return new Primitive(standard, null, null);
     }
     BeanDeserializerBase bean = beanOf(standard);
-    // Jackson can construct an inner class only if it sees its own deserializer.
-    if (bean == null || description.isRecordType() || description.isNonStaticInnerClass()) {
+    if (bean == null || description.isRecordType()) {
       return standard;
     }
     Map<String, @Nullable AnnotatedMember> accessors = new LinkedHashMap<>();
@@ -64,7 +64,11 @@ final class MissingPrimitives extends BeanDeserializerModifier {
         accessors.put(property.getName(), accessor);
       }
     }
-    return accessors.isEmpty() ? standard : new Assigned(standard, accessors);
+    if (accessors.isEmpty()) {
+      return standard;
+    }
+    Assigned checked = new Assigned(standard, accessors);
+    return description.isNonStaticInnerClass() ? new Inner(bean, checked) : checked;
   }
 
   private static @Nullable BeanDeserializerBase beanOf(@Nullable JsonDeserializer<?> wrapped) {
@@ -175,6 +179,36 @@ final class MissingPrimitives extends BeanDeserializerModifier {
     }
   }
 
+  /** Jackson constructs an inner class only if it sees a deserializer of its own kind. */
+  private static final class Inner extends BeanDeserializer {
+    private static final long serialVersionUID = 1;
+
+    private final Assigned checked;
+
+    Inner(BeanDeserializerBase standard, Assigned checked) {
+      super(standard);
+      this.checked = checked;
+    }
+
+    @Override
+    public void resolve(DeserializationContext context) throws JsonMappingException {
+      checked.resolve(context);
+    }
+
+    @Override
+    public JsonDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property)
+        throws JsonMappingException {
+      return new Inner(this, (Assigned) checked.createContextual(context, property));
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context, Object made)
+        throws IOException {
+      return checked.deserialize(parser, context, made);
+    }
+  }
+
   /** An object with primitive fields or setters, which Jackson leaves alone if they are missing. */
   private static final class Assigned extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
@@ -202,6 +236,14 @@ final class MissingPrimitives extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
+      return deserialize(parser, context, null);
+    }
+
+    /** Fills {@code made} if Jackson has the object already, as it has an inner or a merged one. */
+    @Override
+    public Object deserialize(
+        JsonParser parser, DeserializationContext context, @Nullable Object made)
+        throws IOException {
       TokenBuffer object = context.bufferForInputBuffering(parser);
       if (parser.hasToken(JsonToken.START_OBJECT) || parser.hasToken(JsonToken.FIELD_NAME)) {
         object.deserialize(parser, context);
@@ -209,9 +251,9 @@ final class MissingPrimitives extends BeanDeserializerModifier {
         object.writeStartObject(); // The object had only its type ID.
         object.writeEndObject();
       } else {
-        return super.deserialize(parser, context);
+        return bind(parser, context, made);
       }
-      Object value = super.deserialize(object.asParserOnFirstToken(), context);
+      Object value = bind(object.asParserOnFirstToken(), context, made);
       BeanDeserializerBase bean = requireNonNull(beanOf(_delegatee));
       Map<String, @Nullable AnnotatedMember> missing = new LinkedHashMap<>(accessors);
       try (JsonParser fields = object.asParserOnFirstToken()) {
@@ -234,6 +276,13 @@ final class MissingPrimitives extends BeanDeserializerModifier {
         }
       }
       return value;
+    }
+
+    private Object bind(JsonParser parser, DeserializationContext context, @Nullable Object made)
+        throws IOException {
+      return made == null
+          ? super.deserialize(parser, context)
+          : super.deserialize(parser, context, made);
     }
 
     private Object defaultOf(SettableBeanProperty field, DeserializationContext context)

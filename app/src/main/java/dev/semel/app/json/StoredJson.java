@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,14 @@ public final class StoredJson {
    * A stored record, bound to a class.
    *
    * @param lacks the first thing in the record that the value does not hold, and the cure; or null
+   * @param narrow the classes in the value that hold less than the record has for them
    */
-  public record Bound<T>(T value, @Nullable String lacks) {}
+  public record Bound<T>(T value, @Nullable String lacks, Set<Class<?>> narrow) {
+    /** A value that holds all of its record. */
+    public Bound(T value) {
+      this(value, null, Set.of());
+    }
+  }
 
   /** An escaped backslash, which must be passed over, or an escaped surrogate. */
   private static final Pattern ESCAPES =
@@ -34,10 +42,13 @@ public final class StoredJson {
         return bind(json, Mappers.RECORDS.reader(type));
       } catch (MismatchedInputException misfit) {
         Bound<T> fallback = bind(json, Mappers.RECORDS_WITH_FALLBACKS.reader(type));
+        Set<Class<?>> narrow = new HashSet<>(fallback.narrow);
+        narrow.add(type);
         return new Bound<>(
             fallback.value,
             "%s has only a fallback for one of its values (%s). Declare that constant or subtype"
-                .formatted(type.getName(), misfit.getOriginalMessage()));
+                .formatted(type.getName(), misfit.getOriginalMessage()),
+            narrow);
       }
     } catch (IOException e) {
       throw ValueJson.doesNotFit(type, e);
@@ -66,7 +77,7 @@ public final class StoredJson {
     try (parser) {
       UndeclaredFields undeclared = new UndeclaredFields();
       T value = reader.withHandler(undeclared).readValue(parser);
-      return new Bound<>(value, undeclared.first());
+      return new Bound<>(value, undeclared.first(), undeclared.narrow);
     }
   }
 

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   private @Nullable Set<String> current;
 
   private @Nullable String first;
+
+  /** Each class that lacks a field. */
+  final Set<Class<?>> narrow = new HashSet<>();
 
   /** Names the first such field, its class and the cure; or is null. */
   @Nullable String first() {
@@ -57,6 +61,7 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   private void note(Class<?> type, String field) {
     // The field may be named by an annotation that a node cannot obey.
     OwnJackson.checkAnnotations(type);
+    narrow.add(type);
     if (first == null) {
       first =
           type.getName()
@@ -136,6 +141,7 @@ final class UndeclaredFields extends DeserializationProblemHandler {
         fields.note(handledType(), own.iterator().next());
       } else if (_delegatee instanceof BeanAsArrayDeserializer array
           && object.getEntryCount() > array.getPropertyCount()) {
+        fields.narrow.add(handledType());
         fields.first = handledType().getName() + " has fewer fields than its array. Declare them";
       }
       return value;

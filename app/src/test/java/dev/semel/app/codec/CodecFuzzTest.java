@@ -136,7 +136,7 @@ class CodecFuzzTest {
     for (int i = 0; i < VALUES; i++) {
       Object value = values.of(type, 0);
       assertThat(StoredJson.read(Codecs.write(value), type))
-          .isEqualTo(new StoredJson.Bound<>(value, null));
+          .isEqualTo(new StoredJson.Bound<>(value));
     }
   }
 
@@ -204,7 +204,7 @@ class CodecFuzzTest {
       try {
         if (record != null) {
           direct++;
-          assertThat(StoredJson.read(json, type)).isEqualTo(new StoredJson.Bound<>(record, null));
+          assertThat(StoredJson.read(json, type)).isEqualTo(new StoredJson.Bound<>(record));
         }
         if (input != null) {
           assertThat((Object) ValueJson.readInput(json, type)).isEqualTo(input);

@@ -292,6 +292,14 @@ class RecordsReadBackTest {
   }
 
   @Test
+  void aSortedCollectionMustDeclareWhatItSorts() {
+    record Ranked<T>(TreeSet<T> all) {}
+    record Tiers<K>(TreeMap<K, String> prices) {}
+    assertNotWritten(new Ranked<>(new TreeSet<>(List.of(1L, 1L << 40))), "no declared class");
+    assertNotWritten(new Tiers<>(new TreeMap<>(Map.of(9, "a", 10, "b"))), "no declared class");
+  }
+
+  @Test
   void aPlainFieldDoesNotHideALostOrdering() {
     record Holder(Queue<Long> jobs, Map<String, Long> codes) {}
     assertNotWritten(

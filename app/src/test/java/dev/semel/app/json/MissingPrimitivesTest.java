@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.UncheckedIOException;
@@ -66,6 +67,30 @@ class MissingPrimitivesTest {
         .extracting("cents", "limit", "tries")
         .containsExactly(0L, 10, 3);
     assertThat(read(source, "{'b_cents':0}", Holder.class).bean.cents).isZero();
+  }
+
+  static class Outer {
+    public Part inner;
+    @JsonMerge public Bean merged = new Bean();
+
+    @SuppressWarnings("ClassCanBeStatic") // Jackson binds an inner class in its own way.
+    public class Part {
+      public long cents;
+      public Wallet savings;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(JsonSource.class)
+  void anInnerOrAMergedObjectIsHeldToTheSameRule(JsonSource source) {
+    for (String field : List.of("inner", "merged")) {
+      assertThatThrownBy(() -> read(source, "{'" + field + "':{}}", Outer.class), "%s", field)
+          .hasMessageContaining("cents");
+    }
+    String json = "{'inner':{'cents':5,'savings':{'cents':6}},'merged':{'cents':7}}";
+    assertThat(read(source, json, Outer.class))
+        .extracting("inner.cents", "inner.savings.cents", "merged.cents")
+        .containsExactly(5L, 6L, 7L);
   }
 
   @Test
