@@ -7,6 +7,7 @@ import dev.semel.backup.verify.Verification;
 import dev.semel.cli.backup.ArchiveSummary;
 import dev.semel.cli.backup.ConfiguredArchive;
 import dev.semel.cli.terminal.Output;
+import dev.semel.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,7 +54,9 @@ public final class BackupCommand {
         "Exits with 0 if all are complete, 3 if one that no restore has sealed is incomplete, and 1 if one cannot be restored."
       })
   int status() throws IOException {
-    return ArchiveSummary.print(ConfiguredArchive.open(config.read()), output);
+    ClusterFile file = config.read();
+    return ArchiveSummary.print(
+        ConfiguredArchive.open(file), Objects.requireNonNull(file.backup()).url(), output);
   }
 
   @Command(

@@ -85,7 +85,7 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--moved",
-      description = "The archive is no copy, although it is not where it was written.")
+      description = "The archive lacks nothing, although it is not where it was written.")
   private boolean moved;
 
   @Option(
@@ -165,7 +165,10 @@ final class RestoreCommand implements Callable<Integer> {
     return text.append(
             result.drill()
                 ? "This is a drill, so the cluster will call nobody. Restore the other nodes, and start them all."
-                : "The old cluster is shut out. Restore the other nodes, start them all, and run `semel destinations release --all`.")
+                : (result.whyIncomplete() == null
+                        ? "The old cluster is shut out."
+                        : "Stop every old node, since this archive may not shut them out.")
+                    + " Restore the other nodes, start them all, and run `semel destinations release --all`.")
         .toString();
   }
 }

@@ -188,7 +188,60 @@ class RestoreCommandTest extends ProcessTest {
         .contains("other options");
     restoreNode(next, 2, "--take-over").succeeded();
 
-    next.startAll(); // The third node is empty, and copies from the others.
+    // The third node is empty, and copies from the others. That ends this restore for it too.
+    String second = next.startAll().map().cluster();
+    eventually(
+        () ->
+            assertThat(folder.resolve("archive/histories/" + second + "/streams/3/0/1")).exists());
+    next.close();
+    assertThat(restoreNode(newMachines(), 3, "--take-over").succeeded().out())
+        .doesNotContain("of cluster " + second);
+  }
+
+  @Test
+  void aCopyThatIsPutWhereTheArchiveWasIsIncomplete() throws Exception {
+    archiveAndStop();
+    Path archive = folder.resolve("archive");
+    Path original = Files.move(archive, folder.resolve("original"));
+    assertThat(
+            new ProcessBuilder("cp", "-a", original.toString(), archive.toString())
+                .start()
+                .waitFor())
+        .isZero();
+
+    assertThat(semel(cluster, "backup", "status").exitedWith(3).out()).contains("a copy of");
+    assertThat(restoreNode(newMachines(), 1, "--take-over").succeeded().out())
+        .contains("may be a stale copy", "Stop every old node");
+  }
+
+  @Test
+  void aRestoreThatIsGivenUpLeavesItsDoubtAndNoFault() throws Exception {
+    archiveAndStop();
+    restoreNode(newMachines(), 1, "--take-over", "--incomplete").succeeded();
+
+    assertThat(restoreNode(newMachines(), 1, "--take-over", "--afresh").succeeded().out())
+        .contains("an earlier restore was given --incomplete");
+    semel(cluster, "backup", "status").succeeded();
+    semel(cluster, "backup", "verify").succeeded();
+  }
+
+  @Test
+  void aRestoredClusterThatStartsWithoutItsArchiveWaitsUntilItIsDetached() throws Exception {
+    archiveAndStop();
+    LocalCluster next = restore("--take-over");
+    Files.writeString(
+        next.config(), Files.readString(next.config()).replaceAll("(?m)^backup = .*", ""));
+    next.startAll();
+    order(next, "a");
+
+    eventually(
+        () ->
+            assertThat(semel(next, "status", "--json").exitedWith(3).out())
+                .containsIgnoringCase("elsewhere"));
+    assertThat(actions).isEmpty();
+    semel(next, "backup", "detach").succeeded();
+    semel(next, "destinations", "release", "--all").succeeded();
+    awaitActions("a");
   }
 
   @Test
@@ -230,6 +283,12 @@ class RestoreCommandTest extends ProcessTest {
         .isEqualTo("2027-01-08T14:30:00Z");
     assertThatThrownBy(() -> RestoreCommand.millisOf(text.strip().substring(0, 16)))
         .hasMessageContaining("zone");
+  }
+
+  private void archiveAndStop() throws Exception {
+    cluster.startAll();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    cluster.close();
   }
 
   private LocalCluster newMachines() throws IOException {

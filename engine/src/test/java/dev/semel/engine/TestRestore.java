@@ -3,6 +3,7 @@ package dev.semel.engine;
 import dev.semel.engine.restore.Cut;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
+import dev.semel.format.Attachment;
 import dev.semel.format.EntryTime;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.vsr.log.Entry;
@@ -60,7 +61,15 @@ final class TestRestore {
     GroupRestore restore =
         new GroupRestore(
             new Cut(
-                0, history, lastHybrid, provedOp, complete, drill, Duration.ofDays(1), List.of()),
+                0,
+                history,
+                lastHybrid,
+                provedOp,
+                complete,
+                drill,
+                Attachment.NONE,
+                Duration.ofDays(1),
+                List.of()),
             rows,
             entries -> {
               rows.apply(entries);

@@ -7,7 +7,7 @@ import dev.semel.base.ByteWriter;
  * Whether a group's effects wait for an archive. It is in the group's log, so that a primary with
  * other settings cannot let them leave unarchived.
  *
- * @param cluster the history that it was logged in. A restored history starts with its parent's.
+ * @param cluster the history that it was logged in.
  * @param archive the archive's identity, or 0 until the group's members have agreed on one
  * @param op the entry that logged it
  */
@@ -35,9 +35,16 @@ public record Attachment(Mode mode, long cluster, long archive, long op) {
   }
 
   public Fields<GroupField> addTo(Fields<GroupField> fields) {
-    return fields.with(
-        GroupField.ATTACHMENT,
-        new ByteWriter().int8(mode.ordinal()).varint(cluster).int64(archive).varint(op).toArray());
+    return fields.with(GroupField.ATTACHMENT, encode());
+  }
+
+  public byte[] encode() {
+    return new ByteWriter()
+        .int8(mode.ordinal())
+        .varint(cluster)
+        .int64(archive)
+        .varint(op)
+        .toArray();
   }
 
   public boolean holdsEffects() {

@@ -41,7 +41,7 @@ final class ArchiveSetup {
         CHECKPOINT_BYTES,
         (history, groups) ->
             new HistoryManifest.Description(
-                backup.url(),
+                archive.placeAt(backup.url()),
                 groups,
                 addresses(declared),
                 new JarFiles(options.data()).putInto(history)),

@@ -21,6 +21,11 @@ public record Archive(Vault vault) {
     return identity == null ? 0 : new ByteReader(identity).int64();
   }
 
+  /** The archive's URL, and what tells it from a copy that has been put at the same URL. */
+  public String placeAt(String url) throws IOException {
+    return url + " (" + vault.origin(IDENTITY) + ")";
+  }
+
   /**
    * Makes the archive unless it exists, and returns its identity. It refuses a store that lets an
    * object be overwritten, since no seal would hold there.
@@ -40,11 +45,11 @@ public record Archive(Vault vault) {
     return vault.read(IDENTITY, ByteReader::int64);
   }
 
-  /** Those that have not expired. */
+  /** Those that have begun, and have not expired. */
   public List<String> histories() throws IOException {
     List<String> names = new ArrayList<>();
     for (String name : vault.list(HISTORIES)) {
-      if (name.matches("[0-9a-f]{12}") && !history(name).hasExpired()) {
+      if (name.matches("[0-9a-f]{12}") && !history(name).isVoid()) {
         names.add(name);
       }
     }

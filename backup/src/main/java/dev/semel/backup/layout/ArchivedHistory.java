@@ -99,8 +99,9 @@ public final class ArchivedHistory {
     manifests().deleteBefore(Long.MAX_VALUE);
   }
 
-  boolean hasExpired() throws IOException {
-    return vault.find(folder + "/expired") != null;
+  /** Whether it has expired, or a restore replaced it before any of its nodes had started. */
+  boolean isVoid() throws IOException {
+    return vault.find(folder + "/expired") != null || vault.list(folder).equals(List.of("sealed"));
   }
 
   /** Whether {@link #seal} has begun. */

@@ -37,12 +37,13 @@ public record HistoryManifest(
   /**
    * What a restore must know of the cluster, beside its groups' state.
    *
-   * @param url where the history was written. An archive that is found elsewhere is a copy.
+   * @param place {@link Archive#placeAt where} the history was written. An archive that is found
+   *     elsewhere is a copy.
    * @param destinations each one's addresses, by name
    * @param jars each one's digest for {@link ArchivedHistory#jar}, by file name
    */
   public record Description(
-      String url, int groups, Map<String, String> destinations, Map<String, String> jars) {}
+      String place, int groups, Map<String, String> destinations, Map<String, String> jars) {}
 
   public Span stream(int node) {
     return streams.getOrDefault(node, Span.EMPTY);
@@ -50,7 +51,7 @@ public record HistoryManifest(
 
   byte[] encode() {
     ByteWriter out = new ByteWriter().varint(number).varint(wallMillis);
-    out.text(description.url()).varint(description.groups());
+    out.text(description.place()).varint(description.groups());
     for (Map<String, String> texts : List.of(description.destinations(), description.jars())) {
       out.list(
           new TreeMap<>(texts).entrySet(),

@@ -118,6 +118,22 @@ public final class BucketStore implements ObjectStore {
         .toList();
   }
 
+  /** A replica at another server may have the same bucket name and times. */
+  @Override
+  public String origin(String name) throws IOException {
+    try {
+      return "made "
+          + client.headObject(it -> it.bucket(bucket).key(prefix + name)).lastModified()
+          + client
+              .serviceClientConfiguration()
+              .endpointOverride()
+              .map(it -> " at " + it.getHost())
+              .orElse("");
+    } catch (SdkException e) {
+      throw failure(e);
+    }
+  }
+
   @Override
   public void delete(String name) throws IOException {
     deleteAll(List.of(name));

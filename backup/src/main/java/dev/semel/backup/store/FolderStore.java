@@ -82,6 +82,12 @@ public final class FolderStore implements ObjectStore {
     }
   }
 
+  /** No tool can give a copy the original's time of change, while inode numbers are reused. */
+  @Override
+  public String origin(String name) throws IOException {
+    return "made " + Files.getAttribute(root.resolve(name), "unix:ctime");
+  }
+
   @Override
   public void delete(String name) throws IOException {
     Path file = root.resolve(name);

@@ -21,6 +21,11 @@ public interface ObjectStore {
    */
   List<String> list(String folder) throws IOException;
 
+  /** Words that tell an object from a copy of it, as far as the store can. */
+  default String origin(String name) throws IOException {
+    return "";
+  }
+
   /** Does nothing if there is no such object. */
   void delete(String name) throws IOException;
 

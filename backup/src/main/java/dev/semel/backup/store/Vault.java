@@ -60,6 +60,11 @@ public final class Vault {
     return store.list(folder);
   }
 
+  /** See {@link ObjectStore#origin}. */
+  public String origin(String name) throws IOException {
+    return store.origin(name);
+  }
+
   public void delete(String name) throws IOException {
     store.delete(name);
   }

@@ -28,18 +28,25 @@ public final class ArchiveSummary {
       @Nullable String latest,
       long checkpointBytes,
       List<Integer> incompleteGroups,
-      @Nullable String fault) {}
+      @Nullable String copyOf,
+      @Nullable String fault) {
+    boolean mayLackActions() {
+      return !incompleteGroups.isEmpty() || copyOf != null;
+    }
+  }
 
   /** Returns the exit code. */
-  public static int print(Archive archive, Output output) throws IOException {
+  public static int print(Archive archive, String url, Output output) throws IOException {
     List<Summary> all = new ArrayList<>();
     Columns table = new Columns("HISTORY", "STATE", "EARLIEST", "LATEST", "CHECKPOINTS", "");
     for (String name : archive.histories()) {
-      Summary it = summarize(name, archive.history(name));
+      Summary it = summarize(name, archive.history(name), archive.placeAt(url));
       all.add(it);
       String verdict =
           it.incompleteGroups().isEmpty()
-              ? "complete"
+              ? it.copyOf() == null
+                  ? "complete"
+                  : "incomplete, unless it was only moved: a copy of " + it.copyOf()
               : "incomplete: the effects of %d groups do not wait for it"
                   .formatted(it.incompleteGroups().size());
       table.add(
@@ -54,12 +61,14 @@ public final class ArchiveSummary {
     if (all.stream().anyMatch(it -> it.fault() != null)) {
       return 1;
     }
-    return all.stream().allMatch(it -> it.sealed() || it.incompleteGroups().isEmpty()) ? 0 : 3;
+    return all.stream().allMatch(it -> it.sealed() || !it.mayLackActions()) ? 0 : 3;
   }
 
-  private static Summary summarize(String name, ArchivedHistory history) throws IOException {
+  private static Summary summarize(String name, ArchivedHistory history, String place)
+      throws IOException {
     try {
       HistoryReader reader = new HistoryReader(history);
+      String written = reader.manifest().description().place();
       long earliest = 0;
       long latest =
           reader.streamEnds().values().stream().mapToLong(StreamEnd::wallMillis).max().orElse(0);
@@ -82,9 +91,11 @@ public final class ArchiveSummary {
           Instant.ofEpochMilli(latest).toString(),
           bytes,
           incomplete,
+          written.equals(place) ? null : written,
           null);
     } catch (BadArchive fault) {
-      return new Summary(name, history.isSealed(), null, null, 0, List.of(), fault.getMessage());
+      return new Summary(
+          name, history.isSealed(), null, null, 0, List.of(), null, fault.getMessage());
     }
   }
 }

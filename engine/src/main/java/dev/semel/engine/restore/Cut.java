@@ -1,5 +1,6 @@
 package dev.semel.engine.restore;
 
+import dev.semel.format.Attachment;
 import dev.semel.format.EntryTime;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param lastHybrid entries with a later {@link EntryTime#hybrid} are dropped
  * @param provedOp later entries may never have committed
  * @param complete whether no history has acted on anything that the archive lacks
+ * @param attachment the new history's first
  * @param idempotencyRetention for how long the retry of a dropped command is refused
  * @param obsoleteRows the keys of rows that describe the old cluster
  */
@@ -21,5 +23,6 @@ public record Cut(
     long provedOp,
     boolean complete,
     boolean drill,
+    Attachment attachment,
     Duration idempotencyRetention,
     List<byte[]> obsoleteRows) {}

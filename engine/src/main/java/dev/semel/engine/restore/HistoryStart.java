@@ -113,6 +113,7 @@ final class HistoryStart {
         .rows()
         .forEach(
             (key, row) -> entry().put(key.bytes(), row.toArray(), Row.PERMANENT, Row.PERMANENT));
+    entry().groupField(GroupField.ATTACHMENT, cut.attachment().encode());
     cut.obsoleteRows().forEach(key -> entry().delete(key, Row.PERMANENT));
     seal();
   }

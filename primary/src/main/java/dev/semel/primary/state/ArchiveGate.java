@@ -44,12 +44,9 @@ public final class ArchiveGate {
     this.ports = ports;
     this.log = log;
     viewStartOp = metadata.op();
-    Attachment logged = Attachment.of(metadata.fields());
-    attachment = logged.cluster() == cluster ? logged : Attachment.NONE;
-    boolean startsHistory =
-        !logged.equals(attachment)
-            || (metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty());
-    if (startsHistory && ports.archive().use() == Use.EFFECTS_WAIT) {
+    attachment = Attachment.of(metadata.fields());
+    boolean isNew = metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty();
+    if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {
       change(Mode.ATTACHED, 0);
     }
     review();

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -103,7 +104,9 @@ public final class FolderRestore {
   private Result build(RestorePlan plan, DataFolder folder, Path findingsFile)
       throws IOException, DamagedDisk {
     String source = plan.groups().getFirst().source().history();
-    progress.accept("Restoring history %s as %s".formatted(source, plan.map().cluster()));
+    progress.accept(
+        "Restoring history %s as %s, by the plan of %s"
+            .formatted(source, plan.map().cluster(), Instant.ofEpochMilli(plan.wallMillis())));
     folder.bindTo(plan.map().cluster());
     try (FindingsFile findings = new FindingsFile(findingsFile);
         StoreFolder store = StoreFolder.open(folder.store(), BlockStore.Settings.DEFAULT, false);

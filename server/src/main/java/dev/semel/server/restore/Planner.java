@@ -43,6 +43,7 @@ public final class Planner {
   private final Vault plans;
   private final RestoreRequest request;
   private final Map<String, HistoryReader> readers = new HashMap<>();
+  private String place = "";
   private @Nullable String whyIncomplete;
 
   /**
@@ -126,7 +127,10 @@ public final class Planner {
   }
 
   private boolean awaits(RestorePlan plan, int node) throws IOException {
-    if (plan.map().node(node).isEmpty() || plans.find(plan.claimOf(node)) != null) {
+    // A node that began empty and copied from the others has a stream, but has made no claim.
+    if (plan.map().node(node).isEmpty()
+        || plans.find(plan.claimOf(node)) != null
+        || archive.history(plan.map().cluster()).stream(node).last() > 0) {
       return false;
     } else if (isFor(plan)) {
       return true;
@@ -181,6 +185,7 @@ public final class Planner {
     }
     readers.clear();
     whyIncomplete = null;
+    place = archive.placeAt(url);
     int source = line.size() - 1;
     while (source > 0 && !isWanted(line.get(source))) {
       source--;
@@ -207,6 +212,7 @@ public final class Planner {
         request,
         map.withOrigin(request.takeOver() ? ClusterMap.Origin.TAKE_OVER : ClusterMap.Origin.DRILL),
         line.getLast().history,
+        place,
         nowMillis,
         whyIncomplete,
         groups);
@@ -268,18 +274,25 @@ public final class Planner {
         planned.provedOp(),
         planned.atMillis(),
         later,
-        planned.complete() && isComplete(step, end));
+        planned.complete()
+            && trusts(
+                Objects.requireNonNull(step.plan).request().trust() != Trust.INCOMPLETE,
+                "an earlier restore was given --incomplete")
+            && isComplete(step, end));
   }
 
   /** {@code end} is null for a group of which the history has archived no checkpoint. */
   private boolean isComplete(Step step, @Nullable GroupEnd end) throws IOException {
-    String written = end == null ? url : reader(step.history).manifest().description().url();
+    String written =
+        end == null
+            ? Objects.requireNonNull(step.plan).place()
+            : reader(step.history).manifest().description().place();
     boolean waited =
         end != null ? end.complete() : step.plan != null && step.plan.request().effectsWait();
     return trusts(request.trust() != Trust.INCOMPLETE, "--incomplete says so")
         && trusts(waited, "it was imported or detached, or effects did not wait for it")
         && trusts(
-            written.equals(url) || request.trust() == Trust.MOVED,
+            written.equals(place) || request.trust() == Trust.MOVED,
             "it was written to " + written + ", so this may be a stale copy");
   }
 

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param map the new cluster's first. Its name is the history's.
  * @param parent the history that was the latest when this one was planned
+ * @param place {@link dev.semel.backup.layout.Archive#placeAt where} the archive was then
  * @param whyIncomplete why the archive may lack something that has acted, or null
  */
 public record RestorePlan(
     RestoreRequest request,
     ClusterMap map,
     String parent,
+    String place,
     long wallMillis,
     @Nullable String whyIncomplete,
     List<Group> groups) {

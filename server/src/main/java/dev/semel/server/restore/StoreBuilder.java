@@ -13,6 +13,7 @@ import dev.semel.engine.Engine;
 import dev.semel.engine.restore.Cut;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
+import dev.semel.format.Attachment;
 import dev.semel.format.Deployment;
 import dev.semel.format.EntryTime;
 import dev.semel.format.entry.GroupMetadata;
@@ -75,16 +76,26 @@ public final class StoreBuilder {
       StateStore store,
       Executor workers,
       Executor readers,
-      Consumer<Finding> findings) {
+      Consumer<Finding> findings)
+      throws IOException {
     this.archive = archive;
     this.plan = plan;
     this.store = store;
     this.workers = workers;
     this.readers = readers;
     this.findings = findings;
+    // A later restore trusts the plan that effects waited, whatever file the nodes start with.
+    Attachment attachment =
+        plan.request().takeOver() && plan.request().effectsWait()
+            ? new Attachment(
+                Attachment.Mode.ATTACHED,
+                HexFormat.fromHexDigitsToLong(plan.map().cluster()),
+                archive.id(),
+                1)
+            : Attachment.NONE;
     for (int group = 0; group < plan.map().groups(); group++) {
       if (plan.map().placement().get(group).contains(node)) {
-        groups.put(group, new Group(group));
+        groups.put(group, new Group(group, attachment));
       }
     }
   }
@@ -205,7 +216,7 @@ public final class StoreBuilder {
     long highestView;
     GroupRestore.@Nullable Result result;
 
-    Group(int number) {
+    Group(int number, Attachment attachment) {
       this.number = number;
       planned = plan.groups().get(number);
       logs.add(planned.source());
@@ -221,6 +232,7 @@ public final class StoreBuilder {
               planned.provedOp(),
               planned.complete(),
               plan.map().drill(),
+              attachment,
               Duration.ofSeconds(plan.request().idempotencyRetentionSeconds()),
               MapAuthority.rowKeys());
       restore = new GroupRestore(cut, store.rows(number), this::apply, findings);

@@ -27,6 +27,11 @@ record FaultyArchive(ObjectStore real, FaultInjector injector) implements Object
   }
 
   @Override
+  public String origin(String name) throws IOException {
+    return real.origin(name);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     real.delete(name);
   }

@@ -73,7 +73,7 @@ public final class FakeArchive {
         effectsWait,
         retention,
         checkpointBytes,
-        (_, groups) -> new Description("simulated", groups, Map.of(), Map.of()),
+        (_, groups) -> new Description(direct().placeAt("simulated"), groups, Map.of(), Map.of()),
         _ -> List.of(),
         task ->
             world.after(
