@@ -83,6 +83,24 @@ class BackupTest extends ProcessTest {
   }
 
   @Test
+  void anOlderCopyThatReplacesTheArchiveIsBroughtUpToDate() throws Exception {
+    cluster.startAll();
+    emitAndAwait();
+    eventually(() -> semel("backup", "status").succeeded());
+    cluster.close();
+    snapshot(folder.resolve("archive"), folder.resolve("copy"));
+    cluster.startAll();
+    emitAndAwait();
+    move("archive", "lost");
+    awaitStatus(3, "wait for the archive");
+
+    move("copy", "archive");
+    emitAndAwait();
+
+    semel("backup", "verify").succeeded();
+  }
+
+  @Test
   void detachingLetsEffectsGoOnAndMarksTheArchiveUntilItIsAttached() throws Exception {
     cluster.startAll();
     emitAndAwait();

@@ -26,6 +26,11 @@ public record Archive(Vault vault) {
     return url + " (" + vault.origin(IDENTITY) + ")";
   }
 
+  /** Like {@link #id}, but a copy has another. The archive must exist. */
+  public long fingerprint() throws IOException {
+    return id() + vault.origin(IDENTITY).hashCode();
+  }
+
   /**
    * Makes the archive unless it exists, and returns its identity. It refuses a store that lets an
    * object be overwritten, since no seal would hold there.

@@ -73,7 +73,7 @@ public final class Archiver {
   public void onNews(int node, ArchiveNews news) {
     peers.put(node, new Heard(news.archive(), nanoTime.getAsLong()));
     KnownArchive known = stream.known();
-    if (known != null && known.id == news.archive()) {
+    if (known != null && known.fingerprint == news.archive()) {
       loop.execute(() -> news.groups().forEach(known::learn));
     }
   }
@@ -101,7 +101,7 @@ public final class Archiver {
       Heard heard = peers.get(member.node());
       if (!member.equals(cluster.self)
           && (heard == null
-              || heard.archive() != known.id
+              || heard.archive() != known.fingerprint
               || nowNanos - heard.nanos() > NEWS_LIFE_NANOS)) {
         return false;
       }
@@ -126,7 +126,7 @@ public final class Archiver {
     if (known != null) {
       ByteWriter frame = Envelope.newFrame();
       new ArchiveNews(
-              known.id,
+              known.fingerprint,
               IntStream.range(0, cluster.groupCount())
                   .filter(cluster::leadsHere)
                   .mapToObj(known::of)

@@ -11,10 +11,15 @@ import java.util.stream.IntStream;
  */
 final class KnownArchive {
   final long id;
+
+  /** A copy has the same ID, but what is known of the original need not hold for it. */
+  final long fingerprint;
+
   private final AtomicReferenceArray<Reached> reached;
 
-  KnownArchive(long id, int groups) {
+  KnownArchive(long id, long fingerprint, int groups) {
     this.id = id;
+    this.fingerprint = fingerprint;
     reached =
         new AtomicReferenceArray<>(
             IntStream.range(0, groups)

@@ -54,7 +54,7 @@ final class StreamUploader {
   record Offer(
       KnownArchive archive, List<Entry> entries, long bytes, Mark mark, Runnable whenStored) {}
 
-  private record Opened(long id, StreamWriter writer, List<Mark> marks) {}
+  private record Opened(long id, long fingerprint, StreamWriter writer, List<Mark> marks) {}
 
   private final KnownCluster cluster;
   private final ArchivePorts ports;
@@ -144,9 +144,9 @@ final class StreamUploader {
         () -> openStream(before == null),
         opened -> {
           KnownArchive found =
-              before != null && before.id == opened.id()
+              before != null && before.fingerprint == opened.fingerprint()
                   ? before
-                  : new KnownArchive(opened.id(), cluster.groupCount());
+                  : new KnownArchive(opened.id(), opened.fingerprint(), cluster.groupCount());
           opened.marks().forEach(found::learn);
           writer = opened.writer();
           known = found;
@@ -164,6 +164,7 @@ final class StreamUploader {
       throw new IOException("there is no archive at " + ports.url() + " any more");
     }
     long id = ports.archive().create(random);
+    long fingerprint = ports.archive().fingerprint();
     StreamWriter opened = new StreamWriter(history, cluster.self.node());
     if (history.manifests().last() == 0) {
       history.publish(
@@ -171,6 +172,7 @@ final class StreamUploader {
     }
     return new Opened(
         id,
+        fingerprint,
         opened,
         history.streamEnds().values().stream().flatMap(end -> end.marks().stream()).toList());
   }
@@ -268,7 +270,9 @@ final class StreamUploader {
           tasks.loop().schedule(CHECK_NANOS, this::check);
         };
     tasks.run(
-        () -> archive == null || (ports.archive().id() == archive.id && !history.isSealed()),
+        () ->
+            archive == null
+                || (ports.archive().fingerprint() == archive.fingerprint && !history.isSealed()),
         then,
         _ -> then.accept(false));
   }

@@ -8,7 +8,7 @@ import java.util.List;
  * What a node that has an archive tells its peers a few times a second. A backup thereby knows
  * which entries to keep, and where to go on if it takes over.
  *
- * @param archive the archive's identity
+ * @param archive the archive's fingerprint
  */
 public record ArchiveNews(long archive, List<Reached> groups) {
   /** The archive restores a group through an op, at which its log has this hash. */
