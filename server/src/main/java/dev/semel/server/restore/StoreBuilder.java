@@ -284,7 +284,7 @@ public final class StoreBuilder {
                     op,
                     number,
                     inLedger
-                        ? "it comes after the time asked for, so --incomplete --afresh can do without it"
+                        ? "it comes after the time asked for, so --incomplete --afresh can do without it, but commands after it are then not listed, and their retries run again"
                         : "--at and --afresh can restore another time"));
       }
     }
