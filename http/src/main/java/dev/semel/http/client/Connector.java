@@ -38,6 +38,7 @@ final class Connector {
         new Bootstrap()
             .group(loop)
             .channel(Transport.socketChannel())
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new ResponseReads(loop))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
     Transport.limitDelivery(bootstrap, options.deliveryTimeout);
   }

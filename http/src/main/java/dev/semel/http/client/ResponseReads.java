@@ -1,0 +1,76 @@
+package dev.semel.http.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
+
+/**
+ * Limits what one turn of a loop reads from one origin. Netty takes up to a megabyte from every
+ * ready socket, so thousands of large responses would make a turn last seconds. No socket is passed
+ * over, so a server's close is seen as soon as it would be otherwise.
+ */
+final class ResponseReads implements RecvByteBufAllocator {
+  private static final int TURN_BYTES = 8 << 20;
+
+  /** Once the turn has had its bytes, each further socket gets one read of this size. */
+  private static final int LIGHT_BYTES = 16 << 10;
+
+  /** This is what Netty gives a socket by itself. */
+  private final RecvByteBufAllocator usual =
+      new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(16);
+
+  private final EventLoop loop;
+  private int bytes;
+
+  ResponseReads(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public ExtendedHandle newHandle() {
+    return new Reads((ExtendedHandle) usual.newHandle());
+  }
+
+  private boolean hasRoom() {
+    return bytes < TURN_BYTES;
+  }
+
+  private final class Reads extends DelegatingHandle implements ExtendedHandle {
+    private final ExtendedHandle unlimited;
+
+    Reads(ExtendedHandle unlimited) {
+      super(unlimited);
+      this.unlimited = unlimited;
+    }
+
+    @Override
+    public ByteBuf allocate(ByteBufAllocator allocator) {
+      return hasRoom() ? super.allocate(allocator) : allocator.ioBuffer(LIGHT_BYTES);
+    }
+
+    @Override
+    public void lastBytesRead(int read) {
+      super.lastBytesRead(read);
+      if (read > 0 && hasRoom()) {
+        bytes += read;
+        if (!hasRoom()) {
+          // A loop runs its tasks once it has read all of its sockets.
+          loop.execute(() -> bytes = 0);
+        }
+      }
+    }
+
+    @Override
+    public boolean continueReading() {
+      return hasRoom() && super.continueReading();
+    }
+
+    @Override
+    public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
+      return hasRoom() && unlimited.continueReading(mayHaveMore);
+    }
+  }
+}
