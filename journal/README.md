@@ -130,6 +130,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Checking the tests that the second rewrite changed](checking-the-second-rewrite.md)
 - [A second check from outside](second-outside-check.md)
 - [A third check from outside](third-outside-check.md)
+- [Checking restores and deploys from outside](checking-restores-and-deploys.md)
 - [Checking changed tests](checking-changed-tests.md)
 - [Checking the tests that level 5 changed](checking-the-tests-of-level-5.md)
 - [A scenario that counted twice](counted-twice.md)

@@ -7,6 +7,7 @@ Open.
 **How it showed.** A fenced receiver took 2.2 s for each fence, and then hung. After a planned stop, its group answered no query for 17 s.
 
 **Cause.** Slow renewals had raised the lease to 16 s, and a new primary that cannot fence waits for the lease to end.
+A restored cluster [waits in the same way](checking-restores-and-deploys.md#a-restored-group-waits-for-the-old-lease), since its hold stops the fence.
 
 **Tried and failed.** No change was kept. The new primary cannot tell two runs apart: in one the receiver hangs, and in the other it is only
 cut off from the new primary, and takes the old one's calls until the lease ends. Any answer from the new view in the second run breaks the
