@@ -59,6 +59,6 @@ The restore then holds effects that it could have sent, which costs an operator'
 ## Planted mistakes
 
 All 88 applied, but 01 and 25b no longer compiled, which `git apply --check` cannot show. Both are ported, and seed 2 catches each.
-With 25 s on one busy core for each, and 70 s more for most of those that were missed, 54 were caught. That is far fewer seeds than `testing/mistakes/run` allows, so these are neither shown caught nor shown missed:
+With 25 s on one busy core for each, and 70 s more for most of those that were missed, 54 were caught. That is only some dozens of seeds: on four cores, seed 29 then caught 18b, and seed 66 caught 25d. So these are neither shown caught nor shown missed:
 
-03, 05, 06, 08b, 09, 11, 12, 12c, 15, 17, 17b, 18b, 22, 24, 24b, 24c, 24d, 25, 25d, 25e, 26, 26b, 26f, 27a, 27b, 30b, 31b, 32a, 32b, 50d, 60d, 62a, 62b and 85f.
+03, 05, 06, 08b, 09, 11, 12, 12c, 15, 17, 17b, 22, 24, 24b, 24c, 24d, 25, 25e, 26, 26b, 26f, 27a, 27b, 30b, 31b, 32a, 32b, 50d, 60d, 62a, 62b and 85f.
