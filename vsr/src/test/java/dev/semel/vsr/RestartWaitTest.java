@@ -33,6 +33,28 @@ class RestartWaitTest extends Script {
   }
 
   @Test
+  void aViewThatOnlyRestartedReplicasBeganFollowsAFullRestart() {
+    a.append("x");
+    crash(a, b, c, d, e);
+    all.forEach(ScriptedNode::restart);
+    runMillis(5_000);
+    assertThat(primary().lastViewStart().followsFullRestart()).isTrue();
+  }
+
+  @Test
+  void aFailOverAfterTheBackupsRestartedInTurnIsNoFullRestart() {
+    a.append("x");
+    for (ScriptedNode backup : List.of(b, c, d, e)) {
+      backup.restart();
+      runMillis(3_000);
+    }
+    crash(a);
+    runMillis(5_000);
+    assertThat(primary().committed()).containsExactly("x");
+    assertThat(primary().lastViewStart().followsFullRestart()).isFalse();
+  }
+
+  @Test
   void twoCompleteCopiesOutweighOneOldDisk() {
     commitAtThreeAndRollBack(c);
     List.of(a, b).forEach(ScriptedNode::restartAsCopy);

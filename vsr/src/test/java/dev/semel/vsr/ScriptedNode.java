@@ -113,6 +113,13 @@ public final class ScriptedNode implements ReplicaHost {
     return decisionsThrough(replica.log().commit());
   }
 
+  Entry lastViewStart() {
+    return replica.log().between(0, replica.log().lastOp()).stream()
+        .filter(entry -> entry.kind() == Entry.Kind.VIEW_START)
+        .toList()
+        .getLast();
+  }
+
   public List<String> log() {
     return decisionsThrough(replica.log().lastOp());
   }

@@ -141,8 +141,9 @@ public final class NewPrimary {
             best.getValue().hashes().getLast());
   }
 
+  /** A restarted replica that vouches does not count, since a primary has outlived its restart. */
   public boolean hasOnlyRestartedReports() {
-    return reportsWithoutRestart() == 0;
+    return reports.values().stream().allMatch(report -> report.restarted() && !report.vouches());
   }
 
   /** Whether an old disk among the reports could hide an entry that an absent member holds. */
