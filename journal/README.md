@@ -105,6 +105,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Guarding handlers by public means](guard-by-public-means.md)
 - [Replacing a stuck loop's thread, and bars in the log](replacing-a-stuck-thread.md)
 - [Sealing less often, and lighter runs](sealing-less-often.md)
+- [Why the plain jar still refused orders at the peak](regaining-the-peak.md)
 - [Binding plain records without Jackson](binding-without-jackson.md). *Replaced* by [one binder](one-binder.md).
 - [One binder, and one bound on numbers](one-binder.md)
 - [A closed set of types, and no lossy write](closed-set-of-types.md)
