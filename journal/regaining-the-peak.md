@@ -22,7 +22,7 @@ A throwaway program replayed 50 s of a group's entries at the peak's rate into a
 
 A round stores [every tail that holds an open effect](recent-effects.md). With an entry every 6 ms that is 50 MB, against 43 with one every 3 ms. With the customers' rows it no longer fitted the memtable.
 Each round then made two files, and the compaction at 24 files came after 12 rounds. A short run now ends before its first compaction, so the table flatters: a long run gains at most half as much.
-The price is up to 128 MiB more outside the heap. This explains 5 of the 12 µs. Part of the rest may be late compiling: on a starved node `Applier.readSteps` was optimised only after 80 s.
+The price is up to 128 MiB more outside the heap. At the peak no gain showed, and the regression is unexplained. Part of it may be late compiling: on a starved node `Applier.readSteps` was optimised only after 80 s.
 
 The first two guesses were wrong.
 
@@ -78,3 +78,20 @@ That run also had two hand-overs against none. A lasting cost for a passing gain
 | Every 5 ms from 55%, not 70% | 121.1 ± 1.1 | 9.1 / 13.9 |
 | Turns of 3 ms | 122.9 ± 1.3 | 10.2 / 15.2 |
 | Calls linger for 15 ms | 125.0 ± 1.5 | 9.5 / 14.2 |
+
+## At the peak
+
+Each row is three runs of 30 s, in turn with its control, on a machine of its own. Hosts differ between rows.
+
+| Build | µs an order | Refused | Control | Its µs | Its refused |
+|---|---|---|---|---|---|
+| `90c22d61`: handlers on the loop, the closed set, the spool | 299, 298, 280 | 0.9 to 5.9% | `e92b62ad` | 267, 248, 236 | 0 to 0.6% |
+| `271f8d80`, with the archive on: also direct binding, action keys, dictionaries without text, deploys | 302, 309, 323 | 6.9 to 14.6% | The same with no archive | 303, 295, 300 | 5.2 to 6.9% |
+| `10888719`: also paced seals, shared writes, no row of counts | 271, 267, 285 | 0.2 to 5.2% | `e92b62ad` | 266, 253, 245 | 0 to 0.8% |
+| `606cda4c`: also this page's changes, with six loops, and `-XX:-SplitIfBlocks` | 285, 271, 300 | 1.0 to 7.1% | `e92b62ad` | 262, 244, 248 | 0 to 2.3% |
+| `f8822556` with six loops, on a badly contended host | No result in 170 s; 451, 460 | 48 to 49% | `2521bc68` | 2,674, 1,999, 1,359 | 86 to 94% |
+| The same with four loops, in the same turns | 535, 396, 433 | 44 to 64% | | | |
+
+**Six loops lost, and the default is four again.** The model left out that the whole machine is full, so a further loop only adds turns. With a node down, where cores are free, six were not tried.
+
+Nothing was profiled at full size, which is the next step. The store's writers rose from 26 to 35 µs between the first two rows.
