@@ -39,6 +39,8 @@ public abstract class Script {
   /** The members whose nodes are up with another disk. */
   final Set<Member> replaced = new HashSet<>();
 
+  public final Set<Member> cold = new HashSet<>();
+
   public final ScriptedNode a = addNode();
   public final ScriptedNode b = addNode();
   public final ScriptedNode c = addNode();

@@ -174,6 +174,11 @@ public final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
+  public boolean isCold(Member member) {
+    return script.cold.contains(member);
+  }
+
+  @Override
   public boolean isReplaced(Member member) {
     return script.replaced.contains(member);
   }

@@ -45,6 +45,12 @@ record ReplicaPorts(
   }
 
   @Override
+  public boolean isCold(Member member) {
+    ClusterHealth.Node node = cluster.health().of(member);
+    return node != null && !node.nodeHealth().warm();
+  }
+
+  @Override
   public boolean isReplaced(Member member) {
     ClusterHealth.Node node = cluster.health().up().get(member.node());
     return node != null && !node.member().equals(member);

@@ -27,6 +27,9 @@ public interface ReplicaHost {
   /** How a member's node looks from here. The replica asks about itself too. */
   Health healthOf(Member member);
 
+  /** Whether the member's node is up, and has yet to compile the code of a primary. */
+  boolean isCold(Member member);
+
   /** Whether the member's node is up with another disk, so that the member is gone for good. */
   boolean isReplaced(Member member);
 

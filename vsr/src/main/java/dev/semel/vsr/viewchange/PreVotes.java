@@ -57,7 +57,11 @@ public final class PreVotes {
         : preVotes.values().stream().mapToLong(PreVote::wanted).max().orElseThrow();
   }
 
-  /** The first of the next views whose primary is the healthiest, as this node sees them. */
+  /**
+   * The first of the next views whose primary is the healthiest, as this node sees them. Among
+   * equals a warm one is better, but only just after a node is lost. If its view fails too, the
+   * cold ones get their turns.
+   */
   private long nextPromisingView() {
     Members members = state.members();
     long best = state.view() + 1;
@@ -66,9 +70,13 @@ public final class PreVotes {
       // lead, so it just names the next view.
       return best;
     }
+    boolean sparesCold = !state.looksAtLeast(Health.SLOW_DISK, state.primary());
     for (long view = best + 1; view <= state.view() + members.size(); view++) {
-      Health health = state.host.healthOf(members.primaryOf(view));
-      if (!state.looksAtLeast(health, members.primaryOf(best))) {
+      Member other = members.primaryOf(view);
+      Member chosen = members.primaryOf(best);
+      int healthier = state.host.healthOf(other).compareTo(state.host.healthOf(chosen));
+      boolean warmer = sparesCold && state.host.isCold(chosen) && !state.host.isCold(other);
+      if (healthier > 0 || (healthier == 0 && warmer)) {
         best = view;
       }
     }

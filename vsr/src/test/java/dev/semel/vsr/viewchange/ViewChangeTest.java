@@ -172,6 +172,23 @@ class ViewChangeTest extends Script {
   }
 
   @Test
+  void aPreVotePassesOverColdNodes() {
+    cold.addAll(List.of(b.self, c.self));
+    crash(a);
+    runMillis(100);
+    assertThat(primary()).isSameAs(d);
+  }
+
+  @Test
+  void aColdNodeLeadsIfTheOnlyWarmOneFailsTo() {
+    cold.addAll(List.of(b.self, c.self, e.self));
+    lose(post -> post.to() == d || post.from() == d);
+    crash(a);
+    runMillis(5_000);
+    assertThat(primary()).isSameAs(e);
+  }
+
+  @Test
   void aReplicaThatAlwaysNamesADeadPrimaryCannotStallTheRest() {
     crash(a, e);
     for (int tick = 0;

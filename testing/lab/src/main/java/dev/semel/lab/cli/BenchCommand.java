@@ -7,8 +7,9 @@ import dev.semel.lab.testbed.Setup;
 import dev.semel.lab.testbed.Testbed;
 import dev.semel.lab.testbed.Trial;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,26 +28,25 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       paramLabel = "KIND",
+      split = ",",
       description =
           "kill, silence, pause, slow or stop: strikes the node with the most primaries a quarter"
-              + " into the measured time, and ends at the half.")
-  private @Nullable NodeFault fault;
+              + " into the measured time, and ends at the half. Or deploy. Several share that time"
+              + " equally.")
+  private List<NodeFault> faults = new ArrayList<>();
 
   @Option(names = "--down", paramLabel = "N", description = "Kill so many nodes before the load.")
   private int down;
 
   @Override
   public Integer call() throws Exception {
-    if (down < 0 || 2 * (down + (fault == null ? 0 : 1)) >= Math.min(5, setup.nodes)) {
+    if (down < 0 || 2 * (down + (faults.isEmpty() ? 0 : 1)) >= Math.min(5, setup.nodes)) {
       throw new IllegalArgumentException("--down and --fault must leave each group a majority");
     }
     output.check();
     PrintWriter out = spec.commandLine().getOut();
     out.printf("Seed %d. Starting %d nodes and five services.%n", workload.seed, setup.nodes);
-    Trial.Script script =
-        fault == null
-            ? Trial.Script.NOTHING
-            : fault.between(workload.duration / 4.0, workload.duration / 2.0);
+    Trial.Script script = NodeFault.inTurn(faults, workload.duration);
     Report report;
     try (Testbed bed = Testbed.start(setup, workload)) {
       for (int node = setup.nodes; node > setup.nodes - down; node--) {
