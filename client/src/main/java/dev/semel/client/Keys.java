@@ -1,9 +1,7 @@
 package dev.semel.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.semel.base.KeyGroups;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
 /** The rules for keys, which clients and nodes share. */
 public final class Keys {
@@ -29,10 +27,6 @@ public final class Keys {
    * Stored data depends on this function, so it can never change.
    */
   public static int groupOf(String key, int groups) {
-    CRC32C crc = new CRC32C();
-    crc.update(key.getBytes(UTF_8));
-    // A CRC is linear, so numbered keys would fall into patterns; the multiplication breaks them.
-    long mixed = (crc.getValue() * 0x9E3779B97F4A7C15L) >>> 32;
-    return (int) ((mixed * groups) >>> 32);
+    return KeyGroups.groupOf(key, groups);
   }
 }

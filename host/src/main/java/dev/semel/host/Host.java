@@ -22,10 +22,10 @@ import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.ArchiveNews;
-import dev.semel.host.wire.ClaimMessage;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
 import dev.semel.host.wire.Heartbeat;
+import dev.semel.host.wire.Parcel;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -216,9 +216,11 @@ public final class Host implements AutoCloseable {
       Envelope envelope = Envelope.readFrom(in);
       if (envelope.kind() == Envelope.Kind.HEARTBEAT) {
         control.onHeartbeat(envelope, Heartbeat.readFrom(in));
-      } else if (envelope.kind() == Envelope.Kind.CLAIM) {
-        // Nodes that share no group do not know each other's disks, and a claim is no vote.
-        groupLoops.deliver(readGroup(in), envelope.fromNode(), ClaimMessage.readFrom(in));
+      } else if (envelope.kind() == Envelope.Kind.PARCELS) {
+        // Nodes that share no group do not know each other's disks, and a parcel is no vote.
+        while (in.hasMore()) {
+          groupLoops.deliver(readGroup(in), Parcel.readFrom(in));
+        }
       } else if (envelope.toDisk() == cluster.self.disk()
           && rollbackDetector.admits(envelope.position())) {
         if (envelope.kind() == Envelope.Kind.REPLICATION) {

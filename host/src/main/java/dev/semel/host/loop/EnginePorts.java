@@ -1,6 +1,8 @@
 package dev.semel.host.loop;
 
-import dev.semel.host.runtime.ClaimRelay;
+import dev.semel.host.relay.GroupRelay;
+import dev.semel.host.relay.OpenClaims;
+import dev.semel.host.wire.Parcel;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
@@ -24,7 +26,8 @@ record EnginePorts(
     Executor readers,
     GroupExecutor executor,
     Sender sender,
-    ClaimRelay claims,
+    OpenClaims claims,
+    GroupRelay relay,
     GroupRoom room,
     Supplier<ArchiveProgress> archiveProgress)
     implements PrimaryPorts {
@@ -87,5 +90,10 @@ record EnginePorts(
   @Override
   public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
     claims.claim(claim, then);
+  }
+
+  @Override
+  public void post(int group, byte[] batch, boolean unanswered) {
+    relay.send(group, new Parcel.Mail(batch), unanswered);
   }
 }

@@ -4,7 +4,8 @@ import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Left;
 import dev.semel.host.disk.LogRecord.Trust;
-import dev.semel.host.runtime.ClaimRelay;
+import dev.semel.host.relay.GroupRelay;
+import dev.semel.host.relay.OpenClaims;
 import dev.semel.host.runtime.LogRetention;
 import dev.semel.host.runtime.StoreQueue;
 import dev.semel.host.snapshot.SnapshotReceiver;
@@ -13,6 +14,7 @@ import dev.semel.host.snapshot.Snapshots;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.host.wire.Parcel;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,11 @@ import org.jspecify.annotations.Nullable;
  * snapshot, is checkpointed while it is held, and is dropped when it has left the group.
  */
 public final class Group
-    implements Resident.Work, HostedReplica.Owner, SnapshotSource.Owner, SnapshotReceiver.Owner {
+    implements Resident.Work,
+        HostedReplica.Owner,
+        GroupRelay.Owner,
+        SnapshotSource.Owner,
+        SnapshotReceiver.Owner {
   /** Makes the replica that a group is to hold. */
   interface Replicas {
     HostedReplica open(
@@ -48,7 +55,12 @@ public final class Group
 
   final GroupExecutor executor;
   final GroupDemand demand;
-  final ClaimRelay claims;
+  private final GroupRelay relay;
+  private final OpenClaims claims;
+
+  /** Gives a parcel to a group on this node. */
+  private final ObjIntConsumer<Parcel> localPost;
+
   private final int number;
   private final StoreQueue storeQueue;
   private final KnownCluster cluster;
@@ -98,7 +110,7 @@ public final class Group
       KnownCluster cluster,
       Replicas replicas,
       Snapshots snapshots,
-      ClaimRelay.Post post,
+      ObjIntConsumer<Parcel> localPost,
       LogRetention retention,
       StateStore store,
       Engine engine,
@@ -112,7 +124,9 @@ public final class Group
     this.silenceNanos = silenceNanos;
     this.number = number;
     executor = new GroupExecutor(number, this, firstLoop, random);
-    claims = new ClaimRelay(executor, cluster, post, this::submit);
+    this.localPost = localPost;
+    relay = new GroupRelay(executor, cluster, this);
+    claims = new OpenClaims(executor, cluster.groupCount(), relay);
     demand = new GroupDemand(firstLoop.nanoTime());
     storeQueue = new StoreQueue(writers, executor);
     checkpoints =
@@ -139,8 +153,38 @@ public final class Group
   }
 
   @Override
-  public ClaimRelay claims() {
+  public OpenClaims claims() {
     return claims;
+  }
+
+  @Override
+  public GroupRelay relay() {
+    return relay;
+  }
+
+  @Override
+  public void post(int node, int group, Parcel parcel) {
+    if (node == cluster.self.node()) {
+      localPost.accept(parcel, group);
+    } else {
+      executor.post(node, group, parcel);
+    }
+  }
+
+  @Override
+  public void onParcel(int fromGroup, Parcel.Content content) {
+    switch (content) {
+      case Parcel.Claim claim -> submit(claim.claim(), reply -> answer(fromGroup, claim, reply));
+      case Parcel.ClaimAnswer answer -> claims.onAnswer(answer);
+      case Parcel.Mail _ -> {}
+    }
+  }
+
+  /** A refusal is not passed on, since the claim will be sent again anyway. */
+  private void answer(int fromGroup, Parcel.Claim claim, GroupReply reply) {
+    if (reply instanceof GroupReply.Claimed claimed) {
+      relay.send(fromGroup, new Parcel.ClaimAnswer(claim.nonce(), claimed), false);
+    }
   }
 
   public void ifHeld(Consumer<HostedReplica> action) {
@@ -188,7 +232,8 @@ public final class Group
    * The node to send clients to. Without a replica, it is the primary that is recruiting this node,
    * because clients ask the assigned nodes, and none of those may hold the group yet.
    */
-  private int servingNode() {
+  @Override
+  public int servingNode() {
     if (held != null) {
       return held.servingNode();
     }

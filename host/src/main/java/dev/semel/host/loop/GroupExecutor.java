@@ -2,6 +2,7 @@ package dev.semel.host.loop;
 
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.runtime.GroupTasks;
+import dev.semel.host.wire.Parcel;
 import dev.semel.primary.port.Sender;
 import dev.semel.primary.port.Urgency;
 import dev.semel.vsr.log.Member;
@@ -156,6 +157,10 @@ final class GroupExecutor implements GroupTasks {
 
   void send(Member to, Message message) {
     stay.loop.output.send(to, group, message);
+  }
+
+  void post(int node, int toGroup, Parcel parcel) {
+    stay.loop.output.post(node, toGroup, parcel);
   }
 
   /** Returns the record's ticket, with which {@code whenDurable} is called later. */

@@ -5,6 +5,7 @@ import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
+import dev.semel.host.wire.Parcel;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message;
@@ -33,6 +34,10 @@ final class LoopOutput {
   private final Runnable requestTurn;
   private final int channel;
   private final Map<Member, ByteWriter> frames = new LinkedHashMap<>();
+
+  /** The frames of parcels. They go to nodes, so each member here has the disk 0. */
+  private final Map<Member, ByteWriter> parcels = new LinkedHashMap<>();
+
   private final ArrayDeque<Written> unsynced = new ArrayDeque<>();
   private final ByteWriter chunk = new ByteWriter();
   private List<LongConsumer> waiters = new ArrayList<>();
@@ -76,14 +81,25 @@ final class LoopOutput {
     ByteWriter frame = frames.computeIfAbsent(to, _ -> Envelope.newFrame());
     MessageCodec.write(message, frame.varint(group));
     if (frame.size() >= FULL_BYTES) {
-      flushFrame(to, frame);
+      flushFrame(to, Envelope.Kind.REPLICATION, frame);
+    }
+    requestTurn.run();
+  }
+
+  void post(int node, int group, Parcel parcel) {
+    Member to = new Member(node, 0);
+    ByteWriter frame = parcels.computeIfAbsent(to, _ -> Envelope.newFrame());
+    parcel.writeTo(frame.varint(group));
+    if (frame.size() >= FULL_BYTES) {
+      flushFrame(to, Envelope.Kind.PARCELS, frame);
     }
     requestTurn.run();
   }
 
   void flush() {
     flushChunk();
-    frames.forEach(this::flushFrame);
+    frames.forEach((to, frame) -> flushFrame(to, Envelope.Kind.REPLICATION, frame));
+    parcels.forEach((to, frame) -> flushFrame(to, Envelope.Kind.PARCELS, frame));
   }
 
   /** From any thread: whether {@link #releaseDurable} has anybody to call back. */
@@ -106,6 +122,7 @@ final class LoopOutput {
   void shrink() {
     flush();
     frames.clear();
+    parcels.clear();
   }
 
   void flushChunk() {
@@ -119,9 +136,9 @@ final class LoopOutput {
     chunk.truncate(0);
   }
 
-  private void flushFrame(Member to, ByteWriter frame) {
+  private void flushFrame(Member to, Envelope.Kind kind, ByteWriter frame) {
     if (frame.size() > Envelope.BYTES) {
-      sender.send(to, channel, Envelope.Kind.REPLICATION, frame);
+      sender.send(to, channel, kind, frame);
       frame.truncate(Envelope.BYTES);
     }
   }

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * The start of every frame. It names the disks at both ends, so that a node with a new disk is
  * never taken for the member that it used to be.
  *
- * @param toDisk unused in a claim, and in a heartbeat, which is how disks are learnt
+ * @param toDisk unused with parcels, and in a heartbeat, which is how disks are learnt
  */
 public record Envelope(Kind kind, int fromNode, DurablePosition position, long toDisk) {
   /** What follows the envelope. The order is part of the wire format. */
@@ -21,8 +21,8 @@ public record Envelope(Kind kind, int fromNode, DurablePosition position, long t
     REPLICATION,
     /** A group, and one {@link SnapshotMessage}. */
     SNAPSHOT,
-    /** A group, and one {@link ClaimMessage}. */
-    CLAIM,
+    /** Any number of pairs: a group, and a {@link Parcel} for its primary. */
+    PARCELS,
     /** One {@link ArchiveNews}. */
     ARCHIVE
   }

@@ -42,6 +42,14 @@ public interface PrimaryPorts {
    */
   void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then);
 
+  /**
+   * Sends a batch of messages to a group's primary, which may be this one. It arrives in a later
+   * task, or is lost, repeated or overtaken. Ports that know no other group lose every batch.
+   *
+   * @param unanswered whether that group has long been silent, so that another way should be tried
+   */
+  default void post(int group, byte[] batch, boolean unanswered) {}
+
   default ArchiveProgress archive() {
     return ArchiveProgress.NONE;
   }

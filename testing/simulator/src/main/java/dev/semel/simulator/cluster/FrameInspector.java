@@ -2,9 +2,9 @@ package dev.semel.simulator.cluster;
 
 import dev.semel.base.ByteReader;
 import dev.semel.host.wire.ArchiveNews;
-import dev.semel.host.wire.ClaimMessage;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
+import dev.semel.host.wire.Parcel;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.vsr.message.MessageCodec;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ public final class FrameInspector {
             case ARCHIVE -> new Part(-1, ArchiveNews.readFrom(in));
             case HEARTBEAT -> new Part(-1, Heartbeat.readFrom(in));
             case REPLICATION -> new Part(in.varint32(), MessageCodec.read(in));
-            case CLAIM -> new Part(in.varint32(), ClaimMessage.readFrom(in));
+            case PARCELS -> new Part(in.varint32(), Parcel.readFrom(in));
             case SNAPSHOT -> new Part(in.varint32(), SnapshotMessage.readFrom(in));
           });
     }

@@ -1,0 +1,79 @@
+package dev.semel.host.relay;
+
+import dev.semel.host.runtime.GroupTasks;
+import dev.semel.host.wire.Parcel;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.NotPrimary;
+import dev.semel.primary.request.GroupRequest.ClaimKey;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One group's claims to chosen idempotency keys, while they await other groups' answers. */
+public final class OpenClaims {
+  /** Longer than a fail-over takes. After that the effect backs off, and frees its slot. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A claim is safe to repeat, and is sent this often until it has its answer. */
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final class Open {
+    final ClaimKey claim;
+    final Consumer<GroupReply> then;
+    final long askedNanos;
+    long sentNanos;
+
+    Open(ClaimKey claim, Consumer<GroupReply> then, long askedNanos) {
+      this.claim = claim;
+      this.then = then;
+      this.askedNanos = askedNanos;
+    }
+  }
+
+  private final GroupTasks tasks;
+  private final int groupCount;
+  private final GroupRelay relay;
+
+  /** By nonce, oldest first. */
+  private final SequencedMap<Long, Open> open = new LinkedHashMap<>();
+
+  public OpenClaims(GroupTasks tasks, int groupCount, GroupRelay relay) {
+    this.tasks = tasks;
+    this.groupCount = groupCount;
+    this.relay = relay;
+  }
+
+  public void claim(ClaimKey claim, Consumer<GroupReply> then) {
+    long nonce = tasks.random().nextLong();
+    Open asked = new Open(claim, then, tasks.nanos());
+    open.put(nonce, asked);
+    send(nonce, asked, false);
+  }
+
+  public void onAnswer(Parcel.ClaimAnswer answer) {
+    Open asked = open.remove(answer.nonce());
+    if (asked != null) {
+      asked.then.accept(answer.claimed());
+    }
+  }
+
+  public void tick() {
+    long nowNanos = tasks.nanos();
+    while (!open.isEmpty() && nowNanos - open.firstEntry().getValue().askedNanos > PATIENCE_NANOS) {
+      open.pollFirstEntry().getValue().then.accept(new NotPrimary(NotPrimary.UNKNOWN));
+    }
+    open.forEach(
+        (nonce, asked) -> {
+          if (nowNanos - asked.sentNanos > RESEND_NANOS) {
+            send(nonce, asked, true);
+          }
+        });
+  }
+
+  private void send(long nonce, Open asked, boolean unanswered) {
+    asked.sentNanos = tasks.nanos();
+    int group = asked.claim.groupAmong(groupCount);
+    relay.send(group, new Parcel.Claim(nonce, asked.claim), unanswered);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.semel.host.wire;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupRequest.ClaimKey;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What one group's primary sends to another's.
+ *
+ * @param passed the nodes that it has left, the sender's first
+ * @param ahead the nodes that it must pass after the one that gets it
+ * @param wantsDetour whether what comes back should pass the same nodes in reverse
+ */
+public record Parcel(
+    int fromGroup,
+    List<Integer> passed,
+    List<Integer> ahead,
+    boolean wantsDetour,
+    Content content) {
+
+  /** What a parcel holds. */
+  public sealed interface Content {}
+
+  /** A claim to a chosen idempotency key. The group that asks draws the nonce. */
+  public record Claim(long nonce, ClaimKey claim) implements Content {}
+
+  /** The answer to the claim with this nonce. */
+  public record ClaimAnswer(long nonce, Claimed claimed) implements Content {}
+
+  /** A batch of messages between keys, which only the engine reads. It is never modified. */
+  public record Mail(byte[] batch) implements Content {
+    @Override
+    public String toString() {
+      return "Mail[" + batch.length + " bytes]";
+    }
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varint(fromGroup).list(passed, (node, item) -> item.varint(node));
+    out.list(ahead, (node, item) -> item.varint(node)).bool(wantsDetour);
+    switch (content) {
+      case Claim(long nonce, ClaimKey claim) ->
+          out.int8(0)
+              .int64(nonce)
+              .int64(claim.key().getMostSignificantBits())
+              .int64(claim.key().getLeastSignificantBits())
+              .int64(claim.call())
+              .text(claim.effect())
+              .varint(claim.seconds());
+      case ClaimAnswer(long nonce, Claimed claimed) ->
+          out.int8(1).int64(nonce).int8(claimed.standing().ordinal()).text(claimed.first());
+      case Mail(byte[] batch) -> out.int8(2).bytes(batch);
+    }
+  }
+
+  public static Parcel readFrom(ByteReader in) {
+    return new Parcel(
+        in.varint32(),
+        in.list(ByteReader::varint32),
+        in.list(ByteReader::varint32),
+        in.bool(),
+        readContent(in));
+  }
+
+  private static Content readContent(ByteReader in) {
+    int tag = in.int8();
+    return switch (tag) {
+      case 0 ->
+          new Claim(
+              in.int64(),
+              new ClaimKey(new UUID(in.int64(), in.int64()), in.int64(), in.text(), in.varint()));
+      case 1 ->
+          new ClaimAnswer(in.int64(), new Claimed(in.oneOf(Claimed.Standing.values()), in.text()));
+      case 2 -> new Mail(in.bytes());
+      default -> throw new ByteReader.Malformed("unknown content of a parcel: " + tag);
+    };
+  }
+}
