@@ -16,6 +16,7 @@ import dev.semel.format.entry.Applier;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.limit.RateLimiter;
+import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
@@ -202,6 +203,7 @@ public final class Engine {
     PendingState pending =
         new PendingState(
             rows, ports, limits, counters, memory, log, clock, turn, applier.records());
+    DueIndex dueIndex = new DueIndex(rows, ports, limits, memory, log, applier);
     Outbox outbox =
         new Outbox(
             group, primaryLog, rows, ports, limits, counters, memory, drains, log, clock, pending);
@@ -229,6 +231,7 @@ public final class Engine {
         log,
         gate,
         pending,
+        dueIndex,
         outbox,
         runner,
         operations,

@@ -7,6 +7,7 @@ import dev.semel.engine.operator.Operations;
 import dev.semel.format.Attachment;
 import dev.semel.format.entry.Applier;
 import dev.semel.outbox.Outbox;
+import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Urgency;
@@ -57,6 +58,7 @@ public final class GroupEngine {
       DecisionLog log,
       ArchiveGate gate,
       PendingState pending,
+      DueIndex dueIndex,
       Outbox outbox,
       HandlerRunner runner,
       Operations operations,
@@ -262,6 +264,7 @@ public final class GroupEngine {
     if (parts != null && !stopped) {
       parts.log.onCheckpoint(op);
       parts.pending.onCheckpoint(op);
+      parts.dueIndex.onCheckpoint(op);
       parts.outbox.onCheckpoint(op);
     }
   }
@@ -373,6 +376,7 @@ public final class GroupEngine {
     if (parts != null) {
       parts.log.stop();
       parts.pending.stop();
+      parts.dueIndex.stop();
       parts.outbox.stop();
     }
     refuseWaiting(ViewFailures.NOT_PRIMARY);

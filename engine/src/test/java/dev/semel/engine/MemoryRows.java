@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A store that checks what the engine promises of its changes. */
@@ -25,6 +26,7 @@ final class MemoryRows implements Rows {
   final TreeMap<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
   BooleanSupplier cold = () -> false;
   Runnable beforeRead = () -> {};
+  Consumer<byte[]> beforeScan = _ -> {};
   boolean hasVersion1Rows;
 
   /** How many rows all scans have returned. */
@@ -112,6 +114,7 @@ final class MemoryRows implements Rows {
   @Override
   public List<Row> scan(byte[] from, byte[] until, int limit) {
     beforeRead.run();
+    beforeScan.accept(from);
     List<Row> found = rows.subMap(from, until).values().stream().limit(limit).toList();
     scanned += found.size();
     return found;

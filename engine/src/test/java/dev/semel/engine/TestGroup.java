@@ -339,7 +339,7 @@ final class TestGroup {
   }
 
   /** What one view's primary is given. */
-  private final class Seat implements PrimaryLog, PrimaryPorts {
+  class Seat implements PrimaryLog, PrimaryPorts {
     private final long ownView = view;
 
     @Override

@@ -64,6 +64,17 @@ public final class RowKey implements Comparable<RowKey> {
     return Arrays.copyOf(key, key.length + 1);
   }
 
+  /** The least key above all that start with this prefix. */
+  public static byte[] afterAll(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xFF) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix, length);
+    end[length - 1]++;
+    return end;
+  }
+
   public boolean startsWith(byte[] prefix) {
     return Arrays.equals(bytes, 0, Math.min(bytes.length, prefix.length), prefix, 0, prefix.length);
   }

@@ -15,12 +15,23 @@ public enum SystemTable {
   CHOSEN_KEYS(1, Access.BY_KEY),
   /** For each command, its {@link LedgerCall}s. */
   LEDGER(4, Access.BY_KEY),
+  /** The index by due time: for each {@link DueKind} and part, a queue of IDs and values. */
+  DUE(7, Access.IN_ORDER),
+  /** For each such queue that has rows, how many, and a time before which none is due. */
+  DUE_SUMMARIES(8, Access.WHOLE),
   ;
+
+  private static final SystemTable[] ALL = values();
 
   /** How a primary gets at a table's rows. */
   enum Access {
     /** One row at a time, from its pending state. The table may have any size. */
     BY_KEY,
+    /**
+     * A range at a time, in the background. The table may have any size, and its rows are
+     * permanent.
+     */
+    IN_ORDER,
     /** All at once, from {@link Applier#table}, when it starts. The rows are few and permanent. */
     WHOLE
   }
@@ -41,6 +52,18 @@ public enum SystemTable {
 
   public boolean isLoadedWhole() {
     return access == Access.WHOLE;
+  }
+
+  /** Whether a row belongs to a table that is loaded whole. */
+  public static boolean isLoadedWhole(byte[] rowKey) {
+    if (rowKey[0] == RowKey.SYSTEM && rowKey.length > 1) {
+      for (SystemTable table : ALL) {
+        if (table.id == rowKey[1]) {
+          return table.isLoadedWhole();
+        }
+      }
+    }
+    return false;
   }
 
   /** The least key above all of this table's. */

@@ -114,7 +114,7 @@ public final class Applier {
       }
       bytesLeft -= pages.sharedBytes();
     }
-    changes.addAll(permanent.sorted());
+    changes.addAll(permanent.forStore());
     blocks.removeIf(block -> Row.expiresBy(block.bucket(), metadata.watermarkSeconds));
     return new GroupChanges(changes, blocks, metadata.watermarkSeconds);
   }
@@ -323,8 +323,12 @@ public final class Applier {
     byte[] key = new byte[0];
     while (in.hasMore()) {
       int start = in.varint32();
-      int kind = start & ((1 << EntryFormat.STEP_BITS) - 1);
+      int kind = start & EntryFormat.ESCAPE;
       int number = start >> EntryFormat.STEP_BITS;
+      if (kind == EntryFormat.ESCAPE) {
+        kind += number;
+        number = in.varint32();
+      }
       if (kind >= STEPS.length) {
         throw new ByteReader.Malformed("unknown step " + kind);
       }
@@ -332,6 +336,10 @@ public final class Applier {
         case PUT -> {
           key = nextKey(key, number, in, steps);
           permanent.put(key, in.bytes());
+        }
+        case INSERT -> {
+          key = nextKey(key, number, in, steps);
+          permanent.insert(key, in.bytes());
         }
         case DELETE -> {
           key = nextKey(key, number, in, steps);

@@ -14,6 +14,9 @@ final class EntryFormat {
   /** A step starts with a varint that has its kind in this many low bits, above them a number. */
   static final int STEP_BITS = 4;
 
+  /** With these low bits, the kind is this plus the number, and the step's own number follows. */
+  static final int ESCAPE = (1 << STEP_BITS) - 1;
+
   /** The kinds of step. The order is part of the format. */
   enum Step {
     /** Of a permanent row. The number is how much of its key the last such row's key shares. */
@@ -42,7 +45,9 @@ final class EntryFormat {
     /** Closes an effect, and logs the answer that its handler got. Only a restore reads that. */
     CLOSE_WITH_ANSWER,
     /** Makes a destination's sequences above a given one {@link Sequences#timesUncertain}. */
-    UNCERTAIN
+    UNCERTAIN,
+    /** As {@link #PUT}, of a row that is absent. */
+    INSERT,
   }
 
   private EntryFormat() {}

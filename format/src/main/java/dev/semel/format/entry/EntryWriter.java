@@ -89,6 +89,13 @@ public final class EntryWriter implements Version1.Target {
     }
   }
 
+  /**
+   * Writes a permanent row that is absent. If it is deleted before a checkpoint, no store gets it.
+   */
+  public void insert(byte[] key, byte[] value) {
+    permanentKey(Step.INSERT, key).bytes(value);
+  }
+
   /** Deletes a row from the bucket that holds it. */
   @Override
   public void delete(byte[] key, long bucket) {
@@ -241,6 +248,9 @@ public final class EntryWriter implements Version1.Target {
   }
 
   private ByteWriter begin(Step step, int number) {
-    return steps.varint((long) number << EntryFormat.STEP_BITS | step.ordinal());
+    int beyond = step.ordinal() - EntryFormat.ESCAPE;
+    return beyond < 0
+        ? steps.varint((long) number << EntryFormat.STEP_BITS | step.ordinal())
+        : steps.varint((long) beyond << EntryFormat.STEP_BITS | EntryFormat.ESCAPE).varint(number);
   }
 }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,13 @@ public final class InheritedRows {
       }
     }
     return ofPermanent;
+  }
+
+  /**
+   * Shows the changes to the permanent rows under a prefix, in no order. Any thread may call it.
+   */
+  public void forEachPermanent(byte[] prefix, Consumer<Change> action) {
+    permanent.forEach(prefix, action);
   }
 
   /** The memory of the permanent rows. The blocks are those that the log holds anyway. */

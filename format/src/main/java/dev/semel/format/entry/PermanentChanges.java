@@ -1,53 +1,103 @@
 package dev.semel.format.entry;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.format.RowKey;
+import dev.semel.format.SystemTable;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The last change to each permanent row that entries put or delete. */
 final class PermanentChanges {
   private static final int OBJECT_BYTES = 96;
 
-  private final Map<RowKey, Change> changes = new HashMap<>();
+  /** A row's last change, and whether its first one found it absent. */
+  private record Net(Change change, boolean wasAbsent) {}
+
+  private final Map<RowKey, Net> changes = new HashMap<>();
+
+  /** The keys in tables that are loaded whole, so that a new primary need not search for them. */
+  private final Set<RowKey> ofSmallTables = new HashSet<>();
+
   private long heapBytes;
 
   /** A null value deletes the row. */
   void put(byte[] key, byte @Nullable [] value) {
+    set(key, value, false);
+  }
+
+  /** Puts a row that is absent. */
+  void insert(byte[] key, byte[] value) {
+    set(key, value, true);
+  }
+
+  private void set(byte[] key, byte @Nullable [] value, boolean isAbsent) {
     Change change = new Change(key, value, Row.PERMANENT);
-    Change before = changes.put(new RowKey(key), change);
-    heapBytes += bytesOf(change) - (before == null ? 0 : bytesOf(before));
+    RowKey rowKey = new RowKey(key);
+    changes.compute(
+        rowKey,
+        (_, before) -> {
+          heapBytes += bytesOf(change) - (before == null ? 0 : bytesOf(before.change));
+          return new Net(change, before == null ? isAbsent : before.wasAbsent);
+        });
+    if (SystemTable.isLoadedWhole(key)) {
+      ofSmallTables.add(rowKey);
+    }
   }
 
   @Nullable Change find(byte[] key) {
-    return changes.get(new RowKey(key));
+    Net net = changes.get(new RowKey(key));
+    return net == null ? null : net.change;
   }
 
-  List<Change> sorted() {
-    Change[] all = changes.values().toArray(Change[]::new);
-    Arrays.sort(all, (a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
-    return Arrays.asList(all);
+  /**
+   * In key order, for a store that reflects none of these entries. A row that they both inserted
+   * and deleted is left out, and so costs the store neither a write nor a tombstone.
+   */
+  List<Change> forStore() {
+    List<Change> needed = new ArrayList<>(changes.size());
+    for (Net net : changes.values()) {
+      if (!net.wasAbsent || net.change.value() != null) {
+        needed.add(net.change);
+      }
+    }
+    needed.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
+    return needed;
   }
 
-  /** What has become of the stored rows whose keys start with a prefix, in key order. */
+  /** Shows the changes to the rows whose keys start with a prefix, in no order. */
+  void forEach(byte[] prefix, Consumer<Change> action) {
+    changes.forEach(
+        (key, net) -> {
+          if (key.startsWith(prefix)) {
+            action.accept(net.change);
+          }
+        });
+  }
+
+  /** What has become of the stored rows of a table that is loaded whole, in key order. */
   List<Row> over(List<Row> stored, byte[] prefix) {
     SortedMap<RowKey, Row> rows = new TreeMap<>();
     stored.forEach(row -> rows.put(new RowKey(row.key()), row));
-    changes.forEach(
-        (key, change) -> {
-          byte[] value = change.value();
-          if (value == null) {
-            rows.remove(key);
-          } else if (key.startsWith(prefix)) {
-            rows.put(key, new Row(change.key(), value, Row.PERMANENT));
-          }
-        });
+    for (RowKey key : ofSmallTables) {
+      byte[] value = requireNonNull(changes.get(key)).change.value();
+      if (value == null) {
+        rows.remove(key);
+      } else if (key.startsWith(prefix)) {
+        rows.put(key, new Row(key.bytes(), value, Row.PERMANENT));
+      }
+    }
     return List.copyOf(rows.values());
   }
 

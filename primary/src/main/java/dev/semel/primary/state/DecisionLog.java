@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ public final class DecisionLog {
 
   private List<Waiter> unsealed = new ArrayList<>();
   private int waiting;
+  private final List<Consumer<EntryWriter>> lastSteps = new ArrayList<>();
 
   /** The plain size of each of the last entries that no checkpoint has stored, and their sum. */
   private final IntArrayFIFOQueue unstored = new IntArrayFIFOQueue();
@@ -138,6 +140,12 @@ public final class DecisionLog {
     entryDecides = true;
     requestWork(writer.size() >= PROMPT_ENTRY_BYTES ? Urgency.PROMPT : Urgency.LAZY);
     return writer;
+  }
+
+  /** Has steps added to the open entry just before it is sealed, such as a sum of its changes. */
+  public void addAtSeal(Consumer<EntryWriter> steps) {
+    entry();
+    lastSteps.add(steps);
   }
 
   /** As of the last decision. See {@link GroupMetadata#featureLevel}. */
@@ -316,6 +324,8 @@ public final class DecisionLog {
     if (entryOpen) {
       entryOpen = false;
       decidedOp = entryDecides ? op : decidedOp;
+      lastSteps.forEach(steps -> steps.accept(writer));
+      lastSteps.clear();
       dictionaries.beforeSeal(writer);
       int plainBytes = writer.size();
       byte[] body = writer.seal(ports.wallMillis(), clock.millis(), clock.advanceWatermark());

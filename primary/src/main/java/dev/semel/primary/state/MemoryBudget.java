@@ -59,7 +59,7 @@ public final class MemoryBudget {
     primaries.addAndGet(change);
   }
 
-  int primaries() {
+  public int primaries() {
     return Math.max(1, primaries.get());
   }
 }

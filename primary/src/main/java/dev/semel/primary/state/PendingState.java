@@ -2,6 +2,7 @@ package dev.semel.primary.state;
 
 import dev.semel.app.HandlerLimits;
 import dev.semel.base.Invariant;
+import dev.semel.format.RowKey;
 import dev.semel.format.entry.InheritedRows;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
@@ -188,7 +189,11 @@ public final class PendingState {
   public void write(RowRef ref, byte @Nullable [] value, long bucket) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
     if (value != null) {
-      log.entry().put(ref.key, value, bucket, ref.bucket);
+      if (bucket == Row.PERMANENT && ref.bucket == Change.NOTHING && ref.key[0] == RowKey.SYSTEM) {
+        log.entry().insert(ref.key, value);
+      } else {
+        log.entry().put(ref.key, value, bucket, ref.bucket);
+      }
       index.put(ref, value, bucket, log.tipOp());
     } else if (ref.exists()) {
       log.entry().delete(ref.key, ref.bucket);

@@ -1,0 +1,20 @@
+package dev.semel.format;
+
+/** What waits in the index by due time. Each kind has its own clock, and its own IDs. */
+public enum DueKind {
+  /** Timers, by the wall clock. */
+  TIMER(1),
+  ;
+
+  private final int id;
+
+  /** An ID is one byte. One that a release has stored never gets another meaning. */
+  DueKind(int id) {
+    this.id = id;
+  }
+
+  /** What the keys of one queue of this kind start with, in one of the index's tables. */
+  public byte[] prefix(SystemTable table, int part) {
+    return table.key().int8(id).varint(part).toArray();
+  }
+}
