@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fence has no gap: a view opens only when no receiver can take an earlier view's effects. */
 class LeaseTest {
@@ -168,7 +167,6 @@ class LeaseTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: slow-receiver-delays-a-new-view")
   void aReceiverThatWasSlowAndThenHangsDelaysNoQueryForLong() {
     pay.controlDelayMillis = 2_200;
     pay.withholdsAnswers = true;
@@ -179,6 +177,52 @@ class LeaseTest {
 
     long startMillis = group.runningMillis();
     assertThat(openNextView() - startMillis).isLessThan(3_000);
+  }
+
+  @Test
+  void aReceiverWhoseFencesTakeSecondsStillGetsEveryEffect() {
+    pay.controlDelayMillis = 2_200;
+    group.newView().runSeconds(3);
+    for (int i = 0; i < 20; i++) {
+      group.order("o" + i);
+      group.runSeconds(1);
+    }
+    group.runSeconds(10);
+
+    assertThat(pay.actions).hasSize(20);
+  }
+
+  @Test
+  void aReceiverThatIsSlowerThanAnyLeaseDelaysOnlyItsOwnEffects() {
+    pay.controlDelayMillis = 8_000;
+    group.newView().order("a");
+    group.runSeconds(40);
+    long startMillis = group.runningMillis();
+
+    assertThat(openNextView() - startMillis).isLessThan(3_000);
+    group.ask(group.command("flood", "3"));
+    group.runSeconds(40);
+    assertThat(group.services.get("ship").actions).hasSize(3);
+    assertThat(pay.actions).isEmpty();
+    assertThat(group.report("pay").lastError()).contains("a lease lasts at most");
+
+    pay.controlDelayMillis = 0;
+    group.runSeconds(20);
+    assertThat(pay.actions).containsExactly("a");
+  }
+
+  @Test
+  void aReceiverThatWasSlowDelaysNoRestoredGroupForLong() {
+    pay.controlDelayMillis = 2_200;
+    pay.withholdsAnswers = true;
+    group.newView().order("a");
+    group.runSeconds(20);
+    long startMillis = group.runningMillis();
+
+    new TestRestore(group, group.log).run();
+
+    assertThat(group.primary.report().opened()).isTrue();
+    assertThat(group.runningMillis() - startMillis).isLessThan(3_000);
   }
 
   @Test
@@ -193,7 +237,7 @@ class LeaseTest {
     assertThat(pay.actions).containsExactly("a");
     pay.down = true;
     long leaseMillis = lastLeaseMillis();
-    assertThat(leaseMillis).isGreaterThan(group.runningMillis() + 2000);
+    assertThat(leaseMillis).isGreaterThan(group.runningMillis());
     assertThat(openNextView()).isGreaterThan(leaseMillis);
   }
 }

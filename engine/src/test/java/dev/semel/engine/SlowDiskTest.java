@@ -9,6 +9,7 @@ import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.request.GroupReply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -62,7 +63,16 @@ class SlowDiskTest {
               return 0;
             }));
     List<String> shipped = group.services.get("ship").actions;
-    crawlUntil(() -> !shipped.isEmpty());
+    group.heldReads = new ArrayList<>();
+    // Only the disk is slow here, since a receiver that is seconds away would get no lease.
+    for (int step = 0; step < 50 && shipped.isEmpty(); step++) {
+      group.checkpoint();
+      group.runSeconds(8);
+      List<Runnable> reads = group.heldReads;
+      group.heldReads = new ArrayList<>();
+      reads.forEach(Runnable::run);
+      crawl();
+    }
     assertThat(shipped).containsExactly("321");
   }
 

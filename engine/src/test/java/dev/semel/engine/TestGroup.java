@@ -69,6 +69,9 @@ final class TestGroup {
   /** The views whose primaries have not been heard from since. */
   final Set<Long> silentViews = new HashSet<>();
 
+  /** If not null, background tasks wait here until the test runs them. */
+  List<Runnable> heldReads;
+
   boolean inContact = true;
   boolean shortOfRoom;
 
@@ -422,11 +425,12 @@ final class TestGroup {
 
     @Override
     public <T> void background(Supplier<T> task, Consumer<T> then) {
-      tasks.add(
-          () -> {
-            T result = task.get();
-            tasks.add(() -> then.accept(result));
-          });
+      (heldReads == null ? tasks : heldReads)
+          .add(
+              () -> {
+                T result = task.get();
+                tasks.add(() -> then.accept(result));
+              });
     }
 
     @Override

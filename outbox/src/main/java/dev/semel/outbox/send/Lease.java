@@ -2,6 +2,7 @@ package dev.semel.outbox.send;
 
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lease {
   private static final long SHORTEST_MILLIS = 1_000;
-  private static final long LONGEST_MILLIS = 32_000;
+
+  /**
+   * A new view may have to wait this long and a ninth. A receiver whose calls take longer to reach
+   * it gets no effects until it is quicker, so that it delays nobody else.
+   */
+  private static final long LONGEST_MILLIS = 2_500;
 
   /**
    * A renewal begins by the time that a third of the lease has gone. The lease is doubled until it
@@ -51,6 +57,7 @@ final class Lease {
   private boolean refused;
 
   private long wantedMillis = SHORTEST_MILLIS;
+  private long renewalMillis;
 
   /** By then every lease of this view and of earlier ones has run out, on this node's clock. */
   private long allEndNanos;
@@ -74,11 +81,14 @@ final class Lease {
     return nowNanos - allEndNanos >= 0;
   }
 
-  /** Whether a call that starts now is likely to arrive in time. */
+  /**
+   * Whether a call that starts now may arrive in time. A slow receiver may have read its clock at
+   * any time before its reply, so this counts from the grant, and the receiver has the last word.
+   */
   boolean isUsable(long nowNanos) {
     return until != null
         && !refused
-        && nowNanos - askedNanos < grantedNanos - grantedNanos / MARGIN_PARTS;
+        && nowNanos - usableFromNanos < grantedNanos - grantedNanos / MARGIN_PARTS;
   }
 
   /**
@@ -96,6 +106,11 @@ final class Lease {
   /** The receiver had no running lease for a call that was made at that time. */
   void onRefused(long calledNanos) {
     refused |= calledNanos - usableFromNanos >= 0;
+    if (renewalMillis >= LONGEST_MILLIS) {
+      String why = "a lease lasts at most %s ms, and its renewal took %s ms";
+      destinationState.onFailure(
+          new Result.Failed(why.formatted(LONGEST_MILLIS, renewalMillis), false, 0));
+    }
   }
 
   void onReading(ReceiverTime time, long askedAtNanos) {
@@ -125,10 +140,10 @@ final class Lease {
   }
 
   private void grant(Reading reading, long nowNanos) {
-    long tookMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - reading.askedNanos());
+    renewalMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - reading.askedNanos());
     wantedMillis = SHORTEST_MILLIS;
-    while (wantedMillis < LENGTH_IN_RENEWALS * tookMillis && wantedMillis < LONGEST_MILLIS) {
-      wantedMillis *= 2;
+    while (wantedMillis < LENGTH_IN_RENEWALS * renewalMillis && wantedMillis < LONGEST_MILLIS) {
+      wantedMillis = Math.min(2 * wantedMillis, LONGEST_MILLIS);
     }
     long millis = Math.min(wantedMillis, destinationState.record().leaseMillis());
     until = reading.time().plusMillis(millis);
