@@ -148,7 +148,7 @@ final class DestinationText {
             error -> troubles.add(error.isEmpty() ? "unreachable" : "unreachable: " + error));
     if (!where(reports, DestinationReport::outdatedReceiver).isEmpty()) {
       troubles.add(
-          "its receiver lacks leases, so its effects wait; upgrade it, and run semel check-receiver");
+          "its receiver lacks leases or acts on uncounted reservations, so its effects wait; upgrade it, and run semel check-receiver");
     }
     return troubles;
   }

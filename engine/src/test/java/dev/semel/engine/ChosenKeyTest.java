@@ -9,12 +9,14 @@ import dev.semel.api.Transaction;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
+import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupReply.Problem;
@@ -98,34 +100,37 @@ class ChosenKeyTest {
   }
 
   @Test
-  void aDifferentCallOfAnotherAppKeyIsNotSentWithTheKeyUnlessAnOperatorSaysSo() {
+  void aDifferentCallOfAnotherAppKeyIsNotSentWithTheKey() {
     Scripted app = new Scripted(group);
     start();
     group.ask(app.command("ann", tx -> emit(tx, "/charge")));
     group.checkpoint();
     group.newView().runSeconds(40);
-    var refund = (GroupReply.Done) group.ask(app.command("bob", tx -> emit(tx, "/refund")));
+    group.ask(app.command("bob", tx -> emit(tx, "/refund")));
     group.runSeconds(1);
     assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge");
     assertThat(group.report("pay").unknown()).isOne();
-
-    group.ask(new GroupRequest.RepeatEffect(refund.effects().getFirst(), 0));
-    group.runSeconds(1);
-    assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge", "/refund");
   }
 
   @Test
-  void aDuplicateReplyIsNoSuccessForACallThatWasRepeatedUnderAnothersKey() {
+  void aCallWhoseKeyIsAnothersCanBeResolvedAndNotRepeated() {
     Scripted app = new Scripted(group);
+    List<Boolean> outcomes = new ArrayList<>();
+    app.onOutcome = (_, outcome) -> outcomes.add(outcome.succeeded());
     start();
     group.ask(app.command(tx -> emit(tx, "/charge")));
     var refund = (GroupReply.Done) group.ask(app.command(tx -> emit(tx, "/refund")));
+    EffectId id = refund.effects().getFirst();
     group.runSeconds(1);
-    pay.instead = _ -> response(409, "{}");
-    group.ask(new GroupRequest.RepeatEffect(refund.effects().getFirst(), 0));
+
+    GroupReply repeat = group.ask(new GroupRequest.RepeatEffect(id, 0));
     group.runSeconds(1);
-    assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge", "/refund");
-    assertThat(group.report("pay").unknown()).isOne();
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(id, no, EffectReport.State.UNKNOWN, 0));
+
+    assertThat(outcomes).containsExactly(true, false);
+    assertThat(problem(repeat)).isEqualTo(Problem.CONFLICT);
+    assertThat(pay.sent).extracting(EffectCall::path).containsExactly("/charge");
   }
 
   @Test

@@ -35,8 +35,6 @@ final class FakeServices implements Sender {
   static final Result.Failed REFUSED = new Result.Failed("connection refused", false, 0);
   static final Result.Failed TIMED_OUT = new Result.Failed("timed out", true, 0);
 
-  private static final Result.Alarm RESTORED = new Result.Alarm("restored");
-
   /** One destination's service. */
   static final class Service {
     /** The body of every call that arrived, and of every action that was done. */
@@ -73,6 +71,9 @@ final class FakeServices implements Sender {
 
     /** Whether it reserves each ID, and acts once a call shows that reservation's count. */
     boolean reserves;
+
+    /** Whether it acts on a reservation at once, as the library of build 2521bc68 does. */
+    boolean ignoresCounts;
 
     final Map<Long, Long> reservedAt = new TreeMap<>();
 
@@ -170,13 +171,13 @@ final class FakeServices implements Sender {
     }
     if (call instanceof EffectCall.Fenced fenced && !service.outdated) {
       if (fenced.acknowledged() > memory.highest
-          || (service.reserves && fenced.reservations() > service.reservations)) {
-        return RESTORED;
+          || (!service.ignoresCounts && fenced.reservations() > service.reservations)) {
+        return Result.Alarm.RESTORED;
       } else if (fenced.lease().millis() <= millis.getAsLong()) {
         return new Result.LeaseExpired();
       } else if (service.reserves) {
         long count = service.reservedAt.computeIfAbsent(sequence, _ -> ++service.reservations);
-        if (fenced.reservations() < count) {
+        if (fenced.reservations() < count && !service.ignoresCounts) {
           return new Result.Reserved(count);
         }
       }
@@ -262,7 +263,7 @@ final class FakeServices implements Sender {
           if (failed != null) {
             return () -> then.accept(failed);
           } else if (!service.outdated && lacksAny(service, ranges, acceptedAbove)) {
-            return () -> then.accept(RESTORED);
+            return () -> then.accept(Result.Alarm.RESTORED);
           }
           for (Range range : ranges) {
             LongStream.rangeClosed(range.first(), range.last()).forEach(service.closed::add);

@@ -12,6 +12,7 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.restore.Finding;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.EffectReport;
@@ -350,7 +351,7 @@ class NewHistoryTest {
 
   @ParameterizedTest
   @EnumSource(names = {"FENCED", "AT_MOST_ONCE"})
-  void aPlainRepeatEndsDoubtOnlyWhereARefusalWouldHaveLeftARecord(DestinationKind kind) {
+  void aPlainRepeatEndsNoDoubtOfWhatFollows(DestinationKind kind) {
     start(kind);
     pay.instead = body -> body.equals("a2") ? FakeServices.REFUSED : null;
     loseTheRest();
@@ -360,7 +361,33 @@ class NewHistoryTest {
     group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
     group.runSeconds(5);
 
-    assertThat(pay.actions).endsWith(kind == DestinationKind.FENCED ? "a3" : "a2");
+    assertThat(pay.actions).endsWith("a2");
+    assertThat(unknown()).hasSize(1);
+  }
+
+  @Test
+  void repeatingAnEffectThatTheLostHistoryGaveUpDoesNotRepeatItsFollowOn() {
+    start(DestinationKind.FENCED);
+    pay.instead = body -> body.equals("a2") ? FakeServices.REFUSED : null;
+    pay.down = true;
+    group.order("a");
+    TestRestore stale = archive().incomplete();
+    pay.down = false;
+    group.runSeconds(40);
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(unknown().getFirst().id(), no, null, 0));
+    group.runSeconds(5);
+    assertThat(pay.actions).containsExactly("a1", "a3");
+    stale.run();
+    release();
+    pay.instead = _ -> null;
+
+    group.ask(new GroupRequest.ResolveEffect(theUnknown(), FakeServices.OK, null, 0));
+    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
+    group.runSeconds(5);
+
+    assertThat(pay.actions).containsExactly("a1", "a3", "a2");
+    assertThat(unknown()).hasSize(1);
   }
 
   @Test

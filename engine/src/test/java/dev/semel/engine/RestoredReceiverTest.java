@@ -196,6 +196,27 @@ class RestoredReceiverTest {
     assertThat(group.report("pay").alarm()).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReceiverThatActsOnUncountedReservationsGetsNoMoreUntilItIsUpgraded(boolean viewChanges) {
+    pay.reserves = true;
+    pay.ignoresCounts = true;
+    group.startWithPay(DestinationKind.FENCED).order("its first reservation");
+    group.runSeconds(2);
+
+    (viewChanges ? group.newView() : group).order("o");
+    group.runSeconds(10);
+    assertThat(pay.actions).containsExactly("its first reservation");
+    assertThat(pay.calls).hasSizeLessThan(15);
+    assertThat(group.report("pay").outdatedReceiver()).isTrue();
+
+    pay.ignoresCounts = false;
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("its first reservation", "o");
+    assertThat(group.report("pay").outdatedReceiver()).isFalse();
+    assertThat(group.report("pay").alarm()).isNull();
+  }
+
   @Test
   void aReservationActsOnlyOnceItsCountHasCommitted() {
     pay.reserves = true;

@@ -14,7 +14,6 @@ import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
-import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
@@ -88,12 +87,9 @@ public final class OperatorControls {
   public void repeat(OpenEffect effect, boolean andFollowOns) {
     scheduler.release(effect);
     int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
-    EffectRow repeated = ChosenKeys.repeated(effect.row);
-    // A third party may have refused a lost history's call and kept no record. A receiver keeps
-    // one.
-    if (andFollowOns || fence != null) {
-      repeated = doubts.cleared(repeated);
-    }
+    // That the service lacks it does not show that a lost history had no outcome of it: an operator
+    // may have given it up there, or a third party may have refused it and kept no record.
+    EffectRow repeated = (andFollowOns ? doubts.cleared(effect.row) : effect.row).repeated();
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.http.Headers;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -72,8 +73,9 @@ record ProbeSender(
   }
 
   private ProbeSender showing(String header, String value) {
-    return new ProbeSender(
-        target, sample, token, store, cluster, group, destination, Map.of(header, value));
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    headers.put(header, value);
+    return new ProbeSender(target, sample, token, store, cluster, group, destination, headers);
   }
 
   ProbeCall effect(long sequence, long view) {

@@ -46,6 +46,11 @@ final class RestoreChecks {
         "[]",
         "taken, while a reservation awaits its next call,");
     probe.counting(count + 1).effect(1, 1).expect("restored");
+    probe
+        .counting((1L << 53) - 1)
+        .withLease(new Time("dry-run", 0))
+        .effect(1, 1)
+        .expect("restored");
     ProbeCall counted = probe.counting(count).effect(1, 1).expect("accepted", "reserved");
     // The service may have given the ID back, in which case it has been reserved anew.
     if (counted.result().equals("reserved") && counted.awaitedCount() <= count) {

@@ -8,6 +8,7 @@ import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
@@ -194,6 +195,8 @@ public final class Operations {
       // A later primary would take the repeated effect for one of the copy that has no mark yet.
       case GroupRequest.RepeatEffect _ when outbox.queueOf(effect).status.isMarkingRestored() ->
           "the effects of the restored copy are still being read; try again";
+      case GroupRequest.RepeatEffect _ when ChosenKeys.isTaken(effect.row) ->
+          "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
       case GroupRequest.RepeatEffect repeat ->
           effect.stage() == Stage.PARKED
               ? unseenCall(effect, repeat.repeats())

@@ -7,8 +7,7 @@ import dev.semel.format.entry.RestoreDoubts;
 public enum EffectField implements Fields.Field {
   /** A {@link Lineage}. */
   LINEAGE(1),
-  /** 1 if an operator has had it sent although its chosen key belongs to a different call. */
-  MAY_SHARE_KEY(2),
+  // Tag 2 is retired. Level 5 stored it, and it is ignored.
   /**
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */

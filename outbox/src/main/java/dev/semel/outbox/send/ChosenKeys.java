@@ -2,7 +2,6 @@ package dev.semel.outbox.send;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
-import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.outbox.effect.DestinationState;
@@ -26,19 +25,11 @@ import java.util.function.Consumer;
  */
 public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState destinationState) {
   /** Begins the reason of an effect that is unknown because of its key. */
-  public static final String TAKEN = "it was not sent, because its idempotency key belongs to";
+  private static final String TAKEN = "it was not sent, because its idempotency key belongs to";
 
-  /** The row of an effect that an operator repeats, who has then accepted what its reason said. */
-  public static EffectRow repeated(EffectRow row) {
-    boolean taken =
-        row.progress() instanceof EffectProgress.Unknown(String why) && why.startsWith(TAKEN);
-    return (taken ? row.withFields(row.fields().with(EffectField.MAY_SHARE_KEY, 1)) : row)
-        .repeated();
-  }
-
-  /** Whether an operator has let this effect use a key that belongs to a different call. */
-  static boolean mayShare(EffectRow row) {
-    return row.fields().number(EffectField.MAY_SHARE_KEY) != 0;
+  /** Whether the effect is unknown because its key belongs to a different call. */
+  public static boolean isTaken(EffectRow row) {
+    return row.progress() instanceof EffectProgress.Unknown(String why) && why.startsWith(TAKEN);
   }
 
   /** Runs {@code send} once the call may be made, or else gives {@code instead} the reason. */
@@ -50,7 +41,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             instead.accept(
                 new Result.Unclaimed(
                     "the group that keeps its chosen key has not answered", false));
-          } else if (standing == Standing.TAKEN && !mayShare(effect.row)) {
+          } else if (standing == Standing.TAKEN) {
             instead.accept(
                 new Result.Unclaimed(
                     TAKEN

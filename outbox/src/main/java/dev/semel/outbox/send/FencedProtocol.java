@@ -2,6 +2,7 @@ package dev.semel.outbox.send;
 
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.entry.RestoreDoubts;
@@ -13,10 +14,12 @@ import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -43,6 +46,7 @@ public final class FencedProtocol implements CallProtocol {
   private final DecisionLog log;
   private final DestinationState destinationState;
   private final RestoreCheck restoreCheck;
+  private final ReservationCheck reservationCheck;
   private final UnansweredCalls unanswered;
   private final RestoreDoubts doubts;
   private final LongPredicate isUncertain;
@@ -89,6 +93,7 @@ public final class FencedProtocol implements CallProtocol {
     this.log = log;
     this.destinationState = destinationState;
     this.restoreCheck = new RestoreCheck(log, destinationState, sequences);
+    this.reservationCheck = new ReservationCheck(ports, destinationState);
     this.unanswered = unanswered;
     this.doubts = doubts;
     this.isUncertain = isUncertain;
@@ -113,9 +118,9 @@ public final class FencedProtocol implements CallProtocol {
     return confirmed;
   }
 
-  /** Whether the receiver knows no leases. It gets no effects, since it would take late ones. */
+  /** Whether the receiver gets no effects, since it knows no leases or reads no counts. */
   public boolean isOutdated() {
-    return lacksLeases;
+    return lacksLeases || reservationCheck.hasFailed();
   }
 
   /** Whether no call of an earlier view can be taken any more. */
@@ -189,6 +194,9 @@ public final class FencedProtocol implements CallProtocol {
         && destinationState.allows(ControlCall.CLOSED, nowNanos)) {
       reports.advance(() -> expectReply(ControlCall.CLOSED), nowNanos);
     }
+    if (destinationState.allowsCalls() && !destinationState.holds().stop(Hold.Scope.EFFECTS)) {
+      reservationCheck.advance(nowNanos);
+    }
   }
 
   /** A later primary may have another timeout, or lack the destination. */
@@ -211,7 +219,7 @@ public final class FencedProtocol implements CallProtocol {
 
   @Override
   public boolean maySend(long nowNanos) {
-    return confirmed && !lacksLeases && lease.isUsable(nowNanos);
+    return confirmed && !isOutdated() && lease.isUsable(nowNanos);
   }
 
   @Override
@@ -227,17 +235,28 @@ public final class FencedProtocol implements CallProtocol {
   @Override
   public EffectCall call(OpenEffect effect) {
     effect.calledNanos = ports.nanos();
-    return new EffectCall.Fenced(
-        effect.sequence,
-        effect.path,
-        effect.body,
-        lease.until(),
-        restoreCheck.acknowledged(),
-        restoreCheck.committedReservations());
+    ReceiverTime until = Objects.requireNonNull(lease.until());
+    EffectCall.Fenced call =
+        new EffectCall.Fenced(
+            effect.sequence,
+            effect.path,
+            effect.body,
+            until,
+            restoreCheck.acknowledged(),
+            restoreCheck.committedReservations());
+    return reservationCheck.vet(
+        call,
+        until.clock(),
+        destinationState.record().receiver().reservations() > 0,
+        effect.calledNanos);
   }
 
   @Override
   public Verdict judge(OpenEffect effect, Result.OfSend result) {
+    if (reservationCheck.onResult(effect.sequence, effect.calledNanos, result)) {
+      destinationState.onReply();
+      return new Again("the receiver must show that a reservation waits for its count", false, 0);
+    }
     switch (result) {
       case Result.Accepted accepted -> {
         destinationState.onReply();

@@ -204,11 +204,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
   /**
    * A duplicate is this effect's own success only if an attempt may have acted. An effect that an
    * operator has repeated may have clashed with another action before, so it never is. A key that a
-   * handler has chosen names the action itself, whichever effect did it, unless an operator has had
-   * it sent with a different call too.
+   * handler has chosen names the action itself, whichever effect did it.
    */
   private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
-    return (effect.row.intent().hasChosenKey() && !ChosenKeys.mayShare(effect.row))
+    return effect.row.intent().hasChosenKey()
             || (effect.doubt == Doubt.UNANSWERED && effect.row.repeats() == 0)
         ? verdict(true, response)
         : unknown(effect, response + " says that it was done before, perhaps by another action");

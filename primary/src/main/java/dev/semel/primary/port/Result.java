@@ -111,5 +111,9 @@ public sealed interface Result {
     /** A fence or a call may be the first to find this, and an operator clears alarms by text. */
     public static final Alarm OTHER_STORE =
         new Alarm("the receiver's store is not the one that this group first met");
+
+    public static final Alarm RESTORED =
+        new Alarm(
+            "the receiver has lost effects that it accepted, as if it was restored from a backup");
   }
 }

@@ -176,8 +176,7 @@ final class FencedMessages {
       return Result.Alarm.OTHER_STORE;
     }
     if (result.equals("restored")) {
-      return new Result.Alarm(
-          "the receiver has lost effects that it accepted, as if it was restored from a backup");
+      return Result.Alarm.RESTORED;
     }
     if (response.status() / 100 == 2) {
       return new Result.Failed(

@@ -300,7 +300,8 @@ final class FencedService {
           counted(Rare.CALL_FOUND_IN_PROGRESS, new Result.InProgress());
       case Answer.Reserved(long reservations) -> new Result.Reserved(reservations);
       case Answer.Refusal.CLOSED -> new Result.Closed();
-      case Answer.Refusal.DIFFERENT_BODY, Answer.Refusal.WRONG_STORE, Answer.Refusal.RESTORED ->
+      case Answer.Refusal.RESTORED -> Result.Alarm.RESTORED;
+      case Answer.Refusal.DIFFERENT_BODY, Answer.Refusal.WRONG_STORE ->
           new Result.Alarm(answer.toString());
       case Answer.Refusal.LEASE_EXPIRED -> counted(Rare.LEASE_EXPIRED, new Result.LeaseExpired());
       case Answer.Refusal.UNAVAILABLE -> TRY_AGAIN;

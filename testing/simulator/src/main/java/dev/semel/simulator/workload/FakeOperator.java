@@ -1,6 +1,5 @@
 package dev.semel.simulator.workload;
 
-import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
@@ -146,9 +145,8 @@ public final class FakeOperator {
 
   /** Semel has said that it makes no more calls for this effect, so the records are final. */
   private void settle(EffectReport seen, Finding finding) {
-    if (finding == Finding.NOTHING
-        && !seen.detail().startsWith(ChosenKeys.TAKEN)
-        && prng.nextBoolean()) {
+    if (finding == Finding.NOTHING && prng.nextBoolean()) {
+
       send(
           seen,
           new GroupRequest.RepeatEffect(seen.id(), seen.repeats()),
