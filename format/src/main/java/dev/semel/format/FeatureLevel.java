@@ -24,11 +24,14 @@ public final class FeatureLevel {
   /** Tagged optional fields, system tables, and the wall time and hybrid clock of each entry. */
   public static final int TAGGED_FIELDS = 5;
 
+  /** Whatever waits is in the index by due time, and names the records that it keeps. */
+  public static final int DUE_INDEX = 6;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
-  public static final int LOWEST_WRITTEN = TAGGED_FIELDS;
+  public static final int LOWEST_WRITTEN = DUE_INDEX;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = TAGGED_FIELDS;
+  public static final int HIGHEST = DUE_INDEX;
 
   private FeatureLevel() {}
 

@@ -20,7 +20,7 @@ record Hello(String cluster, int from, int to, int channelId, Address address, l
    * Covers this handshake, the framing, and the host's messages within the frames. A caller offers
    * a range, its oldest version first and its newest last, so that releases can share a cluster.
    */
-  static final int PROTOCOL = 3;
+  static final int PROTOCOL = 4;
 
   /** No frame of the handshake is longer, so an unknown caller cannot make a node buffer more. */
   static final int MAX_BYTES = 1024;

@@ -18,7 +18,7 @@ record SegmentIndex(int blockBytes, long start, List<Slot> slots) {
   static final String NEXT_NAME = "log.index.next";
 
   /** It covers the records in the log too. Versions differ only in those. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   /** One use of one segment file, which was made with {@code size} bytes. */
   record Slot(long number, long size, long salt) {
