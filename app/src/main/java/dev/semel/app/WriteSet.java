@@ -70,6 +70,11 @@ public abstract class WriteSet<R> implements Transaction {
   /** Those classes. A copy made of one would lose fields once a later run deleted the original. */
   private Map<Class<?>, String> narrowClasses = Map.of();
 
+  /**
+   * By identity, each array that {@link #toJson} has made since then, and the value that it is of.
+   */
+  private Map<Object, Object> jsonSources = Map.of();
+
   private List<Emitted> emitted = List.of();
   private long decidedBytes;
 
@@ -288,12 +293,21 @@ public abstract class WriteSet<R> implements Transaction {
   @Override
   public final byte[] toJson(Object value) {
     HandlerStack.requireSomeRoom();
-    return Codecs.writeMessage(value);
+    byte[] json = Codecs.writeMessage(value);
+    if (!narrowClasses.isEmpty()) {
+      jsonSources = jsonSources.isEmpty() ? new HashMap<>() : jsonSources;
+      jsonSources.put(
+          json, value instanceof byte[] ? jsonSources.getOrDefault(value, value) : value);
+    }
+    return json;
   }
 
   private byte[] toRecord(Object value) {
     HandlerStack.requireSomeRoom();
     checkRunning();
+    if (value instanceof byte[] && jsonSources.containsKey(value)) {
+      var _ = Codecs.write(jsonSources.get(value), narrowClasses);
+    }
     return Codecs.write(value, narrowClasses);
   }
 

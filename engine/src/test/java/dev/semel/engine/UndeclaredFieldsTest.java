@@ -46,6 +46,7 @@ class UndeclaredFieldsTest {
               tx.put("order", order);
             },
             (tx, order) -> tx.put("copy", order),
+            (tx, order) -> tx.put("copy", tx.toJson(order)),
             (tx, order) -> tx.put("lines", Map.of("old", order.lines())),
             (tx, _) -> tx.delete("order"),
             (tx, order) -> {
@@ -71,13 +72,6 @@ class UndeclaredFieldsTest {
   }
 
   @Test
-  void bytesAreStoredAsTheyAreWhateverTheyWereMadeFrom() {
-    app.run(tx -> tx.put("summary", tx.toJson(tx.get("order", Order.class).orElseThrow())));
-    assertThat(app.read("summary")).isEqualTo(TRIMMED);
-    assertThat(app.read("order")).isEqualTo(ORDER);
-  }
-
-  @Test
   void aClassDropsTheFieldByNamingIt() {
     @JsonIgnoreProperties("gift")
     record Plain(String item, int count) {}
@@ -87,11 +81,11 @@ class UndeclaredFieldsTest {
   }
 
   @Test
-  void aFieldThatTheClassDeclaresKeepsOnlyWhatItsTypeHolds() {
+  void aFieldOfANarrowerTypeCannotReplaceTheStoredOne() {
     record Visit(LocalDate at, Set<Integer> rooms) {}
     app.run(tx -> tx.put("visit", Map.of("at", "2027-01-08T10:30:00", "rooms", List.of(4, 4))));
     app.run(tx -> tx.put("visit", tx.get("visit", Visit.class).orElseThrow()));
-    assertThat(app.read("visit")).isEqualTo("{\"at\":\"2027-01-08\",\"rooms\":[4]}");
+    assertThat(app.read("visit")).contains("2027-01-08T10:30:00", "[4,4]");
   }
 
   @Test

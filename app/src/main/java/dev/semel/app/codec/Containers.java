@@ -118,7 +118,7 @@ final class Containers {
         in -> {
           Collection<@Nullable Object> all = empty.get();
           for (boolean more = in.open('[', ']'); more; more = in.next(']')) {
-            all.add(element(in, elements));
+            JsonInput.require(all.add(element(in, elements)));
           }
           return all;
         });

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.util.ClassUtil;
+import dev.semel.app.json.NarrowTypes;
 import dev.semel.app.json.NumberBounds;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Verbatim;
@@ -183,7 +184,7 @@ final class Scalars {
     addReader(all, Boolean.class, JsonInput::bool);
     addReader(all, Integer.class, in -> Math.toIntExact(in.whole()));
     addReader(all, Long.class, JsonInput::whole);
-    addReader(all, Double.class, in -> Double.valueOf(in.decimal()));
+    addReader(all, Double.class, in -> exactDouble(in.decimal()));
     addReader(all, BigDecimal.class, in -> new BigDecimal(in.decimal()));
     return Map.copyOf(all);
   }
@@ -193,10 +194,20 @@ final class Scalars {
     all.put(type, new ValueCodec.WithReader(requireNonNull(all.get(type)), reader));
   }
 
-  /** The JDK also takes "1-2-3-4-5" for a UUID, which Jackson refuses. */
+  /**
+   * The JDK also takes "1-2-3-4-5" for a UUID, which Jackson refuses, and drops an instant's
+   * offset.
+   */
   private static Object parsed(String text, Function<String, Object> parse) {
     Object value = parse.apply(text);
     JsonInput.require(!(value instanceof UUID) || value.toString().equals(text));
+    JsonInput.require(!(value instanceof Instant) || text.endsWith("Z"));
+    return value;
+  }
+
+  private static Double exactDouble(String text) {
+    Double value = Double.valueOf(text);
+    JsonInput.require(NarrowTypes.hasAllDigits(value, text));
     return value;
   }
 

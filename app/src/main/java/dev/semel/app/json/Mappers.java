@@ -83,27 +83,30 @@ final class Mappers {
   }
 
   private static JsonMapper.Builder common(JsonSource source) {
-    JsonMapper.Builder builder =
-        JsonMapper.builder()
-            .accessorNaming(new RecordComponents.Naming())
-            .addModule(new JavaTimeModule())
-            .addModule(
-                new SimpleModule("primitives").setDeserializerModifier(new MissingPrimitives()))
-            .addModule(ExactNumbers.module(source))
-            .addModule(
-                new SimpleModule("objects")
-                    .addDeserializer(Verbatim.class, new Verbatim.Reader())
-                    .setDeserializerModifier(new RecordComponents(source == JsonSource.RECORD))
-                    .setSerializerModifier(new HiddenFields()))
-            .addModule(new SimpleModule("type-ids").setSerializerModifier(new TypeIds()))
-            .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
-            .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
-            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+    JsonMapper.Builder builder = JsonMapper.builder();
+    if (source == JsonSource.RECORD) {
+      builder.addModule(
+          new SimpleModule("narrow-types").setDeserializerModifier(new NarrowTypes()));
+    }
+    builder
+        .accessorNaming(new RecordComponents.Naming())
+        .addModule(new JavaTimeModule())
+        .addModule(new SimpleModule("primitives").setDeserializerModifier(new MissingPrimitives()))
+        .addModule(ExactNumbers.module(source))
+        .addModule(
+            new SimpleModule("objects")
+                .addDeserializer(Verbatim.class, new Verbatim.Reader())
+                .setDeserializerModifier(new RecordComponents(source == JsonSource.RECORD))
+                .setSerializerModifier(new HiddenFields()))
+        .addModule(new SimpleModule("type-ids").setSerializerModifier(new TypeIds()))
+        .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+        .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+        .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     for (Class<?> primitive :
         List.of(
             boolean.class,

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices, while one record is read, a field that its class neither declares nor ignores by name. A
- * field whose value is null does not count, since it reads the same as a missing one.
+ * field whose value is null does not count, since it reads the same as a missing one. It also hears
+ * of the values that {@link NarrowTypes} hold only in part.
  */
 final class UndeclaredFields extends DeserializationProblemHandler {
   /** Those of the object that is being bound, or null if none has been reported. */
@@ -30,12 +31,29 @@ final class UndeclaredFields extends DeserializationProblemHandler {
 
   private @Nullable String first;
 
+  /** How many values have been narrowed so far. */
+  private int narrowed;
+
   /** Each class that lacks a field. */
   final Set<Class<?>> narrow = new HashSet<>();
 
   /** Names the first such field, its class and the cure; or is null. */
   @Nullable String first() {
     return first;
+  }
+
+  static UndeclaredFields of(DeserializationContext context) {
+    var handlers = context.getConfig().getProblemHandlers();
+    return handlers == null ? new UndeclaredFields() : (UndeclaredFields) handlers.value();
+  }
+
+  void onNarrowed(String place, Class<?> type) {
+    narrowed++;
+    if (first == null) {
+      first =
+          "a %s holds only a part of what is stored%s. Declare the type that was stored"
+              .formatted(type.getSimpleName(), place.isEmpty() ? "" : " at " + place);
+    }
   }
 
   @Override
@@ -119,8 +137,8 @@ final class UndeclaredFields extends DeserializationProblemHandler {
     public @Nullable Object deserialize(
         JsonParser parser, DeserializationContext context, @Nullable Object merged)
         throws IOException {
-      var handlers = context.getConfig().getProblemHandlers();
-      var fields = handlers == null ? new UndeclaredFields() : (UndeclaredFields) handlers.value();
+      UndeclaredFields fields = of(context);
+      int narrowedBefore = fields.narrowed;
       Set<String> outer = fields.current;
       fields.current = null;
       JsonStreamContext object = parser.getParsingContext();
@@ -130,6 +148,9 @@ final class UndeclaredFields extends DeserializationProblemHandler {
               : super.deserialize(parser, context, merged);
       Set<String> own = fields.current;
       fields.current = outer;
+      if (fields.narrowed > narrowedBefore) {
+        fields.narrow.add(handledType());
+      }
       if (isPart) {
         // Each part is offered all that its owner lacks, so a field counts if every part lacks it.
         Set<String> lacked = own == null ? new LinkedHashSet<>() : own;

@@ -12,12 +12,19 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.semel.app.codec.Codecs;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -145,6 +152,51 @@ class StoredJsonTest {
   void aRecordThatTwoJarsWroteUnderTwoNamesHasTheValueThatWasSet() {
     assertThat(read("{'pence':0,'cents':5}", Money.class).value().cents()).isEqualTo(5);
     assertThat(read("{'pence':7,'cents':5}", Money.class).value().cents()).isEqualTo(7);
+  }
+
+  record Narrow(
+      LocalDate day,
+      LocalTime time,
+      LocalDateTime local,
+      Instant at,
+      Double rate,
+      Long code,
+      Boolean flag,
+      Set<Integer> rooms,
+      List<Narrow> more) {}
+
+  record Rare(Float weight, Map<Integer, String> byNumber, EnumSet<State> states) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          day      | '2027-01-08'           | '2027-01-08T10:30:00'
+          time     | '10:30'                | '2027-01-08T10:30:00'
+          local    | '2027-01-08T10:30:00'  | '2027-01-08T10:30:00Z'
+          at       | '2027-01-08T10:30:00Z' | '2027-01-08T10:30:00+05:30'
+          rate     | 4.50                   | 9007199254740993
+          code     | '7'                    | '007'
+          flag     | 1                      | 5
+          rooms    | [4,5]                  | [4,4]
+          more     | [{'rooms':[]}]         | [{'rooms':[1,1]}]
+          weight   | 0.1                    | 0.123456789012
+          byNumber | {'1':'a','2':'b'}      | {'1':'a','01':'b'}
+          states   | ['OPEN']               | ['OPEN','OPEN']
+          """)
+  void aTypeThatHoldsAPartOfAValueLacksTheRest(String field, String whole, String wider) {
+    Class<?> type =
+        Set.of("weight", "byNumber", "states").contains(field) ? Rare.class : Narrow.class;
+    Function<String, StoredJson.Bound<?>> read =
+        value ->
+            Codecs.read(
+                "{'%s':%s}".formatted(field, value).replace('\'', '"').getBytes(UTF_8), type);
+
+    assertThat(read.apply(whole).lacks()).isNull();
+    assertThat(read.apply(wider).lacks()).contains("only a part of what is stored at /" + field);
+    assertThat(read.apply(wider).narrow()).contains(type);
   }
 
   private static <T> StoredJson.Bound<T> read(String json, Class<T> type) {
