@@ -73,14 +73,20 @@ build_if_stale() {
   rm -f "$lock"
 }
 
-# Sets java_options to those of a node.
+# Sets java_options to those of a node. The JVM refuses two collectors, so the user's choice replaces ours.
 use_node_options() {
-  local collector=g1
+  local own="${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-} ${SEMEL_JAVA_OPTS:-} ${_JAVA_OPTIONS:-}"
   find_java java
-  if "$JAVA_HOME/bin/java" -XX:+UseShenandoahGC -Xmx32m -version >/dev/null 2>&1; then
-    collector=shenandoah
+  if [[ $own =~ -XX:\+Use(Z|Serial|Parallel|Epsilon)GC ]]; then
+    java_options=()
+  elif [[ $own != *-XX:+UseG1GC* ]] && env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS -u _JAVA_OPTIONS \
+    "$JAVA_HOME/bin/java" -XX:+UseShenandoahGC -Xmx32m -version >/dev/null 2>&1; then
+    java_options=("@$root/bin/node-shenandoah.options")
+  else
+    java_options=("@$root/bin/node-g1.options")
   fi
-  java_options=("@$root/bin/node-$collector.options" "@$root/bin/node-jvm.options")
+  java_options+=("@$root/bin/node-jvm.options")
+  if [[ ${SEMEL_JAVA_OPTS:-} == *-XX:MaxRAMPercentage=* ]]; then java_options+=(-XX:ErgoHeapSizeLimit=0); fi
 }
 
 # launch MODULE MAIN_CLASS [ARGUMENT...]

@@ -152,6 +152,12 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests fail."
 
+      - alert: SemelCertificateExpires
+        expr: semel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it with semel certs."
+
       - alert: SemelNodeDown
         expr: up{job="semel"} == 0
         for: 2m

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** HTTP/1.1 as other programs write it. */
@@ -58,6 +59,26 @@ class Http1WireTest extends Loopback {
     }
 
     assertThat(talk(url, requests + LAST)).containsSubsequence(answers).endsWith("</last>");
+  }
+
+  @Test
+  void aClientThatClosesItsHalfStillGetsItsDatedAnswers() throws Exception {
+    URI url =
+        serve(
+            new ServerOptions(),
+            (request, out) ->
+                CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS)
+                    .execute(() -> out.respond(HttpResponse.text(200, request.target()))));
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
+      socket.setSoTimeout((int) WAIT);
+      String requests = "GET /one HTTP/1.1\r\n\r\nGET /two HTTP/1.1\r\n\r\nGET /cut HT";
+      socket.getOutputStream().write(requests.getBytes(US_ASCII));
+      socket.shutdownOutput();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .containsSubsequence("/one", "/two")
+          .containsPattern("date: \\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT");
+    }
   }
 
   @Test

@@ -157,7 +157,7 @@ public final class Node {
             random);
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
     reporter = new StatusReporter(self, expiry, supervisor, network, hangs);
-    monitor = new Monitor(this::status, engineFactory.engine().counters(), threads.bulk());
+    monitor = new Monitor(this::status, engineFactory.engine().counters(), expiry, threads.bulk());
   }
 
   /** Returns once the node listens. If this throws, the process must exit. */

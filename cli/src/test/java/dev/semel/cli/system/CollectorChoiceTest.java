@@ -33,7 +33,7 @@ class CollectorChoiceTest {
       source "$0"/bin/launch.sh
       use_node_options
       "$JAVA_HOME/bin/java" "${java_options[@]}" -XX:-AlwaysPreTouch "-XX:MaxRAM=$1" \\
-        -XX:+PrintCommandLineFlags -version
+        ${SEMEL_JAVA_OPTS:-} -XX:+PrintCommandLineFlags -version
       """;
 
   @ParameterizedTest
@@ -45,6 +45,22 @@ class CollectorChoiceTest {
         new Program(folder, Map.of(), "bash", "-c", SHOW_HEAP, Program.CHECKOUT, memory)) {
       assertThat(shell.awaitSuccess())
           .contains("InitialHeapSize=" + bytes + " ", "MaxHeapSize=" + bytes + " ");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SEMEL_JAVA_OPTS, -XX:+UseG1GC, -XX:G1HeapRegionSize=1048576",
+    "SEMEL_JAVA_OPTS, -XX:+UseParallelGC, -XX:+UseParallelGC",
+    "SEMEL_JAVA_OPTS, -XX:MaxRAMPercentage=75, -XX:MaxHeapSize=6442450944",
+    "JAVA_TOOL_OPTIONS, -Xms256m, -XX:+UseShenandoahGC"
+  })
+  void aUsersOptionChangesWhatItNames(
+      String variable, String option, String flag, @TempDir Path folder) throws Exception {
+    try (Program shell =
+        new Program(
+            folder, Map.of(variable, option), "bash", "-c", SHOW_HEAP, Program.CHECKOUT, "8g")) {
+      assertThat(shell.awaitSuccess()).contains(flag + " ");
     }
   }
 

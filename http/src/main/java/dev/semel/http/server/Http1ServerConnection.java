@@ -10,13 +10,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -25,7 +28,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Date;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +74,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     this.context = context;
     this.options = options;
     this.handler = handler;
+    context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
   }
 
   @Override
@@ -155,6 +161,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), content);
     FieldWriter fields = out.headers()::add;
     fields.fields(response.headers());
+    out.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
     HttpUtil.setContentLength(out, response.body().length);
     boolean keepAlive = exchange.keepAlive && !draining;
     HttpUtil.setKeepAlive(out.headers(), exchange.version, keepAlive);
@@ -180,7 +187,29 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
    */
   private void linger() {
     ending = true;
-    ((DuplexChannel) context.channel()).shutdownOutput();
+    DuplexChannel channel = (DuplexChannel) context.channel();
+    if (channel.isInputShutdown()) {
+      context.close();
+    } else {
+      channel.shutdownOutput();
+      closeSoon();
+    }
+  }
+
+  /**
+   * A client may close its half after its last request, and still read. One that has gone looks the
+   * same, so its connection is kept only for a bounded time.
+   */
+  private void onEndOfInput() {
+    if (pipeline.isEmpty() || ((DuplexChannel) context.channel()).isOutputShutdown()) {
+      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      pipeline.getLast().keepAlive = false;
+    }
+    closeSoon();
+  }
+
+  private void closeSoon() {
     Future<?> closing = context.executor().schedule(() -> context.close(), LINGER_SECONDS, SECONDS);
     context.channel().closeFuture().addListener(closed -> closing.cancel(false));
   }
@@ -205,6 +234,8 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     } else if (event == ConnectionEvent.EVICT) {
       // A client that has just sent a request takes this for the answer, which is then true.
       refuse(budget.refusals().tooManyConnections(), false);
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      onEndOfInput();
     } else if (event == ConnectionEvent.DRAIN) {
       draining = true;
       if (pipeline.isEmpty()) {

@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -31,9 +32,13 @@ public final class Monitor {
   private final Executor background;
 
   /** Metrics are gathered on {@code background}, so that a scrape delays no command. */
-  public Monitor(Supplier<NodeStatus> status, Counters counters, Executor background) {
+  public Monitor(
+      Supplier<NodeStatus> status,
+      Counters counters,
+      Instant certificateExpiry,
+      Executor background) {
     this.background = background;
-    registry.register(new NodeMetrics(status, counters));
+    registry.register(new NodeMetrics(status, counters, certificateExpiry));
     ProcessMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);

@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -95,8 +96,10 @@ final class NodeMetrics implements MultiCollector {
 
   private final Supplier<NodeStatus> status;
   private final Counters counters;
+  private final Instant certificateExpiry;
 
-  NodeMetrics(Supplier<NodeStatus> status, Counters counters) {
+  NodeMetrics(Supplier<NodeStatus> status, Counters counters, Instant certificateExpiry) {
+    this.certificateExpiry = certificateExpiry;
     this.status = status;
     this.counters = counters;
   }
@@ -113,6 +116,11 @@ final class NodeMetrics implements MultiCollector {
     all.addAll(destinations(primaries));
     all.addAll(archive(now.archive()));
     all.add(events());
+    all.add(
+        gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When the node's certificate or its authority expires.",
+            certificateExpiry.getEpochSecond()));
     return new MetricSnapshots(all);
   }
 

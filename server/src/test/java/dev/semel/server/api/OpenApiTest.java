@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
@@ -41,7 +42,7 @@ class OpenApiTest {
     new DeploymentRoutes(null, null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
 
-    new Monitor(() -> null, new Counters(), Runnable::run).watch(router);
+    new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);
 
