@@ -223,8 +223,7 @@ public final class Engine {
             turn,
             bars,
             new GroupApplications(applications, log));
-    Operations operations =
-        new Operations(group, primaryLog, ports, log, gate, clock, outbox, runner);
+    Operations operations = new Operations(group, primaryLog, ports, log, gate, outbox, runner);
     outbox.watermark().inherit(applier.heldKeys());
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(

@@ -2,26 +2,71 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.Hold.Scope;
+import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Nonce;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.AppliedDestination;
+import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.close.KeptRefusals;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.limit.AddressState;
+import dev.semel.outbox.limit.CallPermits;
+import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.limit.RateLimiter;
+import dev.semel.outbox.schedule.BacklogTrials;
+import dev.semel.outbox.schedule.Drain;
+import dev.semel.outbox.schedule.EffectReader;
+import dev.semel.outbox.schedule.InheritedEffects;
+import dev.semel.outbox.schedule.ReadyQueues;
+import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.send.CallProtocol;
+import dev.semel.outbox.send.Dispatcher;
+import dev.semel.outbox.send.FencedProtocol;
+import dev.semel.outbox.send.FormerPrimaries;
+import dev.semel.outbox.send.TakeOver;
+import dev.semel.outbox.send.ThirdPartyProtocol;
+import dev.semel.outbox.send.UnansweredCalls;
+import dev.semel.primary.port.ArchiveProgress;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.MemoryBudget;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One group's effects for one destination. It moves each effect from stage to stage. A backlog or
- * failure here does not slow another destination.
+ * One group's effects for one destination. It connects the parts that hold them, and decides when
+ * they load, ask and call. A backlog or failure here does not slow another destination.
  */
-public final class DestinationQueue extends QueueParts {
+public final class DestinationQueue {
   /** A handler's exception may quote a whole answer. Each effect keeps this many characters. */
   private static final int LONGEST_DETAIL = 500;
 
@@ -32,33 +77,276 @@ public final class DestinationQueue extends QueueParts {
    */
   private static final int STRAGGLERS = 1024;
 
-  public final OperatorControls controls;
-  public final QueueStatus status;
-  final QueueDriver driver;
+  /** The outcomes of new calls wait behind at most this many that a take-over has found. */
+  private static final int RECOVERED_AT_ONCE = 256;
+
+  /** A node's drains wait while one destination's open calls hold this part of its memory. */
+  private static final int PARTS_FOR_DRAIN = 32;
+
+  private final int number;
+  private final Destination declared;
+  private final Sequences sequences;
+  private final long inheritedThrough;
+
+  /** Whether this node lacks the destination, so that its effects only wait. */
+  private final boolean undeclared;
+
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final MemoryBudget memory;
+  private final DecisionLog log;
+  private final DestinationState destinationState;
+  private final EffectTable table;
+  private final Drain drain;
+  private final ReadyQueues ready;
+  private final Acknowledgements acknowledgements;
+  private final Scheduler scheduler;
+  private final CallPermits permits;
+  private final @Nullable FencedProtocol fence;
+  private final TakeOver takeOver;
+  private final FormerPrimaries formerPrimaries;
+  private final CallProtocol protocol;
+  private final Dispatcher dispatcher;
+  private final SendGate gate;
+  private final InheritedEffects inherited;
+  private final ProgressLog progress;
+  private final KeptRefusals refusals;
+  private final QueueStatus status;
+  private final OperatorControls controls;
   private final EffectLoader loader;
 
+  /** The queues to which this one's outcome handlers have been seen to emit during a drain. */
+  private final Set<DestinationQueue> fed = new LinkedHashSet<>();
+
+  /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
+  private boolean unfinished = true;
+
   DestinationQueue(
-      Common common,
+      ViewParts view,
       SendGate gate,
       RateLimiter limiter,
       int number,
       AppliedDestination applied,
       boolean undeclared) {
-    super(common, limiter, number, applied, undeclared);
-    controls = new OperatorControls(this);
-    loader = new EffectLoader(this);
-    status = new QueueStatus(this);
-    driver = new QueueDriver(this, gate, loader);
+    this.gate = gate;
+    this.ports = view.ports();
+    Limits limits = view.limits();
+    this.counters = view.counters();
+    this.memory = view.memory();
+    this.log = view.log();
+    GroupClock clock = view.clock();
+    RestoreDoubts doubts = view.doubts();
+    this.undeclared = undeclared;
+    this.number = number;
+    this.declared = limiter.destination();
+    this.sequences = applied.sequences();
+    LongToIntFunction timesUncertain = sequences::timesUncertain;
+    LongPredicate isUncertain = sequence -> timesUncertain.applyAsInt(sequence) > 0;
+    this.inheritedThrough = sequences.issued();
+
+    GroupId group = view.group();
+    PrimaryLog primaryLog = view.primaryLog();
+    AddressState address = limiter.address(group.group(), ports.nanos());
+    DestinationChannel channel =
+        new DestinationChannel(
+            declared,
+            applied.record().history(group.cluster()),
+            group.group(),
+            number,
+            primaryLog.view() + applied.record().fields().number(DestinationField.VIEW_LIFT),
+            applied.record().receiver().store());
+    destinationState = new DestinationState(ports, log, channel, address, applied.record());
+
+    RestartCheck restartCheck = new RestartCheck(view.restart(), ports, destinationState);
+    MemoryShare share = new MemoryShare(memory, view.queueCount());
+    table = new EffectTable(view.commands(), share);
+
+    EffectReader reader = new EffectReader(view.rows(), number);
+    inherited = new InheritedEffects(reader, applied, primaryLog.lastOp(), clock.lastCommandId());
+    drain = new Drain(view.drains(), view.counters(), ports.nanos(), ports.busyNanos());
+    ready = new ReadyQueues(log, drain);
+    BacklogTrials trials = new BacklogTrials(ports, table);
+    progress = new ProgressLog(log, clock, destinationState);
+    refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
+    acknowledgements =
+        new Acknowledgements(
+            limits,
+            log,
+            number,
+            sequences,
+            table,
+            progress,
+            refusals,
+            ports.archive().use() != ArchiveProgress.Use.NONE);
+    scheduler =
+        new Scheduler(
+            ports,
+            limits,
+            counters,
+            destinationState,
+            table,
+            inherited,
+            ready,
+            trials,
+            progress,
+            acknowledgements,
+            this::askAbout,
+            restartCheck::holds);
+
+    permits = new CallPermits(limiter, group.group(), group.groupCount(), ports.nanos());
+    if (applied.record().isRetired()) {
+      permits.close(); // The queue for new effects brings the group's part.
+    }
+    UnansweredCalls unanswered = new UnansweredCalls(declared.timeout());
+    formerPrimaries =
+        new FormerPrimaries(primaryLog, destinationState, inheritedThrough, ports.nanos());
+    fence =
+        declared.kind() == DestinationKind.FENCED
+            ? new FencedProtocol(
+                primaryLog,
+                ports,
+                log,
+                doubts,
+                isUncertain,
+                destinationState,
+                sequences,
+                unanswered,
+                () -> scheduler.closedRanges(sequences.issued()))
+            : null;
+    takeOver =
+        new TakeOver(
+            ports,
+            log,
+            destinationState,
+            share,
+            scheduler,
+            timesUncertain,
+            () -> requireNonNull(fence).onInProgress());
+    protocol =
+        fence != null
+            ? fence
+            : new ThirdPartyProtocol(
+                primaryLog, ports, clock, destinationState, unanswered, formerPrimaries);
+    dispatcher =
+        new Dispatcher(
+            ports,
+            counters,
+            log,
+            destinationState,
+            permits,
+            protocol,
+            ready,
+            trials,
+            table,
+            progress,
+            scheduler,
+            acknowledgements,
+            view.ended(),
+            restartCheck);
+    loader =
+        new EffectLoader(
+            view,
+            sequences,
+            undeclared,
+            destinationState,
+            table,
+            reader,
+            inherited,
+            ready,
+            trials,
+            progress,
+            refusals,
+            acknowledgements,
+            scheduler,
+            takeOver);
+    EffectReports reports =
+        new EffectReports(
+            clock,
+            ports,
+            destinationState,
+            protocol,
+            unanswered,
+            formerPrimaries,
+            inheritedThrough);
+    status =
+        new QueueStatus(
+            view,
+            undeclared,
+            sequences,
+            destinationState,
+            table,
+            reader,
+            inherited,
+            progress,
+            refusals,
+            scheduler,
+            fence,
+            dispatcher,
+            reports);
+    controls =
+        new OperatorControls(
+            view,
+            destinationState,
+            table,
+            ready,
+            progress,
+            refusals,
+            acknowledgements,
+            scheduler,
+            fence,
+            dispatcher,
+            takeOver,
+            status,
+            reports,
+            timesUncertain);
     loader.admitUnstored(applied);
+  }
+
+  private boolean askAbout(OpenEffect effect) {
+    return takeOver.takeBack(effect);
+  }
+
+  public QueueStatus status() {
+    return status;
+  }
+
+  public OperatorControls controls() {
+    return controls;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  /** This node's settings for the destination. */
+  public Destination declared() {
+    return declared;
+  }
+
+  public boolean isUndeclared() {
+    return undeclared;
+  }
+
+  /** The latest record, which may not have committed. */
+  public DestinationRecord record() {
+    return destinationState.record();
+  }
+
+  void update(DestinationRecord next) {
+    destinationState.update(next);
+  }
+
+  void whenRollbackIsProved(Runnable action) {
+    destinationState.whenRollbackIsProved(action);
   }
 
   /** Notes that an outcome handler of this queue has emitted to another, during a drain. */
   public void feeds(DestinationQueue next) {
-    driver.feeds(next.driver);
+    fed.add(next);
   }
 
   public boolean isDraining() {
-    return driver.isDraining();
+    return drain.isRunning();
   }
 
   public DestinationKind kind() {
@@ -74,6 +362,11 @@ public final class DestinationQueue extends QueueParts {
     return sequences.open() - refusals.size() >= declared.backlogQuota();
   }
 
+  /** Whether so many refusals are kept that commands which lead here must be refused. */
+  public boolean isFullOfRefusals() {
+    return refusals.isFull();
+  }
+
   /**
    * Decides an effect. It is sent once the open entry has committed. A row that comes with
    * progress, as after a restore, goes on from that.
@@ -86,23 +379,22 @@ public final class DestinationQueue extends QueueParts {
     if (fence == null) {
       // A mark in the row itself saves a third party's effect a second entry, and its commit.
       mark =
-          !begun && driver.maySend(nowNanos)
-              ? dispatcher.markAtOnce(decided.commandId(), nowNanos)
-              : null;
+          !begun && maySend(nowNanos) ? dispatcher.markAtOnce(decided.commandId(), nowNanos) : null;
       row = row.withNonce(Nonce.at(ports.wallMillis()));
       row = mark == null ? row : row.with(mark);
     }
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
     OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
-    effect.onEmitted(nowNanos);
+    if (!begun) {
+      effect.onEmitted(nowNanos);
+    }
     table.add(effect);
     table.counts().emitted++;
     if (begun) {
       progress.amendWithinDecision(effect, row.with(decided.progress()));
       table.recount(effect);
       effect.addDoubt(Doubt.UNANSWERED);
-      effect.recent = false;
       if (decided.progress() instanceof EffectProgress.Unknown) {
         scheduler.park(effect);
       } else {
@@ -139,7 +431,7 @@ public final class DestinationQueue extends QueueParts {
   boolean close(OpenEffect effect) {
     if (effect.sequence <= inheritedThrough) {
       loader.onInheritedClosed();
-      if (fence != null && inherited.isEmpty() && driver.inTakeOver() < STRAGGLERS) {
+      if (fence != null && inherited.isEmpty() && inTakeOver() < STRAGGLERS) {
         fence.reports().expedite();
       }
     }
@@ -149,11 +441,11 @@ public final class DestinationQueue extends QueueParts {
   /** Logs an effect's answer after its handler has failed, and schedules another run. */
   public void postpone(OpenEffect effect, String why) {
     acknowledgements.postpone(effect);
-    effect.detail =
+    effect.onHandlerFailed(
         why.codePointCount(0, why.length()) > LONGEST_DETAIL
             ? why.substring(0, why.offsetByCodePoints(0, LONGEST_DETAIL)) + "..."
-            : why;
-    scheduler.backOff(effect, RetryPolicy.HANDLER.nanos(++effect.attempts, ports.random()));
+            : why);
+    scheduler.backOff(effect, RetryPolicy.HANDLER.nanos(effect.attempts(), ports.random()));
   }
 
   /** Runs {@code then} once the effect is in memory, if it is open. */
@@ -173,7 +465,7 @@ public final class DestinationQueue extends QueueParts {
         table
             .effects()
             .filter(each -> each.stage() == Stage.HANDLING)
-            .filter(each -> chosen.test(requireNonNull(each.answer)))
+            .filter(each -> chosen.test(each.answer()))
             .toList()) {
       if (!log.hasRoomForFreeing()) {
         return;
@@ -190,11 +482,164 @@ public final class DestinationQueue extends QueueParts {
     scheduler.onCheckpoint(op);
   }
 
+  long mostOpenWithHandler() {
+    return sequences.mostOpenWithHandler();
+  }
+
   long pendingOutcomes() {
     return progress.pendingOutcomes();
   }
 
   DestinationReport report() {
     return status.report(loader.inheritedOpen());
+  }
+
+  Acknowledgements acknowledgements() {
+    return acknowledgements;
+  }
+
+  /** Whether an effect that is only in the store may belong to this command. */
+  boolean mayStoreCommand(long commandId, long nowNanos) {
+    return scheduler.mayHoldCommand(commandId, nowNanos);
+  }
+
+  void forEachCommandId(LongConsumer action) {
+    table.effects().forEach(each -> action.accept(each.commandId));
+  }
+
+  /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
+  void onProgress(long nowNanos) {
+    if (unfinished) {
+      advance(nowNanos);
+    } else if (ready.size() > 0 || dispatcher.isMarking()) {
+      if (!protocol.maySend(nowNanos)) {
+        advance(nowNanos); // An idle queue has no lease, and asks for one while its effects commit.
+      } else if (dispatcher.hasCommitted() && maySend(nowNanos)) {
+        dispatcher.dispatch(nowNanos);
+      } else if (fence != null) {
+        dispatcher.liftUnusedMarks(); // A reserved effect that cannot go on waits as a retry does.
+      }
+    }
+  }
+
+  /** Starts whatever loads, questions and calls are possible now. */
+  private void advance(long nowNanos) {
+    loader.load(nowNanos);
+    if (undeclared || destinationState.holds().stop(Scope.ALL)) {
+      if (fence != null) {
+        fence.letLeaseEnd(nowNanos);
+      }
+      formerPrimaries.advance(false, nowNanos);
+      return;
+    }
+    boolean held = destinationState.holds().stop(Scope.EFFECTS);
+    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !held), nowNanos);
+    boolean fenced = fence == null || fence.isConfirmed();
+    if (fenced && destinationState.allowsCalls()) {
+      takeOver.ask(nowNanos);
+    }
+    if (held
+        || !fenced
+        || permits.isSlowed()
+        || (destinationState.address().isFailing() && !protocol.maySend(nowNanos))) {
+      ready.holdUp();
+    }
+    if ((ready.size() > 0 || dispatcher.isMarking()) && maySend(nowNanos)) {
+      dispatcher.dispatch(nowNanos);
+    }
+    // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
+    unfinished =
+        !fenced
+            || takeOver.size() > 0
+            || scheduler.hasBacklog()
+            || scheduler.storedCommands().needsSearch();
+  }
+
+  private boolean maySend(long nowNanos) {
+    return destinationState.allowsCalls()
+        && !destinationState.holds().stop(Scope.EFFECTS)
+        && acknowledgements.hasRoom()
+        && protocol.maySend(nowNanos)
+        && gate.allows(ready.oldCount() > 0);
+  }
+
+  boolean needsPromptTicks() {
+    return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.hasSpooled();
+  }
+
+  void tick(long nowNanos) {
+    drain.tick(drain.isRunning() && hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
+    permits.tick(ready.hasCommitted() || scheduler.hasBacklog(), nowNanos);
+    scheduler.tick(nowNanos);
+    dispatcher.readSpooled();
+    advance(nowNanos);
+    table.counts().moveTo(counters);
+  }
+
+  void stop() {
+    permits.close();
+    drain.stop();
+    dispatcher.stop();
+    table.counts().moveTo(counters);
+    table.memory().close();
+  }
+
+  /** Whether all that follows a call keeps up: handlers, commits, checkpoints and other calls. */
+  private boolean hasRoomToDrain(long nowNanos) {
+    long mostBytes = drain.partOf(memory.bytes() / PARTS_FOR_DRAIN);
+    return !memory.isTight()
+        // Full disks have stopped the commands already, and only the drain lets records expire.
+        && (!ports.shortOfRoom() || ports.diskRoom().isShort())
+        && !log.isCommitLate(nowNanos)
+        && acknowledgements.keepsUp()
+        && table.memory().activeBytes() < mostBytes
+        && fed.stream()
+            .allMatch(
+                next ->
+                    !next.ready.hasFresh()
+                        && !next.dispatcher.isScarce()
+                        && next.table.memory().activeBytes() < mostBytes);
+  }
+
+  /** How many inherited effects are being checked, or have outcomes that wait for their turn. */
+  private int inTakeOver() {
+    return unfinished ? takeOver.size() : 0;
+  }
+
+  boolean hasRecovered() {
+    return takeOver.hasRecovered();
+  }
+
+  /** Whether the primary could take an outcome here now. */
+  boolean hasOutcome() {
+    return acknowledgements.hasQueued() || (takeOver.hasRecovered() && acknowledgements.hasRoom());
+  }
+
+  /** Queues some of the outcomes that the take-over found, and returns whether there were any. */
+  boolean recover() {
+    int count = 0;
+    while (count < RECOVERED_AT_ONCE && acknowledgements.hasRoom() && takeOver.hasRecovered()) {
+      OpenEffect effect = takeOver.takeRecovered();
+      acknowledgements.acknowledge(effect, effect.answer());
+      count++;
+    }
+    if (count > 0) {
+      counters.add(Event.EFFECT_RECOVERED, count);
+      loader.load(ports.nanos());
+    }
+    return count > 0;
+  }
+
+  boolean finishCalls() {
+    if (destinationState.record().kind() != DestinationKind.AT_MOST_ONCE) {
+      return true;
+    }
+    dispatcher.holdBack();
+    // An answer that waits for its handler is not in the log yet, so it would be lost too.
+    return dispatcher.inFlight() == 0 && acknowledgements.isIdle();
+  }
+
+  void liftUnusedMarks() {
+    dispatcher.liftUnusedMarks();
   }
 }

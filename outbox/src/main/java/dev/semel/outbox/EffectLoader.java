@@ -53,7 +53,6 @@ final class EffectLoader {
   private final PrimaryPorts ports;
   private final Limits limits;
   private final DecisionLog log;
-  private final Sequences sequences;
 
   private final DestinationState destinationState;
   private final EffectTable table;
@@ -81,25 +80,44 @@ final class EffectLoader {
   private boolean reading;
 
   /** This view must not have emitted an effect for the destination yet. */
-  EffectLoader(QueueParts parts) {
-    ports = parts.ports;
-    limits = parts.limits;
-    log = parts.log;
-    sequences = parts.sequences;
-
-    destinationState = parts.destinationState;
-    table = parts.table;
-    reader = parts.reader;
-    inherited = parts.inherited;
-    ready = parts.ready;
-    trials = parts.trials;
-    progress = parts.progress;
-    refusals = parts.refusals;
-    acknowledgements = parts.acknowledgements;
-    scheduler = parts.scheduler;
-    takeOver = parts.takeOver;
-    marks = new InheritedMarks(parts);
-    this.kind = parts.declared.kind();
+  EffectLoader(
+      ViewParts view,
+      Sequences sequences,
+      boolean undeclared,
+      DestinationState destinationState,
+      EffectTable table,
+      EffectReader reader,
+      InheritedEffects inherited,
+      ReadyQueues ready,
+      BacklogTrials trials,
+      ProgressLog progress,
+      KeptRefusals refusals,
+      Acknowledgements acknowledgements,
+      Scheduler scheduler,
+      TakeOver takeOver) {
+    this.ports = view.ports();
+    this.limits = view.limits();
+    this.log = view.log();
+    this.destinationState = destinationState;
+    this.table = table;
+    this.reader = reader;
+    this.inherited = inherited;
+    this.ready = ready;
+    this.trials = trials;
+    this.progress = progress;
+    this.refusals = refusals;
+    this.acknowledgements = acknowledgements;
+    this.scheduler = scheduler;
+    this.takeOver = takeOver;
+    this.marks =
+        new InheritedMarks(
+            view.clock(),
+            destinationState.channel().destination(),
+            undeclared,
+            destinationState,
+            progress,
+            sequences::timesUncertain);
+    this.kind = destinationState.record().kind();
     this.inheritedOpen = sequences.open();
     this.stepDueNanos = ports.nanos();
     this.outcomesDueNanos = stepDueNanos;
@@ -328,8 +346,7 @@ final class EffectLoader {
     OpenEffect effect = add(stored, 0);
     (effect.isAnswered() ? scheduler.outcomes() : scheduler.stuck()).remove(stored.sequence());
     effect.addDoubt(Doubt.ofStored(kind, stored.row()));
-    effect.onFailedBefore(Scheduler.WHY_SPILLED);
-    effect.reloaded = true;
+    effect.onFailedBefore(Scheduler.WHY_SPILLED, /* inThisView= */ true);
     if (stored.row().progress() instanceof EffectProgress.Unknown) {
       scheduler.park(effect);
     } else {
@@ -347,15 +364,15 @@ final class EffectLoader {
         continue;
       }
       OpenEffect effect = add(stored, inherited.opOf(stored.sequence()));
-      progress.onInherited(effect.row);
+      progress.onInherited(effect.row());
       effect.addDoubt(Doubt.ofStored(kind, stored.row()));
       if (EffectProgress.dueMillisOf(stored.row().progress()) != 0) {
-        effect.onFailedBefore("its calls failed under an earlier primary");
+        effect.onFailedBefore("its calls failed under an earlier primary", /* inThisView= */ false);
       } else if (stored.row().progress() instanceof EffectProgress.Marked) {
-        effect.attempts = 1; // Its next call is a retry, whose failure shows no outage.
+        effect.onMarkedBefore();
       }
       marks.update(effect);
-      switch (effect.row.progress()) {
+      switch (effect.row().progress()) {
         case EffectProgress.Plain _ when kind == DestinationKind.FENCED -> toCheck.add(effect);
         case EffectProgress.Plain _ -> scheduler.queueInherited(effect);
         case EffectProgress.Marked _ when kind == DestinationKind.AT_MOST_ONCE ->
@@ -364,8 +381,8 @@ final class EffectLoader {
         case EffectProgress.Unknown _ -> scheduler.park(effect);
         case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
       }
-      if (!effect.row.progress().equals(stored.row().progress())) {
-        amendedOp = effect.op;
+      if (!effect.row().progress().equals(stored.row().progress())) {
+        amendedOp = effect.op();
       }
     }
     takeOver.add(toCheck);

@@ -15,23 +15,13 @@ import dev.semel.primary.state.GroupClock;
 import java.util.function.LongToIntFunction;
 
 /** Brings the logged progress of an inherited effect up to date as the effect is loaded. */
-final class InheritedMarks {
-  private final GroupClock clock;
-  private final Destination declared;
-  private final boolean undeclared;
-  private final DestinationState destinationState;
-  private final ProgressLog progress;
-  private final LongToIntFunction timesUncertain;
-
-  InheritedMarks(QueueParts parts) {
-    clock = parts.clock;
-    declared = parts.declared;
-    undeclared = parts.undeclared;
-    destinationState = parts.destinationState;
-    progress = parts.progress;
-    timesUncertain = parts.timesUncertain;
-  }
-
+record InheritedMarks(
+    GroupClock clock,
+    Destination declared,
+    boolean undeclared,
+    DestinationState destinationState,
+    ProgressLog progress,
+    LongToIntFunction timesUncertain) {
   void update(OpenEffect effect) {
     makeUnknownIfUncertain(effect);
     markIfRestored(effect);
@@ -43,7 +33,7 @@ final class InheritedMarks {
    * and an operator who has had it repeated since has looked at the service's records.
    */
   private void makeUnknownIfUncertain(OpenEffect effect) {
-    EffectRow row = effect.row;
+    EffectRow row = effect.row();
     boolean wouldBeSent =
         row.progress() instanceof EffectProgress.Plain
             || row.progress() instanceof EffectProgress.Marked;
@@ -62,8 +52,8 @@ final class InheritedMarks {
    */
   private boolean wasRepeatedSinceTheRestore(OpenEffect effect) {
     return declared.kind() == DestinationKind.FENCED
-        ? effect.row.isRepeatedSince(timesUncertain.applyAsInt(effect.sequence))
-        : effect.row.repeats() > 0 && !destinationState.record().restore().isPending();
+        ? effect.row().isRepeatedSince(timesUncertain.applyAsInt(effect.sequence))
+        : effect.row().repeats() > 0 && !destinationState.record().restore().isPending();
   }
 
   /**
@@ -72,7 +62,7 @@ final class InheritedMarks {
    * present ones.
    */
   private void updateKey(OpenEffect effect) {
-    if (!undeclared && effect.row.progress() instanceof EffectProgress.Marked mark) {
+    if (!undeclared && effect.row().progress() instanceof EffectProgress.Marked mark) {
       EffectProgress next =
           mark.withKey(
               destinationState.bind(mark.address()),
@@ -92,13 +82,13 @@ final class InheritedMarks {
     if (declared.kind() == DestinationKind.FENCED || effect.sequence > restore.through()) {
       return;
     }
-    if (effect.row.progress() instanceof EffectProgress.Plain) {
-      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
+    if (effect.row().progress() instanceof EffectProgress.Plain) {
+      long emittedMillis = Nonce.wallMillis(effect.row().nonce());
       progress.amend(
           effect, new EffectProgress.Marked(emittedMillis, clock.millis(), restore.origin()));
-    } else if (effect.row.progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
+    } else if (effect.row().progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
       progress.amend(effect, mark.reopened());
-    } else if (effect.row.progress() instanceof EffectProgress.Marked mark
+    } else if (effect.row().progress() instanceof EffectProgress.Marked mark
         && mark.address().isEmpty()) {
       progress.amend(effect, mark.withKey(restore.origin(), mark.keyLifetimeMillis()));
     }

@@ -1,5 +1,7 @@
 package dev.semel.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
@@ -7,50 +9,88 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupRequest;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out an operator's decisions on one destination queue. The caller has checked that each
- * decision names the state that it finds.
+ * Carries out an operator's decisions on one destination queue. A change that could repeat or lose
+ * an action applies only to the state that the operator names.
  */
 public final class OperatorControls {
   /** Stands for the answer of an effect that an operator has closed. */
   private static final ServiceAnswer DISCARDED = new ServiceAnswer(true, 0, new byte[0]);
 
+  /** What has become of a request to change an effect. */
+  public sealed interface Ruling {
+    record NotOpen() implements Ruling {}
+
+    record Objected(EffectReport seen, String why) implements Ruling {}
+
+    record Made(EffectReport before, EffectReport after) implements Ruling {}
+  }
+
+  private final RestoreDoubts doubts;
   private final DestinationState destinationState;
+  private final EffectTable table;
   private final ReadyQueues ready;
   private final ProgressLog progress;
+  private final KeptRefusals refusals;
   private final Acknowledgements acknowledgements;
   private final Scheduler scheduler;
   private final @Nullable FencedProtocol fence;
   private final Dispatcher dispatcher;
   private final TakeOver takeOver;
-  private final RestoreDoubts doubts;
+  private final QueueStatus status;
+  private final EffectReports reports;
   private final LongToIntFunction timesUncertain;
 
-  OperatorControls(QueueParts parts) {
-    destinationState = parts.destinationState;
-    ready = parts.ready;
-    progress = parts.progress;
-    acknowledgements = parts.acknowledgements;
-    scheduler = parts.scheduler;
-    fence = parts.fence;
-    dispatcher = parts.dispatcher;
-    takeOver = parts.takeOver;
-    doubts = parts.doubts;
-    timesUncertain = parts.timesUncertain;
+  OperatorControls(
+      ViewParts view,
+      DestinationState destinationState,
+      EffectTable table,
+      ReadyQueues ready,
+      ProgressLog progress,
+      KeptRefusals refusals,
+      Acknowledgements acknowledgements,
+      Scheduler scheduler,
+      @Nullable FencedProtocol fence,
+      Dispatcher dispatcher,
+      TakeOver takeOver,
+      QueueStatus status,
+      EffectReports reports,
+      LongToIntFunction timesUncertain) {
+    this.doubts = view.doubts();
+    this.destinationState = destinationState;
+    this.table = table;
+    this.ready = ready;
+    this.progress = progress;
+    this.refusals = refusals;
+    this.acknowledgements = acknowledgements;
+    this.scheduler = scheduler;
+    this.fence = fence;
+    this.dispatcher = dispatcher;
+    this.takeOver = takeOver;
+    this.status = status;
+    this.reports = reports;
+    this.timesUncertain = timesUncertain;
   }
 
   void changeHolds(DestinationRecord next) {
@@ -71,8 +111,121 @@ public final class OperatorControls {
     }
   }
 
+  /**
+   * Changes an effect that has been fetched. It may pass the effect to {@code runOutcome}, for its
+   * handler, or else to {@code close}.
+   */
+  public Ruling change(
+      GroupRequest.EffectChange change,
+      Consumer<OpenEffect> runOutcome,
+      Consumer<OpenEffect> close) {
+    long sequence = change.id().sequence();
+    OpenEffect effect = table.get(sequence);
+    EffectRow refusal = refusals.get(sequence);
+    if (effect == null && refusal == null) {
+      return new Ruling.NotOpen();
+    }
+    EffectReport before =
+        effect == null
+            ? reports.describeRefusal(sequence, requireNonNull(refusal), State.REFUSED)
+            : reports.describe(effect, status.whyWaiting());
+    String objection = objection(change, before, effect);
+    if (objection != null) {
+      return new Ruling.Objected(before, objection);
+    } else if (effect == null) {
+      refusals.discard(sequence);
+      return new Ruling.Made(
+          before, reports.describeRefusal(sequence, requireNonNull(refusal), State.CLOSED));
+    }
+    apply(change, effect, runOutcome, close);
+    return new Ruling.Made(
+        before,
+        reports.describe(effect, status.whyWaiting()).withMayHaveActed(before.mayHaveActed()));
+  }
+
+  /** Why the change must not be made, or null. {@code effect} is null for a kept refusal. */
+  private @Nullable String objection(
+      GroupRequest.EffectChange change, EffectReport seen, @Nullable OpenEffect effect) {
+    State state = seen.state();
+    boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
+    if (change instanceof GroupRequest.DiscardEffect discard) {
+      if (!answered) {
+        return "only a pending outcome or a refusal can be discarded; resolve it instead";
+      }
+      return state != discard.expected()
+          ? "it was expected to be " + discard.expected().label()
+          : effect != null && effect.stage() == Stage.HANDLING
+              ? "its handler is about to run; try again"
+              : null;
+    } else if (effect == null || (answered && !(change instanceof GroupRequest.RetryEffect))) {
+      return "it has its answer, and can only be discarded";
+    }
+    return switch (change) {
+      // A later primary would take the repeated effect for one of the copy that has no mark yet.
+      case GroupRequest.RepeatEffect _ when isMarkingRestored() ->
+          "the effects of the restored copy are still being read; try again";
+      case GroupRequest.RepeatEffect _ when ChosenKeys.isTaken(effect.row()) ->
+          "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
+      case GroupRequest.RepeatEffect repeat ->
+          effect.stage() == Stage.PARKED
+              ? reports.unseenCall(effect, repeat.repeats())
+              : "only an unknown effect can be repeated";
+      case GroupRequest.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
+      case GroupRequest.RetryEffect _, GroupRequest.DiscardEffect _ ->
+          effect.stage() == Stage.PARKED
+              ? "sending it again could repeat the action, so it must be resolved or repeated"
+              : null;
+    };
+  }
+
+  private @Nullable String objectionToResolving(
+      GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
+    State expected = resolve.expected();
+    if (state == State.IN_FLIGHT && effect.stage() != Stage.PARKED) {
+      return "try again when its call has ended, and pause the destination if it never rests";
+    } else if (state == State.IN_FLIGHT) {
+      return reports.unseenCall(effect, resolve.repeats());
+    } else if (expected != null && expected != state) {
+      return "it was expected to be " + expected.label();
+    } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {
+      return "to resolve it so, name the state that you expect";
+    }
+    return reports.unseenCall(effect, resolve.repeats());
+  }
+
+  /**
+   * Whether the effect is as a request that names no state implies. A refusal implies that every
+   * attempt was turned away. A rejection that is no proof must not have come since the operator
+   * looked, because the operator may then believe that nothing was done.
+   */
+  private static boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
+    return succeeded
+        ? state == State.UNKNOWN
+        : effect.doubt() == Doubt.NONE
+            || (effect.doubt() == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone());
+  }
+
+  private void apply(
+      GroupRequest.EffectChange change,
+      OpenEffect effect,
+      Consumer<OpenEffect> runOutcome,
+      Consumer<OpenEffect> close) {
+    switch (change) {
+      case GroupRequest.RetryEffect _ -> retryNow(effect);
+      case GroupRequest.RepeatEffect repeat -> repeat(effect, repeat.andFollowOns());
+      case GroupRequest.ResolveEffect resolve when effect.row().intent().hasHandler() -> {
+        resolve(effect, resolve.answer().bounded());
+        runOutcome.accept(effect);
+      }
+      case GroupRequest.ResolveEffect _, GroupRequest.DiscardEffect _ -> {
+        discard(effect);
+        close.accept(effect);
+      }
+    }
+  }
+
   /** Ends the back-off of a call or of a handler, and any wait that the service has asked for. */
-  public void retryNow(OpenEffect effect) {
+  private void retryNow(OpenEffect effect) {
     destinationState.endControlWaits();
     progress.endWait(effect);
     if (effect.stage() == Stage.BACKING_OFF) {
@@ -84,16 +237,14 @@ public final class OperatorControls {
   /**
    * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
    */
-  public void repeat(OpenEffect effect, boolean andFollowOns) {
+  private void repeat(OpenEffect effect, boolean andFollowOns) {
     scheduler.release(effect);
     int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
     // That the service lacks it does not show that a lost history had no outcome of it: an operator
     // may have given it up there, or a third party may have refused it and kept no record.
-    EffectRow repeated = (andFollowOns ? doubts.cleared(effect.row) : effect.row).repeated();
+    EffectRow repeated = (andFollowOns ? doubts.cleared(effect.row()) : effect.row()).repeated();
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
-    effect.doubt = Doubt.NONE;
-    effect.firstRefusalMillis = 0;
-    effect.repeatedInThisView = true;
+    effect.onRepeated();
     if (restores > 0) {
       takeOver.add(List.of(effect)); // A call could be answered with another action's outcome.
     } else {
@@ -102,12 +253,12 @@ public final class OperatorControls {
   }
 
   /** Ends a waiting effect without running its handler. The caller must then close it. */
-  public void discard(OpenEffect effect) {
+  private void discard(OpenEffect effect) {
     withdraw(effect, DISCARDED);
   }
 
   /** Logs an operator's answer for a waiting effect. The caller must then run its handler. */
-  public void resolve(OpenEffect effect, ServiceAnswer answer) {
+  private void resolve(OpenEffect effect, ServiceAnswer answer) {
     withdraw(effect, answer);
     // The answer is logged first, so that it commits even if the handler has to wait for the disk.
     progress.amend(effect, new EffectProgress.Answered(answer));
@@ -125,5 +276,10 @@ public final class OperatorControls {
       fence.onGivenUp(effect.sequence);
     }
     acknowledgements.begin(effect, answer);
+  }
+
+  /** Whether third-party effects of a restored copy have yet to be marked as in doubt. */
+  private boolean isMarkingRestored() {
+    return fence == null && destinationState.record().restore().isPending();
   }
 }

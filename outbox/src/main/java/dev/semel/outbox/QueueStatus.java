@@ -3,19 +3,35 @@ package dev.semel.outbox;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold.Scope;
 import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;
+import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.schedule.EffectReader;
+import dev.semel.outbox.schedule.EffectReader.Scanned;
+import dev.semel.outbox.schedule.EffectReader.Selection;
+import dev.semel.outbox.schedule.InheritedEffects;
 import dev.semel.outbox.schedule.Scheduler;
-import dev.semel.outbox.send.CallProtocol;
+import dev.semel.outbox.schedule.SpilledEffects;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.state.GroupClock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What operators are told about one destination queue. It changes nothing. */
@@ -24,47 +40,107 @@ public final class QueueStatus {
   private final GroupClock clock;
   private final boolean undeclared;
   private final Sequences sequences;
-  private final long inheritedThrough;
   private final DestinationState destinationState;
+  private final EffectTable table;
+  private final EffectReader reader;
+  private final InheritedEffects inherited;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
   private final Scheduler scheduler;
   private final @Nullable FencedProtocol fence;
-  private final CallProtocol protocol;
   private final Dispatcher dispatcher;
+  private final EffectReports reports;
 
-  QueueStatus(QueueParts parts) {
-    ports = parts.ports;
-    clock = parts.clock;
-    undeclared = parts.undeclared;
-    sequences = parts.sequences;
-    inheritedThrough = parts.inheritedThrough;
-    destinationState = parts.destinationState;
-    progress = parts.progress;
-    refusals = parts.refusals;
-    scheduler = parts.scheduler;
-    fence = parts.fence;
-    protocol = parts.protocol;
-    dispatcher = parts.dispatcher;
+  QueueStatus(
+      ViewParts view,
+      boolean undeclared,
+      Sequences sequences,
+      DestinationState destinationState,
+      EffectTable table,
+      EffectReader reader,
+      InheritedEffects inherited,
+      ProgressLog progress,
+      KeptRefusals refusals,
+      Scheduler scheduler,
+      @Nullable FencedProtocol fence,
+      Dispatcher dispatcher,
+      EffectReports reports) {
+    this.ports = view.ports();
+    this.clock = view.clock();
+    this.undeclared = undeclared;
+    this.sequences = sequences;
+    this.destinationState = destinationState;
+    this.table = table;
+    this.reader = reader;
+    this.inherited = inherited;
+    this.progress = progress;
+    this.refusals = refusals;
+    this.scheduler = scheduler;
+    this.fence = fence;
+    this.dispatcher = dispatcher;
+    this.reports = reports;
   }
 
-  /** Whether an earlier primary may still be making a call for this effect. */
-  public boolean mayHaveEarlierCall(OpenEffect effect) {
-    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
+  /**
+   * Looks at memory now, and returns the background task that adds what is only in the store. The
+   * first {@code limit} effects above a sequence are among its results.
+   */
+  public Supplier<List<EffectReport>> search(long above, boolean stuckOnly, int limit) {
+    boolean all = !stuckOnly || undeclared;
+    String why = whyWaiting();
+    List<EffectReport> found = new ArrayList<>();
+    table
+        .effects()
+        .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
+        .limit(limit)
+        .forEach(effect -> found.add(reports.describe(effect, why)));
+    LongList storedRefusals = new LongArrayList();
+    for (long sequence : refusals.above(above, limit)) {
+      EffectRow row = refusals.get(sequence);
+      if (row == null) {
+        storedRefusals.add(sequence);
+      } else {
+        found.add(reports.describeRefusal(sequence, row, State.REFUSED));
+      }
+    }
+    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
+    reads.add(reports.describing(summaries(storedRefusals.toLongArray()), true, State.REFUSED, ""));
+    for (SpilledEffects spilled : List.of(scheduler.stuck(), scheduler.outcomes())) {
+      Supplier<List<StoredEffect>> stuck = summaries(spilled.above(above, limit));
+      reads.add(reports.describing(stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
+    }
+    if (all) {
+      reads.add(
+          reports.describing(
+              summaries(scheduler.unsent().above(above, limit)), false, State.WAITING, why));
+    }
+    if (all || !inherited.isSurveyed()) {
+      Selection selection =
+          (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
+      Supplier<Scanned> scan = inherited.above(above, limit, Long.MAX_VALUE, selection);
+      reads.add(reports.describing(() -> scan.get().effects(), true, State.WAITING, why));
+    }
+    return () -> {
+      reads.forEach(read -> found.addAll(read.get()));
+      return found;
+    };
   }
 
-  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
-  public long earlierCallsThrough() {
-    return protocol.haveEarlierCallsEnded(ports.nanos()) ? 0 : inheritedThrough;
+  private Supplier<List<StoredEffect>> summaries(long[] sequences) {
+    return reader.get(sequences, Long.MAX_VALUE, Selection.SUMMARY);
   }
 
-  /** Whether third-party effects of a restored copy have yet to be marked as in doubt. */
-  public boolean isMarkingRestored() {
-    return fence == null && destinationState.record().restore().isPending();
+  private static boolean isStuck(EffectRow row) {
+    return row.progress() instanceof EffectProgress.Unknown
+        || row.progress() instanceof EffectProgress.Answered;
+  }
+
+  private static boolean isStuck(OpenEffect effect) {
+    return effect.stage() == Stage.PARKED || effect.isAnswered() || !effect.detail().isEmpty();
   }
 
   /** Why its effects that wait for a call are not being sent. */
-  public String whyWaiting() {
+  String whyWaiting() {
     DestinationRecord record = destinationState.record();
     if (undeclared) {
       return "this node declares no destination of this name and kind";

@@ -13,7 +13,6 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.Lineage;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
-import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.nio.ByteBuffer;
@@ -133,11 +132,8 @@ final class ActionKeys {
     }
   }
 
-  void onEmitted(OpenEffect effect) {
-    if (live != null && effect.hasHandler) {
-      effect.chain = live;
-      live.onEmitted();
-    }
+  @Nullable LiveChain chain() {
+    return live;
   }
 
   /**

@@ -148,7 +148,7 @@ final class Commands {
       IdempotencyRecord stored =
           idempotencyRecord == null
               ? null
-              : IdempotencyRecord.decode(idempotencyRecord, outbox::effectId);
+              : IdempotencyRecord.decode(idempotencyRecord, outbox.destinations()::effectId);
       if (stored != null && !clock.hasExpired(stored.answerBucket())) {
         repeat(stored);
         return;
@@ -296,7 +296,7 @@ final class Commands {
     }
     for (String destination : declared.destinations()) {
       DestinationQueue queue = outbox.queue(destination);
-      if (queue != null && queue.refusals.isFull()) {
+      if (queue != null && queue.isFullOfRefusals()) {
         return "this group keeps too many refusals of "
             + destination
             + " that no operator has discarded";

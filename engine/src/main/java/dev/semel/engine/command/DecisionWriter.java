@@ -88,9 +88,10 @@ record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
           new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)
               .withFields(fields.get(effects.size()));
       effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
-      effects.getLast().rowHashes = rowHashes;
-      keys.onEmitted(effects.getLast());
-      outbox.watermark().onEmitted(effects.getLast().row);
+      if (effect.intent().hasHandler()) {
+        effects.getLast().prepareHandler(rowHashes, keys.chain());
+      }
+      outbox.watermark().onEmitted(effects.getLast().row());
     }
     return effects;
   }

@@ -171,14 +171,14 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (parent != null
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.hasEffects()) {
-      Lineage chain = primary.chainOf(parent.row);
+      Lineage chain = primary.chainOf(parent.row());
       keys =
           new ActionKeys(
               primary.pending,
               primary.outbox,
               appKey,
               chain,
-              parent.chain,
+              parent.chain(),
               true,
               decision.effects());
     }
@@ -264,13 +264,13 @@ final class HandlerRun extends WriteSet<RowRef> {
   protected void admit(String destination, @Nullable String chosenKey) {
     boolean choosesKey = chosenKey != null;
     DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(destination));
-    if (choosesKey && queue.destinationState.record().kind() != DestinationKind.IDEMPOTENCY_KEY) {
+    if (choosesKey && queue.kind() != DestinationKind.IDEMPOTENCY_KEY) {
       throw new MalformedInput(
           "an effect for "
               + destination
               + " has an idempotency key, and only a destination of the kind idempotency-key takes one");
     }
-    int keyLength = queue.destinationState.channel().destination().keyLength();
+    int keyLength = queue.declared().keyLength();
     if (chosenKey != null && chosenKey.length() > keyLength) {
       throw new MalformedInput(
           "an effect's idempotency key has %s characters, and the key-length of %s is %s"

@@ -1,7 +1,5 @@
 package dev.semel.engine.command;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
@@ -94,23 +92,23 @@ final class Outcomes {
         });
     long sum = 0;
     for (OpenEffect effect : effects) {
-      sum += effect.row.commandId() + effect.rowHashes.length;
+      sum += effect.row().commandId() + effect.rowHashes().length;
     }
     for (OpenEffect effect : effects) {
-      sum += effect.row.appKey().prefix().length + effect.row.intent().context().length();
+      sum += effect.row().appKey().prefix().length + effect.row().intent().context().length();
     }
     for (OpenEffect effect : effects) {
-      sum += effect.row.appKey().key().length() + pending.touch(effect.rowHashes, false);
+      sum += effect.row().appKey().key().length() + pending.touch(effect.rowHashes(), false);
     }
     for (OpenEffect effect : effects) {
-      sum += pending.touch(effect.rowHashes, true);
+      sum += pending.touch(effect.rowHashes(), true);
     }
     readAheadSum = sum;
   }
 
   private void run(OpenEffect effect, Restarts restarts) {
-    EffectRow row = effect.row;
-    ServiceAnswer answer = requireNonNull(effect.answer);
+    EffectRow row = effect.row();
+    ServiceAnswer answer = effect.answer();
     Handlers app = apps.get(row.appKey().app());
     Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
     if (handler == null) {
@@ -137,8 +135,8 @@ final class Outcomes {
       case HandlerRun.Returned(var decision) -> {
         List<OpenEffect> next =
             writer.write(row.appKey(), decision, row.commandId(), run.keys(), followOns);
-        if (effect.chain != null) {
-          effect.chain.onHandled();
+        if (effect.chain() != null) {
+          effect.chain().onHandled();
         }
         DestinationQueue queue = outbox.queueOf(effect);
         if (queue.isDraining()) {
@@ -154,7 +152,7 @@ final class Outcomes {
     if (log.hasRoom() && turn.isUnderWay()) {
       run(effect, restarts);
     } else {
-      outbox.queueOf(effect).acknowledgements.queue(effect);
+      outbox.putBack(effect);
     }
   }
 
@@ -166,7 +164,7 @@ final class Outcomes {
   }
 
   private void fail(OpenEffect effect, Throwable cause) {
-    EffectRow row = effect.row;
+    EffectRow row = effect.row();
     String handler = row.intent().handler();
     failures.failed(row.appKey().app(), handler, cause);
     outbox.queueOf(effect).postpone(effect, "the outcome handler " + handler + " failed: " + cause);

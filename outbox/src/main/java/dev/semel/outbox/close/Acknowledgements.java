@@ -1,13 +1,10 @@
 package dev.semel.outbox.close;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Urgency;
@@ -114,20 +111,20 @@ public final class Acknowledgements {
 
   /** Queues an answer that is in the log already for another run of its handler. */
   public void retry(OpenEffect effect, ServiceAnswer answer) {
-    effect.retriesHandler = true;
-    acknowledge(effect, answer);
+    effect.handle(answer, /* again= */ true);
+    countHandling(effect, 1);
+    queue(effect);
   }
 
   /** Moves an effect to the handling stage. The caller must then close or postpone it. */
   public void begin(OpenEffect effect, ServiceAnswer answer) {
-    effect.moveTo(Stage.HANDLING);
-    effect.answer = answer;
+    effect.handle(answer, /* again= */ false);
     countHandling(effect, 1);
   }
 
   /** Lets the primary take an effect that is in the handling stage. */
   public void queue(OpenEffect effect) {
-    (effect.retriesHandler ? retries : answered).add(effect);
+    (effect.retriesHandler() ? retries : answered).add(effect);
     log.requestWork(hasRoom() ? Urgency.LAZY : Urgency.PROMPT);
   }
 
@@ -157,9 +154,9 @@ public final class Acknowledgements {
    * refused effect with no handler keeps its row, for an operator.
    */
   public boolean close(OpenEffect effect) {
-    ServiceAnswer answer = requireNonNull(effect.answer);
+    ServiceAnswer answer = effect.answer();
     countHandling(effect, -1);
-    effect.moveTo(Stage.CLOSED);
+    effect.close();
     table.counts().closed++;
     if (answer.succeeded() || effect.hasHandler) {
       if (effect.hasHandler && logsAnswers && !effect.isAnswered()) {
@@ -171,7 +168,7 @@ public final class Acknowledgements {
     } else {
       refusals.keep(effect, answer.status());
     }
-    progress.onClosed(effect.row);
+    progress.onClosed(effect.row());
     return table.remove(effect);
   }
 
@@ -179,21 +176,20 @@ public final class Acknowledgements {
   public void postpone(OpenEffect effect) {
     countHandling(effect, -1);
     if (!effect.isAnswered()) {
-      progress.amend(effect, new EffectProgress.Answered(requireNonNull(effect.answer)));
+      progress.amend(effect, new EffectProgress.Answered(effect.answer()));
       table.recount(effect);
-      effect.attempts = 0;
     }
   }
 
   /** Counts an effect and its answer in, with 1, or out, with -1. */
   private void countHandling(OpenEffect effect, int sign) {
-    long answerBytes = requireNonNull(effect.answer).body().length;
-    if (effect.retriesHandler) {
-      retryBytes += sign * (answerBytes + effect.bytes);
+    long answerBytes = effect.answer().body().length;
+    if (effect.retriesHandler()) {
+      retryBytes += sign * (answerBytes + effect.bytes());
     } else {
       handling += sign;
     }
     table.memory().addAnswer(sign * answerBytes);
-    table.memory().addActive((long) sign * effect.bytes);
+    table.memory().addActive((long) sign * effect.bytes());
   }
 }

@@ -90,7 +90,7 @@ public final class KeptRefusals {
 
   /** Logs an entry that marks the effect as refused, and keeps its row. */
   void keep(OpenEffect effect, int status) {
-    EffectRow row = effect.row.refused(status);
+    EffectRow row = effect.row().refused(status);
     log.entry().amend(destinationState.channel().number(), effect.sequence, row);
     counters.count(Event.UNHANDLED_REFUSAL);
     String destination = destinationState.record().name();

@@ -71,9 +71,7 @@ public final class EffectTable {
 
   /** Counts an effect at its present size, which grows when its row gets an answer. */
   public void recount(OpenEffect effect) {
-    int bytes = OpenEffect.bytesOf(effect.row);
-    memory.add((long) bytes - effect.bytes);
-    effect.bytes = bytes;
+    memory.add(effect.remeasure());
   }
 
   /** Returns whether a client may wait for the command that this has ended. */
@@ -86,7 +84,7 @@ public final class EffectTable {
     if (page.used == 0) {
       pages.remove(effect.sequence / PAGE_SIZE);
     }
-    memory.add(-effect.bytes);
+    memory.add(-effect.bytes());
     return commands.remove(effect.commandId);
   }
 

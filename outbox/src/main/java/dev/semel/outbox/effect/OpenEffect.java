@@ -1,5 +1,7 @@
 package dev.semel.outbox.effect;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.base.Invariant;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
@@ -11,8 +13,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open effect in memory. Exactly one part of its destination queue holds it at a time, and its
- * {@link Stage} says which.
+ * An open effect in memory, and the only owner of its state. Exactly one part of its destination
+ * queue holds it at a time, and its {@link Stage} says which. The parts tell it what has happened,
+ * and it halts the node if that cannot happen in its stage.
  */
 public final class OpenEffect {
   /** Where the effect is on its way from emission to closing. */
@@ -93,7 +96,6 @@ public final class OpenEffect {
 
   private final DestinationState destinationState;
   public final long sequence;
-  public EffectRow row;
 
   // These parts of the row never change. It is out of the cache when a call or a scan needs them.
   public final long commandId;
@@ -102,58 +104,26 @@ public final class OpenEffect {
   public final String path;
   public final byte[] body;
 
-  /** The hashes of rows that its handler is likely to read. They are only a hint. */
-  public int[] rowHashes = NO_HASHES;
-
-  /** Null unless it has a handler, and has been in memory since its command ran. */
-  public @Nullable LiveChain chain;
-
-  /** The op of the entry that last changed the row. The effect is not sent until that commits. */
-  public long op;
-
-  /** The size at which its table has counted it. */
-  public int bytes;
-
+  private EffectRow row;
+  private long op;
+  private int bytes;
   private Stage stage = Stage.NEW;
-  public int attempts;
-  public long dueNanos;
-
-  /** Whether it was emitted in this view, and its only call, if any, began by {@link #dueNanos}. */
-  public boolean recent;
-
-  /** Whether it has never waited for its key's turn, as those of a key that fails soon do. */
-  public boolean passing;
-
-  /** Whether it was read back from the store for a retry, and has had no call since. */
-  public boolean reloaded;
-
-  /** Whether it has been queued for its handler as a pending outcome, and not as a new answer. */
-  public boolean retriesHandler;
-
-  /** What its handler is to be given, once its call or a take-over has found that. */
-  public @Nullable ServiceAnswer answer;
-
-  /** When its last call was made, or written to a third party, which the sender's thread notes. */
-  public volatile long calledNanos;
-
-  /** Whether an operator has had it sent again since this primary loaded it. */
-  public boolean repeatedInThisView;
-
-  public String detail = "";
-
-  public Doubt doubt = Doubt.NONE;
-
-  /**
-   * Whether an operator may have seen that it had not acted. That can be ruled out only while it
-   * has been in this primary's memory since it was emitted.
-   */
-  public boolean mayHaveBeenSeenUndone = true;
-
-  /** The memory that its call in flight holds for the answer. */
-  public int reservedBytes;
-
-  /** The group time of the first refusal that followed an attempt in doubt, or 0. */
-  public long firstRefusalMillis;
+  private int attempts;
+  private long dueNanos;
+  private boolean recent;
+  private boolean passing;
+  private boolean reloaded;
+  private boolean retriesHandler;
+  private @Nullable ServiceAnswer answer;
+  private volatile long calledNanos;
+  private boolean repeatedInThisView;
+  private String detail = "";
+  private Doubt doubt = Doubt.NONE;
+  private boolean mayHaveBeenSeenUndone = true;
+  private int reservedBytes;
+  private long firstRefusalMillis;
+  private int[] rowHashes = NO_HASHES;
+  private @Nullable LiveChain chain;
 
   public OpenEffect(DestinationState destinationState, long sequence, EffectRow row, long op) {
     this.destinationState = destinationState;
@@ -172,24 +142,257 @@ public final class OpenEffect {
 
   /** Notes that this view has just emitted it. */
   public void onEmitted(long nowNanos) {
+    expect(Stage.NEW);
     recent = true;
     passing = true;
     mayHaveBeenSeenUndone = false;
     dueNanos = nowNanos + RECENT_NANOS;
   }
 
-  public boolean isRecent(long nowNanos) {
-    return recent && attempts == 0 && nowNanos - dueNanos < 0;
+  /** Notes what its handler will need: the rows that it is likely to read, and its chain. */
+  public void prepareHandler(int[] likelyRowHashes, @Nullable LiveChain liveChain) {
+    rowHashes = likelyRowHashes;
+    chain = liveChain;
+    if (liveChain != null) {
+      liveChain.onEmitted();
+    }
+  }
+
+  /** Notes that it failed before it was loaded, so its next call is no first attempt. */
+  public void onFailedBefore(String why, boolean inThisView) {
+    expect(Stage.NEW);
+    attempts = ATTEMPTS_WHEN_STUCK;
+    detail = why;
+    reloaded = inThisView;
+  }
+
+  /** Notes that an earlier primary may have called, so that a failure shows no outage. */
+  public void onMarkedBefore() {
+    expect(Stage.NEW);
+    attempts = 1;
+  }
+
+  public void queue() {
+    moveTo(Stage.QUEUED);
+  }
+
+  /** Notes that it has had to wait for its key's turn. */
+  public void onKeyTurn() {
+    expect(Stage.QUEUED);
+    passing = false;
+  }
+
+  public void check() {
+    moveTo(Stage.CHECKING);
+  }
+
+  public void recover(ServiceAnswer found) {
+    moveTo(Stage.RECOVERED);
+    answer = found;
+  }
+
+  public void awaitMark() {
+    moveTo(Stage.MARKING);
+  }
+
+  /** Counts an attempt, whose call holds {@code answerBytes} of memory for the answer. */
+  public void startCall(int answerBytes, long nowNanos) {
+    moveTo(Stage.IN_FLIGHT);
+    reloaded = false;
+    recent = isRecent(nowNanos);
+    attempts++;
+    reservedBytes = answerBytes;
+  }
+
+  /** Notes that its call is made, or written to a third party. Any thread may call this. */
+  public void onCalled(long nowNanos) {
+    calledNanos = nowNanos;
+  }
+
+  /**
+   * The receiver has reserved it. The next call is the second half of the same attempt, and waits
+   * for {@code countOp}.
+   */
+  public void onReserved(long countOp) {
+    expect(Stage.IN_FLIGHT);
+    op = Math.max(op, countOp);
+    attempts--;
+  }
+
+  /** Notes a refusal that followed an attempt in doubt, at this group time. */
+  public void onDoubtfulRefusal(long clockMillis) {
+    expect(Stage.IN_FLIGHT);
+    firstRefusalMillis = firstRefusalMillis == 0 ? clockMillis : firstRefusalMillis;
+  }
+
+  public void backOff(long untilNanos) {
+    moveTo(Stage.BACKING_OFF);
+    dueNanos = untilNanos;
+  }
+
+  public void park(long untilNanos) {
+    moveTo(Stage.PARKED);
+    dueNanos = untilNanos;
+  }
+
+  /** Leaves it backing off or parked for longer. */
+  public void waitOn(long untilNanos) {
+    Invariant.check(stage.isSetAside(), "only an effect that is set aside waits on");
+    dueNanos = untilNanos;
+  }
+
+  /** Takes the answer for its handler. {@code again} is whether that is a pending outcome. */
+  public void handle(ServiceAnswer given, boolean again) {
+    moveTo(Stage.HANDLING);
+    answer = given;
+    retriesHandler |= again;
+  }
+
+  public void onHandlerFailed(String why) {
+    expect(Stage.HANDLING);
+    attempts++;
+    detail = why;
+  }
+
+  public void close() {
+    moveTo(Stage.CLOSED);
+  }
+
+  /** An operator says that it has not acted, or may act again. Nothing else lowers its doubt. */
+  public void onRepeated() {
+    expect(Stage.PARKED);
+    doubt = Doubt.NONE;
+    firstRefusalMillis = 0;
+    repeatedInThisView = true;
+  }
+
+  /** Notes that an operator has been shown that it has not acted. */
+  public void onSeenUndone() {
+    mayHaveBeenSeenUndone = true;
+  }
+
+  /** Sets the reason that operators see for its wait. */
+  public void explain(String why) {
+    detail = why;
+  }
+
+  /** Takes the row that the {@link ProgressLog} has logged. */
+  void amend(EffectRow next, long nextOp) {
+    Invariant.check(stage != Stage.CLOSED, "a closed effect has no row");
+    Invariant.check(
+        !isAnswered() || next.progress() instanceof EffectProgress.Answered,
+        "a logged answer is never taken back");
+    attempts = !isAnswered() && next.progress() instanceof EffectProgress.Answered ? 0 : attempts;
+    row = next;
+    op = nextOp;
+  }
+
+  /** Measures it again, and returns how much it has grown. */
+  int remeasure() {
+    int before = bytes;
+    bytes = bytesOf(row);
+    return bytes - before;
+  }
+
+  public EffectRow row() {
+    return row;
+  }
+
+  /** The op of the entry that last changed the row. The effect is not sent until that commits. */
+  public long op() {
+    return op;
+  }
+
+  /** The size at which its table has counted it. */
+  public int bytes() {
+    return bytes;
+  }
+
+  /** Those of its call, or of its handler once its answer is logged. */
+  public int attempts() {
+    return attempts;
   }
 
   public boolean keepsFailing() {
     return attempts >= ATTEMPTS_WHEN_STUCK;
   }
 
-  /** Notes that it failed before it was loaded, so its next call is no first attempt. */
-  public void onFailedBefore(String why) {
-    attempts = ATTEMPTS_WHEN_STUCK;
-    detail = why;
+  public long dueNanos() {
+    return dueNanos;
+  }
+
+  public boolean isRecent(long nowNanos) {
+    return recent && attempts == 0 && nowNanos - dueNanos < 0;
+  }
+
+  /** Whether its only call began soon after this view emitted it. */
+  public boolean wasCalledPromptly() {
+    return recent;
+  }
+
+  /** False once it has queued by key. Its failure then does not count as live traffic. */
+  public boolean isPassing() {
+    return passing;
+  }
+
+  /** Whether it was read back from the store for a retry, and has had no call since. */
+  public boolean isReloaded() {
+    return reloaded;
+  }
+
+  /** Whether it has been queued for its handler as a pending outcome, and not as a new answer. */
+  public boolean retriesHandler() {
+    return retriesHandler;
+  }
+
+  /** What its handler is to be given. Its call or a take-over must have found that. */
+  public ServiceAnswer answer() {
+    return requireNonNull(answer);
+  }
+
+  public long calledNanos() {
+    return calledNanos;
+  }
+
+  /** Whether an operator has had it sent again since this primary loaded it. */
+  public boolean wasRepeatedInThisView() {
+    return repeatedInThisView;
+  }
+
+  public String detail() {
+    return detail;
+  }
+
+  public Doubt doubt() {
+    return doubt;
+  }
+
+  /**
+   * Whether an operator may have seen that it had not acted. That can be ruled out only while it
+   * has been in this primary's memory since it was emitted.
+   */
+  public boolean mayHaveBeenSeenUndone() {
+    return mayHaveBeenSeenUndone;
+  }
+
+  /** The memory that its call in flight holds for the answer. */
+  public int reservedBytes() {
+    return reservedBytes;
+  }
+
+  /** The group time of the first refusal that followed an attempt in doubt, or 0. */
+  public long firstRefusalMillis() {
+    return firstRefusalMillis;
+  }
+
+  /** The hashes of rows that its handler is likely to read. They are only a hint. */
+  public int[] rowHashes() {
+    return rowHashes;
+  }
+
+  /** Null unless it has a handler, and has been in memory since its command ran. */
+  public @Nullable LiveChain chain() {
+    return chain;
   }
 
   /** About how much memory an effect with this row takes. */
@@ -210,11 +413,17 @@ public final class OpenEffect {
   }
 
   /** Changes the stage, and halts the node if that is not a step that an effect can take. */
-  public void moveTo(Stage next) {
+  private void moveTo(Stage next) {
     if (!next.mayFollow(stage)) {
       Invariant.check(false, "effect " + this + " cannot go from " + stage + " to " + next);
     }
     stage = next;
+  }
+
+  private void expect(Stage expected) {
+    if (stage != expected) {
+      Invariant.check(false, "effect " + this + " is " + expected + ", and not " + stage);
+    }
   }
 
   /** The number of its destination. */

@@ -45,7 +45,7 @@ public final class ProgressLog {
   }
 
   public void amend(OpenEffect effect, EffectProgress progress) {
-    amend(effect, effect.row.with(progress));
+    amend(effect, effect.row().with(progress));
   }
 
   public void amend(OpenEffect effect, EffectRow row) {
@@ -55,11 +55,14 @@ public final class ProgressLog {
 
   /** Never ends the open entry, so the change commits with what has just been decided. */
   public void amendWithinDecision(OpenEffect effect, EffectRow row) {
-    count(effect.row, -1);
+    write(effect, row);
+    effect.amend(row, log.tipOp());
+  }
+
+  private void write(OpenEffect effect, EffectRow row) {
+    count(effect.row(), -1);
     count(row, 1);
-    effect.row = row;
     log.entry().amend(effect.destination(), effect.sequence, row);
-    effect.op = log.tipOp();
   }
 
   /**
@@ -68,7 +71,7 @@ public final class ProgressLog {
    */
   public void betweenAttempts(OpenEffect effect, long retryAfterMillis) {
     long noWaitMillis = effect.keepsFailing() ? EffectProgress.DUE_AT_ONCE : 0;
-    EffectProgress logged = effect.row.progress();
+    EffectProgress logged = effect.row().progress();
     EffectProgress next =
         afterAttempts(
             effect, retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : noWaitMillis);
@@ -80,23 +83,24 @@ public final class ProgressLog {
     } else if (log.hasRoom()) {
       // All that is new is that it keeps failing. Its next failure would say so again, so neither a
       // call nor a spill waits for this entry.
-      long op = effect.op;
-      amend(effect, next);
-      effect.op = op;
+      log.sealIfFull();
+      EffectRow row = effect.row().with(next);
+      write(effect, row);
+      effect.amend(row, effect.op());
     }
   }
 
   private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
-    if (effect.isInDoubt() && effect.row.progress() instanceof EffectProgress.Marked mark) {
-      boolean rejected = effect.doubt == OpenEffect.Doubt.REJECTED;
-      return mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis);
+    if (effect.isInDoubt() && effect.row().progress() instanceof EffectProgress.Marked mark) {
+      boolean rejected = effect.doubt() == OpenEffect.Doubt.REJECTED;
+      return mark.withAttempts(rejected, effect.firstRefusalMillis(), dueMillis);
     }
     return new EffectProgress.Plain(dueMillis);
   }
 
   /** What is left of the wait that the effect's service has asked for. */
   public long waitNanos(OpenEffect effect) {
-    long dueMillis = EffectProgress.dueMillisOf(effect.row.progress());
+    long dueMillis = EffectProgress.dueMillisOf(effect.row().progress());
     return dueMillis == 0
         ? 0
         : TimeUnit.MILLISECONDS.toNanos(Math.max(0, dueMillis - clock.millis()));
@@ -108,7 +112,7 @@ public final class ProgressLog {
       long dueMillis = EffectProgress.DUE_AT_ONCE;
       amend(
           effect,
-          effect.row.progress() instanceof EffectProgress.Marked mark
+          effect.row().progress() instanceof EffectProgress.Marked mark
               ? mark.withAttempts(mark.rejected(), mark.firstRefusalMillis(), dueMillis)
               : new EffectProgress.Plain(dueMillis));
     }

@@ -28,19 +28,19 @@ public record RestartCheck(
   /** Whether an effect that is due for a call must wait. If so, the destination gets its hold. */
   public boolean holds(OpenEffect effect) {
     if (!covers(effect.commandId)
-        || effect.repeatedInThisView
-        || !(effect.row.progress() instanceof EffectProgress.Plain)
+        || effect.wasRepeatedInThisView()
+        || !(effect.row().progress() instanceof EffectProgress.Plain)
         || isKeyRemembered()) {
       return false;
     }
     destinationState.hold(Hold.RESTART, WHY);
-    effect.detail = WHY;
+    effect.explain(WHY);
     return true;
   }
 
   /** A lost history may have used the key from the restart on, so its age counts from then. */
   public EffectProgress.Marked backdate(OpenEffect effect, EffectProgress.Marked mark) {
-    return covers(effect.commandId) && !effect.repeatedInThisView && restart.wallMillis() > 0
+    return covers(effect.commandId) && !effect.wasRepeatedInThisView() && restart.wallMillis() > 0
         ? mark.since(Math.min(restart.wallMillis(), mark.wallMillis()))
         : mark;
   }

@@ -63,7 +63,7 @@ public final class BacklogTrials {
 
   public void onAnswer(OpenEffect effect) {
     inVain = false;
-    if (failuresInRow == 0 || effect.attempts > 1) {
+    if (failuresInRow == 0 || effect.attempts() > 1) {
       return;
     }
     if (isAtHead(effect)) {
@@ -81,7 +81,7 @@ public final class BacklogTrials {
   }
 
   private boolean isAtHead(OpenEffect effect) {
-    return !effect.passing && !isTrial(effect);
+    return !effect.isPassing() && !isTrial(effect);
   }
 
   boolean isTrial(OpenEffect effect) {
@@ -98,8 +98,8 @@ public final class BacklogTrials {
       return false;
     }
     return switch (effect.stage()) {
-      case CHECKING, QUEUED, MARKING -> effect.attempts == 0;
-      case IN_FLIGHT -> effect.attempts == 1;
+      case CHECKING, QUEUED, MARKING -> effect.attempts() == 0;
+      case IN_FLIGHT -> effect.attempts() == 1;
       case NEW, RECOVERED, BACKING_OFF, HANDLING, PARKED, CLOSED -> false;
     };
   }

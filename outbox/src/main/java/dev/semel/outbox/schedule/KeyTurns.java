@@ -92,6 +92,6 @@ final class KeyTurns {
   }
 
   private static String keyOf(OpenEffect effect) {
-    return effect.row.appKey().key();
+    return effect.row().appKey().key();
   }
 }

@@ -2,7 +2,6 @@ package dev.semel.outbox.schedule;
 
 import dev.semel.base.Invariant;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -98,7 +97,7 @@ public final class ReadyQueues {
   }
 
   private void enter(OpenEffect effect) {
-    effect.moveTo(Stage.QUEUED);
+    effect.queue();
     size++;
   }
 
@@ -154,7 +153,7 @@ public final class ReadyQueues {
    */
   public @Nullable OpenEffect passing(long nowNanos) {
     holdUp();
-    while (!fresh.isEmpty() && nowNanos - fresh.getFirst().dueNanos > OVERDUE_NANOS) {
+    while (!fresh.isEmpty() && nowNanos - fresh.getFirst().dueNanos() > OVERDUE_NANOS) {
       old.addLast(fresh.remove());
     }
     while (!fresh.isEmpty() && old.hasKeyOf(fresh.getLast())) {
@@ -202,7 +201,7 @@ public final class ReadyQueues {
       drain.spend();
     }
     OpenEffect effect = queue.remove();
-    effect.passing = false;
+    effect.onKeyTurn();
     backlog &= old.size() > 0;
     return effect;
   }
@@ -220,7 +219,7 @@ public final class ReadyQueues {
       unarchived.removeFirst();
     }
     return effect != null
-        && log.mayLeave(effect.op)
+        && log.mayLeave(effect.op())
         && (unarchived.isEmpty() || effect.sequence < unarchived.getFirst().fromSequence());
   }
 
@@ -246,7 +245,7 @@ public final class ReadyQueues {
     while (emitted.size() > keep && spill.test(emitted.getFirst())) {
       OpenEffect effect = emitted.remove();
       spilled =
-          new Unarchived(spilled == null ? effect.sequence : spilled.fromSequence(), effect.op);
+          new Unarchived(spilled == null ? effect.sequence : spilled.fromSequence(), effect.op());
       size--;
     }
     if (spilled != null) {

@@ -143,8 +143,8 @@ public final class Scheduler {
   }
 
   public void backOff(OpenEffect effect, long nanos) {
-    effect.moveTo(Stage.BACKING_OFF);
-    schedule(effect, nanos);
+    effect.backOff(ports.nanos() + nanos);
+    byDueTime.add(effect);
   }
 
   /** Queues an effect of an earlier view, once the wait that its service asked for is over. */
@@ -168,14 +168,14 @@ public final class Scheduler {
   public void awaitRetry(OpenEffect effect) {
     long waitNanos = progress.waitNanos(effect);
     if (waitNanos > 0) {
-      effect.detail = "the service has asked for a wait";
+      effect.explain("the service has asked for a wait");
     }
     backOff(effect, waitNanos);
   }
 
   /** Tries the call or the handler of an effect again. */
   public void resume(OpenEffect effect) {
-    if (effect.row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
+    if (effect.row().progress() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
       acknowledgements.retry(effect, answer);
     } else if (!askAbout.test(effect)) {
       ready.addRetry(effect);
@@ -194,8 +194,8 @@ public final class Scheduler {
   }
 
   public void park(OpenEffect effect) {
-    effect.moveTo(Stage.PARKED);
-    schedule(effect, PARKED_NANOS);
+    effect.park(ports.nanos() + PARKED_NANOS);
+    byDueTime.add(effect);
   }
 
   /** Removes an effect that is backing off or parked, because an operator is acting on it. */
@@ -204,7 +204,7 @@ public final class Scheduler {
   }
 
   public void tick(long nowNanos) {
-    while (!byDueTime.isEmpty() && nowNanos - byDueTime.first().dueNanos >= 0) {
+    while (!byDueTime.isEmpty() && nowNanos - byDueTime.first().dueNanos() >= 0) {
       OpenEffect effect = byDueTime.removeFirst();
       if (effect.stage() == Stage.PARKED) {
         schedule(effect, PARKED_NANOS);
@@ -230,11 +230,11 @@ public final class Scheduler {
   private boolean waitsBehindStored(OpenEffect effect, long nowNanos) {
     if (effect.isAnswered()) {
       return !acknowledgements.hasRoomForRetry()
-          || (outcomes.anyOverdue(nowNanos) && isCheckpointed(effect.op));
+          || (outcomes.anyOverdue(nowNanos) && isCheckpointed(effect.op()));
     }
     return stuck.anyOverdue(nowNanos)
         ? effect.keepsFailing() || ready.retryCount() > limits.window() / 4
-        : ready.retryCount() >= limits.window() && isCheckpointed(effect.op);
+        : ready.retryCount() >= limits.window() && isCheckpointed(effect.op());
   }
 
   /** Spills what the store now has, if too many or too large effects wait. */
@@ -247,14 +247,14 @@ public final class Scheduler {
     ready.spillFresh(table.memory().isFull() ? 0 : window, each -> spill(each, unsent, nowNanos));
     if (ready.oldCount() > backlogInMemory(window) || table.memory().isFull()) {
       // One that was read from the store has no op. It stays, since it would soon be read again.
-      ready.spillOld(each -> each.op > 0 && !each.isInDoubt() && spill(each, unsent, nowNanos));
+      ready.spillOld(each -> each.op() > 0 && !each.isInDoubt() && spill(each, unsent, nowNanos));
     }
     if (table.memory().isFull()) {
-      ready.spillOld(each -> each.op > 0 && each.isInDoubt() && spill(each, stuck, nowNanos));
+      ready.spillOld(each -> each.op() > 0 && each.isInDoubt() && spill(each, stuck, nowNanos));
     }
     if (ready.retryCount() > window || table.memory().isFull()) {
       // One that has waited its turn in the store keeps it, or it might never be tried.
-      ready.spillRetries(each -> !each.reloaded && spill(each, stuck, nowNanos));
+      ready.spillRetries(each -> !each.isReloaded() && spill(each, stuck, nowNanos));
     }
   }
 
@@ -267,7 +267,7 @@ public final class Scheduler {
       long nowNanos = ports.nanos();
       long leastNanos = effect.keepsFailing() ? LEAST_STUCK_NANOS : 0;
       // The added second makes up for the rounding, so that a Retry-After is never cut short.
-      long waitNanos = Math.max(effect.dueNanos - nowNanos + SECOND_NANOS, leastNanos);
+      long waitNanos = Math.max(effect.dueNanos() - nowNanos + SECOND_NANOS, leastNanos);
       if (spill(effect, effect.isAnswered() ? outcomes : stuck, nowNanos + waitNanos)) {
         effects.remove();
       }
@@ -317,13 +317,13 @@ public final class Scheduler {
   }
 
   private void schedule(OpenEffect effect, long nanos) {
-    effect.dueNanos = ports.nanos() + nanos;
+    effect.waitOn(ports.nanos() + nanos);
     byDueTime.add(effect);
   }
 
   /** Drops an effect from the table, unless the store still lacks its current row. */
   private boolean spill(OpenEffect effect, SpilledEffects to, long dueNanos) {
-    if (!isCheckpointed(effect.op)) {
+    if (!isCheckpointed(effect.op())) {
       return false;
     }
     table.remove(effect);
@@ -334,7 +334,7 @@ public final class Scheduler {
   }
 
   private static int compare(OpenEffect one, OpenEffect other) {
-    int byTime = Long.signum(one.dueNanos - other.dueNanos);
+    int byTime = Long.signum(one.dueNanos() - other.dueNanos());
     return byTime != 0 ? byTime : Long.compare(one.sequence, other.sequence);
   }
 }

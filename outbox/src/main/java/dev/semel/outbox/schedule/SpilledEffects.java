@@ -42,12 +42,12 @@ public final class SpilledEffects {
   void add(OpenEffect effect, long dueNanos) {
     Page page = pagesByDueSecond.computeIfAbsent(second(dueNanos), _ -> new Page());
     page.sequences.addLong(effect.sequence);
-    long seconds = CommandId.seconds(effect.row.commandId());
+    long seconds = CommandId.seconds(effect.row().commandId());
     page.oldestSeconds = Math.min(page.oldestSeconds, seconds);
-    if (effect.row.intent().hasHandler()) {
+    if (effect.row().intent().hasHandler()) {
       page.oldestWithHandlerSeconds = Math.min(page.oldestWithHandlerSeconds, seconds);
     }
-    lastCommandId = Math.max(lastCommandId, effect.row.commandId());
+    lastCommandId = Math.max(lastCommandId, effect.row().commandId());
   }
 
   public boolean contains(long sequence) {

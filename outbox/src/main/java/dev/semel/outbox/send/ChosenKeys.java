@@ -74,7 +74,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   private void claim(OpenEffect effect, Consumer<GroupReply> then) {
     DestinationChannel channel = destinationState.channel();
     ByteBuffer key =
-        hash(new ByteWriter().text(channel.origin()).text(effect.row.intent().idempotencyKey()));
+        hash(new ByteWriter().text(channel.origin()).text(effect.row().intent().idempotencyKey()));
     ByteBuffer call =
         hash(new ByteWriter().text(channel.address()).text(effect.path).bytes(effect.body));
     ports.claim(

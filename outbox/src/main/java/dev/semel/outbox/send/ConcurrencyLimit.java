@@ -52,16 +52,16 @@ final class ConcurrencyLimit {
    * Counts an effect in, with 1, or out, with -1, of those that hold a slot while a mark commits.
    */
   void countMarking(OpenEffect effect, int sign) {
-    retries += effect.attempts > 0 ? sign : 0;
+    retries += effect.attempts() > 0 ? sign : 0;
   }
 
   /** Counts a call whose attempt has been added to the effect's. */
   void onCallStarted(OpenEffect effect) {
-    retries += effect.attempts > 1 ? 1 : 0;
+    retries += effect.attempts() > 1 ? 1 : 0;
   }
 
   void onCallEnded(OpenEffect effect) {
-    retries -= effect.attempts > 1 ? 1 : 0;
+    retries -= effect.attempts() > 1 ? 1 : 0;
     if (effect.equals(inReserve)) {
       inReserve = null;
     }

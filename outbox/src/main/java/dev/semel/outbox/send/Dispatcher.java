@@ -9,7 +9,6 @@ import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
-import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.RetryPolicy;
@@ -147,7 +146,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Whether an effect or a mark has committed and waits for its call. */
   public boolean hasCommitted() {
-    return ready.hasCommitted() || (isMarking() && log.mayLeave(marking.getFirst().op));
+    return ready.hasCommitted() || (isMarking() && log.mayLeave(marking.getFirst().op()));
   }
 
   /** Whether effects must be chosen among, for want of concurrency or after failures. */
@@ -173,7 +172,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (nowNanos - heldUntilNanos < 0) {
       return;
     }
-    while (isMarking() && log.mayLeave(marking.getFirst().op) && hasRoomForCall()) {
+    while (isMarking() && log.mayLeave(marking.getFirst().op()) && hasRoomForCall()) {
       send(takeMarked(), nowNanos);
     }
     for (int started = 1; ready.size() > 0 && hasRoomForCall() && startNext(nowNanos); started++) {
@@ -211,7 +210,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Sends an effect once its mark has committed. */
   public void awaitMark(OpenEffect effect) {
-    effect.moveTo(Stage.MARKING);
+    effect.awaitMark();
     marking.add(effect);
     concurrency.countMarking(effect, 1);
   }
@@ -247,7 +246,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (reserved) {
       concurrency.onReserved(effect, nowNanos);
     }
-    EffectProgress logged = effect.row.progress();
+    EffectProgress logged = effect.row().progress();
     EffectProgress mark =
         logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : firstMark(effect);
     if (mark == null || mark.equals(logged)) {
@@ -282,18 +281,15 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
       return;
     }
-    effect.moveTo(Stage.IN_FLIGHT);
-    effect.reloaded = false;
-    effect.recent = effect.isRecent(nowNanos);
-    if (effect.attempts++ == 0) {
+    effect.startCall(expectedBytes, nowNanos);
+    if (effect.attempts() == 1) {
       permits.onFirstAttempt();
     }
     concurrency.onCallStarted(effect);
     inFlight++;
     counts.sent++;
-    effect.reservedBytes = expectedBytes;
-    memory.addActive(effect.bytes);
-    memory.addAnswer(effect.reservedBytes);
+    memory.addActive(effect.bytes());
+    memory.addAnswer(effect.reservedBytes());
     if (effect.choosesKey) {
       chosenKeys.beforeCall(effect, () -> call(effect), result -> accept(effect.sequence, result));
     } else {
@@ -373,8 +369,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private void endCall(OpenEffect effect, Result.OfSend result) {
     inFlight--;
     concurrency.onCallEnded(effect);
-    memory.addActive(-effect.bytes);
-    memory.addAnswer(-effect.reservedBytes);
+    memory.addActive(-effect.bytes());
+    memory.addAnswer(-effect.reservedBytes());
     if (result instanceof Result.Response response) {
       memory.addAnswer(-response.body().length);
     }
@@ -383,7 +379,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
-        permits.onSuccess(effect.recent, effect.attempts > 1);
+        permits.onSuccess(effect.wasCalledPromptly(), effect.attempts() > 1);
         trials.onAnswer(effect);
         onAnswer(effect, answer.bounded());
       }
@@ -392,10 +388,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
           countFailure(effect, again.retryAfterMillis() == 0);
         }
         if (result instanceof Result.Reserved) {
-          effect
-              .attempts--; // The next call is the second half of this attempt, and keeps its slot.
-          awaitMark(effect);
-        } else if (result instanceof Result.LeaseExpired && effect.attempts <= PROMPT_ATTEMPTS) {
+          awaitMark(effect); // It keeps its slot for the second half of the attempt.
+        } else if (result instanceof Result.LeaseExpired && effect.attempts() <= PROMPT_ATTEMPTS) {
           retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
         } else {
           backOff(effect, again.why(), again.retryAfterMillis());
@@ -411,8 +405,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /** Only prompt retries can tell a bad effect from a limit, so no other failure is blameable. */
   private void countFailure(OpenEffect effect, boolean blameable) {
     counters.count(Event.CALL_FAILED);
-    if (effect.attempts == 1) {
-      permits.onFirstAttemptFailed(effect.recent && effect.passing, blameable);
+    if (effect.attempts() == 1) {
+      permits.onFirstAttemptFailed(effect.wasCalledPromptly() && effect.isPassing(), blameable);
       trials.onFirstFailure(effect);
     } else {
       permits.onRetryFailed(effect.sequence, blameable);
@@ -426,7 +420,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     int bytes = answer.body().length;
     expectedBytes = Math.max(bytes, expectedBytes - Math.ceilDiv(expectedBytes, PARTS_OF_DECAY));
-    if (!memory.hasRoomForAnswer(bytes - effect.reservedBytes)) {
+    if (!memory.hasRoomForAnswer(bytes - effect.reservedBytes())) {
       effect.addDoubt(Doubt.UNANSWERED);
       backOff(effect, "the receiver has answered, and will be asked again when memory allows", 0);
     } else {
@@ -436,11 +430,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void backOff(OpenEffect effect, String why, long retryAfterMillis) {
     retryAfter(
-        effect, why, retryAfterMillis, RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
+        effect, why, retryAfterMillis, RetryPolicy.CALL.nanos(effect.attempts(), ports.random()));
   }
 
   private void retryAfter(OpenEffect effect, String why, long retryAfterMillis, long moreNanos) {
-    effect.detail = why;
+    effect.explain(why);
     progress.betweenAttempts(effect, retryAfterMillis);
     scheduler.backOff(effect, TimeUnit.MILLISECONDS.toNanos(retryAfterMillis) + moreNanos);
   }

@@ -234,7 +234,7 @@ public final class FencedProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect) {
-    effect.calledNanos = ports.nanos();
+    effect.onCalled(ports.nanos());
     ReceiverTime until = Objects.requireNonNull(lease.until());
     EffectCall.Fenced call =
         new EffectCall.Fenced(
@@ -248,12 +248,12 @@ public final class FencedProtocol implements CallProtocol {
         call,
         until.clock(),
         destinationState.record().receiver().reservations() > 0,
-        effect.calledNanos);
+        effect.calledNanos());
   }
 
   @Override
   public Verdict judge(OpenEffect effect, Result.OfSend result) {
-    if (reservationCheck.onResult(effect.sequence, effect.calledNanos, result)) {
+    if (reservationCheck.onResult(effect.sequence, effect.calledNanos(), result)) {
       destinationState.onReply();
       return new Again("the receiver must show that a reservation waits for its count", false, 0);
     }
@@ -271,11 +271,11 @@ public final class FencedProtocol implements CallProtocol {
       }
       case Result.Reserved(long reservations) -> {
         destinationState.onReply();
-        effect.op = Math.max(effect.op, restoreCheck.onReserved(reservations));
+        effect.onReserved(restoreCheck.onReserved(reservations));
         return new Again("the receiver has reserved it, and acts on the next call", false, 0);
       }
       case Result.LeaseExpired _ -> {
-        lease.onRefused(effect.calledNanos);
+        lease.onRefused(effect.calledNanos());
         return new Again("it reached the receiver after its lease had run out", false, 0);
       }
       case Result.Closed _ when !saidClosed.contains(effect.sequence) -> {
@@ -288,7 +288,7 @@ public final class FencedProtocol implements CallProtocol {
       case Result.Closed _ -> {
         saidClosed.removeLong(effect.sequence);
         // After a restore it is no surprise: the lost part of the log has closed the effect.
-        if (!doubts.covers(effect.row.commandId())) {
+        if (!doubts.covers(effect.row().commandId())) {
           destinationState.haltForRollback(
               "the receiver says that an open effect is closed: " + effect);
         }

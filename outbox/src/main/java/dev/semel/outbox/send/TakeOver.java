@@ -1,7 +1,5 @@
 package dev.semel.outbox.send;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.format.destination.RestoreRecord;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
@@ -93,7 +91,7 @@ public final class TakeOver {
   }
 
   public void add(List<OpenEffect> effects) {
-    effects.forEach(effect -> effect.moveTo(Stage.CHECKING));
+    effects.forEach(OpenEffect::check);
     count(false, effects.size());
     addQuestions(effects, false);
   }
@@ -104,7 +102,7 @@ public final class TakeOver {
       return false;
     }
     setAside.removeLong(effect.sequence);
-    effect.moveTo(Stage.CHECKING);
+    effect.check();
     count(true, 1);
     returned.add(effect);
     return true;
@@ -180,7 +178,7 @@ public final class TakeOver {
   /** Removes an effect whose answer has been found. There must be one. */
   public OpenEffect takeRecovered() {
     OpenEffect effect = recovered.remove();
-    memory.addAnswer(-requireNonNull(effect.answer).body().length);
+    memory.addAnswer(-effect.answer().body().length);
     return effect;
   }
 
@@ -235,12 +233,11 @@ public final class TakeOver {
         scheduler.makeUnknown(effect, ID_TAKEN);
       } else if (answer != null) {
         count(question.again(), -1);
-        effect.moveTo(Stage.RECOVERED);
-        effect.answer = answer.bounded();
-        memory.addAnswer(effect.answer.body().length);
+        effect.recover(answer.bounded());
+        memory.addAnswer(effect.answer().body().length);
         recovered.add(effect);
       } else {
-        effect.detail = "in progress at the receiver";
+        effect.explain("in progress at the receiver");
         inProgress.add(effect);
       }
     }

@@ -149,21 +149,21 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long madeWallMillis = ports.wallMillis();
     long keyMillis = isInScope(markOf(effect)) ? keyMillisLeft(markOf(effect)) : 0;
     long account = destinationState.account();
-    effect.calledNanos = madeNanos;
+    effect.onCalled(madeNanos);
     Deadline deadline =
         () -> {
-          effect.calledNanos = ports.nanos();
+          effect.onCalled(ports.nanos());
           return !isConfirmedWithin(SEND_WINDOW_MILLIS)
               || destination.account().getAsLong() != account
               || millisSince(madeNanos, madeWallMillis) >= keyMillis;
         };
-    Intent intent = effect.row.intent();
+    Intent intent = effect.row().intent();
     return new EffectCall.ThirdParty(
         effect.sequence,
         // The mark decides, so that a repeat goes exactly where the first attempt went.
         intent.path().isEmpty() && markOf(effect).address().endsWith("/") ? "/" : intent.path(),
         intent.body(),
-        effect.row.idempotencyKey(effect.id()),
+        effect.row().idempotencyKey(effect.id()),
         deadline);
   }
 
@@ -189,7 +189,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
-    Reading reading = destination.replies().read(effect.row.intent().path(), response);
+    Reading reading = destination.replies().read(effect.row().intent().path(), response);
 
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
@@ -207,8 +207,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
    * handler has chosen names the action itself, whichever effect did it.
    */
   private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
-    return effect.row.intent().hasChosenKey()
-            || (effect.doubt == Doubt.UNANSWERED && effect.row.repeats() == 0)
+    return effect.row().intent().hasChosenKey()
+            || (effect.doubt() == Doubt.UNANSWERED && effect.row().repeats() == 0)
         ? verdict(true, response)
         : unknown(effect, response + " says that it was done before, perhaps by another action");
   }
@@ -221,11 +221,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
     if (effect.isInDoubt() && !reading.replay()) {
       destinationState.onReply();
       String why = response + " came after an attempt that may have acted";
-      if (effect.firstRefusalMillis == 0) {
-        effect.firstRefusalMillis = clock.millis();
-      }
+      effect.onDoubtfulRefusal(clock.millis());
       long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
-      return clock.millis() - effect.firstRefusalMillis < patienceMillis
+      return clock.millis() - effect.firstRefusalMillis() < patienceMillis
           ? new Again(why, true, response.retryAfterMillis())
           : new Unknown(why);
     } else if (reading.fromService()) {
@@ -268,7 +266,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     }
     effect.addDoubt(doubt);
     if (doubt == Doubt.UNANSWERED) {
-      unanswered.add(effect.sequence, effect.calledNanos);
+      unanswered.add(effect.sequence, effect.calledNanos());
     }
   }
 
@@ -289,7 +287,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private static EffectProgress.Marked markOf(OpenEffect effect) {
-    return (EffectProgress.Marked) effect.row.progress();
+    return (EffectProgress.Marked) effect.row().progress();
   }
 
   /**

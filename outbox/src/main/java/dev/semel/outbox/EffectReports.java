@@ -1,42 +1,31 @@
-package dev.semel.engine.operator;
-
-import static java.util.Objects.requireNonNull;
+package dev.semel.outbox;
 
 import dev.semel.format.CommandId;
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
-import dev.semel.outbox.DestinationQueue;
+import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
-import dev.semel.outbox.schedule.EffectReader.Scanned;
-import dev.semel.outbox.schedule.EffectReader.Selection;
-import dev.semel.outbox.schedule.Scheduler;
-import dev.semel.outbox.schedule.SpilledEffects;
+import dev.semel.outbox.send.CallProtocol;
+import dev.semel.outbox.send.FormerPrimaries;
+import dev.semel.outbox.send.UnansweredCalls;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.state.GroupClock;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Describes effects to operators, whether they are in memory or only in the store. */
+/** Describes one queue's effects to operators, whether they are in memory or only in the store. */
 final class EffectReports {
-  private static final Comparator<EffectReport> BY_ID =
-      Comparator.<EffectReport>comparingInt(effect -> effect.id().destination())
-          .thenComparingLong(effect -> effect.id().sequence());
-
   /**
    * What is known of an effect beside its row.
    *
@@ -46,12 +35,12 @@ final class EffectReports {
       State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
 
   /** Why an effect cannot be repeated or resolved yet. */
-  static final String MAY_BE_RUNNING =
+  private static final String MAY_BE_RUNNING =
       "the service may still be working on its last call; look at the service's records only after"
           + " the destination's timeout has passed since that call began";
 
   /** The same, while these nodes are silent. */
-  static String mayWake(List<Integer> nodes) {
+  private static String mayWake(List<Integer> nodes) {
     return "nodes "
         + nodes
         + " led this group and have been silent since, and one that is only paused may still send it;"
@@ -60,106 +49,90 @@ final class EffectReports {
 
   private final GroupClock clock;
   private final PrimaryPorts ports;
+  private final DestinationState destinationState;
+  private final CallProtocol protocol;
+  private final UnansweredCalls unanswered;
+  private final FormerPrimaries formerPrimaries;
+  private final long inheritedThrough;
 
-  EffectReports(GroupClock clock, PrimaryPorts ports) {
-    this.ports = ports;
+  EffectReports(
+      GroupClock clock,
+      PrimaryPorts ports,
+      DestinationState destinationState,
+      CallProtocol protocol,
+      UnansweredCalls unanswered,
+      FormerPrimaries formerPrimaries,
+      long inheritedThrough) {
     this.clock = clock;
+    this.ports = ports;
+    this.destinationState = destinationState;
+    this.protocol = protocol;
+    this.unanswered = unanswered;
+    this.formerPrimaries = formerPrimaries;
+    this.inheritedThrough = inheritedThrough;
   }
 
-  /** Looks at memory now, and returns the background task that adds what is only in the store. */
-  Supplier<List<EffectReport>> search(
-      List<DestinationQueue> queues, EffectId after, boolean stuckOnly, int limit) {
-    List<EffectReport> found = new ArrayList<>();
-    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
-    for (DestinationQueue queue : queues) {
-      if (queue.number < after.destination()) {
-        continue;
-      }
-      long above = queue.number == after.destination() ? after.sequence() : 0;
-      boolean all = !stuckOnly || queue.undeclared;
-      queue
-          .table
-          .effects()
-          .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
-          .limit(limit)
-          .forEach(effect -> found.add(describe(queue, effect)));
-      LongList storedRefusals = new LongArrayList();
-      for (long sequence : queue.refusals.above(above, limit)) {
-        if (queue.refusals.isOnlyStored(sequence)) {
-          storedRefusals.add(sequence);
-        } else {
-          found.add(describeRefusal(queue, sequence, State.REFUSED));
-        }
-      }
-      reads.add(
-          describing(
-              queue, summaries(queue, storedRefusals.toLongArray()), true, State.REFUSED, ""));
-      reads.addAll(searchStore(queue, above, all, limit));
-    }
-    return () -> {
-      reads.forEach(read -> found.addAll(read.get()));
-      return found.stream().sorted(BY_ID).limit(limit).toList();
-    };
-  }
-
-  private List<Supplier<List<EffectReport>>> searchStore(
-      DestinationQueue queue, long above, boolean all, int limit) {
-    Scheduler scheduler = queue.scheduler;
-    String why = queue.status.whyWaiting();
-    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
-    for (SpilledEffects spilled : List.of(scheduler.stuck(), scheduler.outcomes())) {
-      Supplier<List<StoredEffect>> stuck = summaries(queue, spilled.above(above, limit));
-      reads.add(describing(queue, stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
-    }
-    if (all) {
-      Supplier<List<StoredEffect>> unsent =
-          summaries(queue, scheduler.unsent().above(above, limit));
-      reads.add(describing(queue, unsent, false, State.WAITING, why));
-    }
-    if (all || !queue.inherited.isSurveyed()) {
-      Selection selection =
-          (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
-      Supplier<Scanned> inherited = queue.inherited.above(above, limit, Long.MAX_VALUE, selection);
-      reads.add(describing(queue, () -> inherited.get().effects(), true, State.WAITING, why));
-    }
-    return reads;
-  }
-
-  private static Supplier<List<StoredEffect>> summaries(DestinationQueue queue, long[] sequences) {
-    return queue.reader.get(sequences, Long.MAX_VALUE, Selection.SUMMARY);
-  }
-
-  EffectReport describe(DestinationQueue queue, OpenEffect effect) {
+  EffectReport describe(OpenEffect effect, String whyWaiting) {
     State state =
         switch (effect.stage()) {
           case IN_FLIGHT, MARKING, RECOVERED, HANDLING -> State.IN_FLIGHT;
           case BACKING_OFF -> State.BACKING_OFF;
           // An effect that waits only for its turn between two attempts is still failing.
-          case QUEUED -> effect.attempts > 0 ? State.BACKING_OFF : State.WAITING;
+          case QUEUED -> effect.attempts() > 0 ? State.BACKING_OFF : State.WAITING;
           case NEW, CHECKING, PARKED -> State.WAITING;
           case CLOSED -> State.CLOSED;
         };
     String detail =
-        effect.detail.isEmpty() && state == State.WAITING
-            ? queue.status.whyWaiting()
-            : effect.detail;
+        effect.detail().isEmpty() && state == State.WAITING ? whyWaiting : effect.detail();
     boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
-    effect.mayHaveBeenSeenUndone |= !mayHaveActed;
+    if (!mayHaveActed) {
+      effect.onSeenUndone();
+    }
     Status status =
-        new Status(
-            state, effect.attempts, mayHaveActed, queue.status.mayHaveEarlierCall(effect), detail);
+        new Status(state, effect.attempts(), mayHaveActed, mayHaveEarlierCall(effect), detail);
     EffectRow row =
         withCaution(
-            effect.row,
-            queue.unanswered.mayBeRunning(effect.sequence, ports.nanos()),
-            queue.formerPrimaries.nodes().apply(effect.sequence));
-    return report(queue.destinationState.channel(), effect.sequence, row, status, clock.seconds());
+            effect.row(),
+            unanswered.mayBeRunning(effect.sequence, ports.nanos()),
+            formerPrimaries.nodes().apply(effect.sequence));
+    return report(destinationState.channel(), effect.sequence, row, status, clock.seconds());
   }
 
-  EffectReport describeRefusal(DestinationQueue queue, long sequence, State state) {
-    EffectRow row = requireNonNull(queue.refusals.get(sequence));
+  EffectReport describeRefusal(long sequence, EffectRow row, State state) {
     Status status = new Status(state, 0, false, false, "");
-    return report(queue.destinationState.channel(), sequence, row, status, clock.seconds());
+    return report(destinationState.channel(), sequence, row, status, clock.seconds());
+  }
+
+  /**
+   * Objects if a call may have been made that the operator does not know of, and otherwise returns
+   * null. The operator decided from the service's records, and such a call could have changed them.
+   */
+  @Nullable String unseenCall(OpenEffect effect, int repeats) {
+    if (effect.row().repeats() != repeats) {
+      return "its count of repeats is " + effect.row().repeats() + ", and you named " + repeats;
+    }
+    List<Integer> silent = formerPrimaries.nodes().apply(effect.sequence);
+    if (effect.isInDoubt() && !silent.isEmpty()) {
+      return mayWake(silent);
+    } else if (unanswered.mayBeRunning(effect.sequence, ports.nanos())) {
+      return effect.stage() == Stage.PARKED
+          ? MAY_BE_RUNNING
+          : MAY_BE_RUNNING + ", and pause the destination so that no other begins";
+    }
+    return mayHaveEarlierCall(effect)
+        ? "an earlier primary's call may still be under way; when the destination's timeout has"
+            + " passed, look at the service's records again"
+        : null;
+  }
+
+  /** Whether an earlier primary may still be making a call for this effect. */
+  private boolean mayHaveEarlierCall(OpenEffect effect) {
+    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
+  }
+
+  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
+  private long earlierCallsThrough() {
+    return protocol.haveEarlierCallsEnded(ports.nanos()) ? 0 : inheritedThrough;
   }
 
   /** Adds to an unknown effect's reason that its call may be running, if so. */
@@ -172,27 +145,14 @@ final class EffectReports {
         : row;
   }
 
-  private static boolean isStuck(EffectRow row) {
-    return row.progress() instanceof EffectProgress.Unknown
-        || row.progress() instanceof EffectProgress.Answered;
-  }
-
-  private static boolean isStuck(OpenEffect effect) {
-    return effect.stage() == Stage.PARKED || effect.isAnswered() || !effect.detail.isEmpty();
-  }
-
-  private Supplier<List<EffectReport>> describing(
-      DestinationQueue queue,
-      Supplier<List<StoredEffect>> read,
-      boolean mayBeTried,
-      State state,
-      String why) {
-    DestinationChannel channel = queue.destinationState.channel();
-    long restoredThrough = queue.destinationState.record().restore().through();
-    long earlierCallsThrough = queue.status.earlierCallsThrough();
+  Supplier<List<EffectReport>> describing(
+      Supplier<List<StoredEffect>> read, boolean mayBeTried, State state, String why) {
+    DestinationChannel channel = destinationState.channel();
+    long restoredThrough = destinationState.record().restore().through();
+    long earlierCallsThrough = earlierCallsThrough();
     long nowSeconds = clock.seconds();
-    LongFunction<List<Integer>> silent = queue.formerPrimaries.nodes();
-    LongSet running = queue.unanswered.running(ports.nanos());
+    LongFunction<List<Integer>> silent = formerPrimaries.nodes();
+    LongSet running = unanswered.running(ports.nanos());
     return () ->
         read.get().stream()
             .map(

@@ -1,0 +1,34 @@
+package dev.semel.outbox;
+
+import dev.semel.format.entry.FullRestart;
+import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.effect.OpenCommands;
+import dev.semel.outbox.send.EndedCalls;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.MemoryBudget;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What all of a primary's destination queues are built from. Only constructors take it. */
+record ViewParts(
+    GroupId group,
+    PrimaryLog primaryLog,
+    Rows rows,
+    PrimaryPorts ports,
+    Limits limits,
+    Counters counters,
+    MemoryBudget memory,
+    AtomicInteger drains,
+    DecisionLog log,
+    GroupClock clock,
+    OpenCommands commands,
+    EndedCalls ended,
+    FullRestart restart,
+    RestoreDoubts doubts,
+    int queueCount) {}
