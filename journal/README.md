@@ -118,6 +118,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One write a turn for a third party's calls](one-write-a-turn.md). *Reverted, and [built again](a-call-as-two-objects.md).*
 - [Noticing every restore of a receiver](noticing-every-restore.md)
 - [A reservation acts only once it is counted](counted-reservations.md)
+- [Three refusals in place of three guesses](three-refusals.md)
 - [Going on after the cluster is restored](going-on-after-a-restore.md)
 - [Restoring into a new history](restoring-into-a-new-history.md)
 

@@ -107,7 +107,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The receiver of {{ $labels.destination }} lacks leases, so its effects wait. Upgrade it, and run semel check-receiver."
+          summary: "The receiver of {{ $labels.destination }} lacks leases or acts on uncounted reservations, so its effects wait. Upgrade it, and run semel check-receiver."
 
       - alert: SemelGroupsShortOfMembers
         expr: sum(semel_groups_short_of_members) > 0

@@ -159,7 +159,7 @@ final class EffectsCommand {
     @Option(
         names = "--and-follow-ons",
         description =
-            "After a restore, also send what follows from it. The old cluster must have had no outcome of it, not even a refusal.")
+            "After a restore, also send what follows from it. The old cluster must have had no outcome of it, not even a refusal or an operator's.")
     private boolean andFollowOns;
 
     @Override

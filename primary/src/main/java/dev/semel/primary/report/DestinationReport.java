@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param breaker why the node's breaker for the destination is open, if it is
  * @param undeclared whether its effects wait because this node has no destination of this name and
  *     kind
- * @param outdatedReceiver whether the receiver knows neither leases nor the checks for a restore
+ * @param outdatedReceiver whether the receiver knows no leases, or acts on uncounted reservations
  * @param lastError empty if there was none in this view
  */
 public record DestinationReport(

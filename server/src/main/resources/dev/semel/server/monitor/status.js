@@ -122,7 +122,7 @@ function hindrance(reports) {
     reports.some((report) => report.undeclared) && "this node declares no destination of this name and kind",
     breaker && `the breaker is open: ${breaker}`,
     reports.some((report) => report.unreachable && !report.undeclared) && "unreachable",
-    reports.some((report) => report.outdatedReceiver) && "its receiver lacks leases and the check for a restored store",
+    reports.some((report) => report.outdatedReceiver) && "its receiver lacks leases or acts on uncounted reservations",
     failing && `last error: ${failing.lastError}`,
   ];
   return element("span", { className: "trouble" }, notes.filter(Boolean).join("; "));
