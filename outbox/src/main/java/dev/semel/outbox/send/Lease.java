@@ -107,9 +107,10 @@ final class Lease {
   void onRefused(long calledNanos) {
     refused |= calledNanos - usableFromNanos >= 0;
     if (renewalMillis >= LONGEST_MILLIS) {
-      String why = "a lease lasts at most %s ms, and its renewal took %s ms";
-      destinationState.onFailure(
-          new Result.Failed(why.formatted(LONGEST_MILLIS, renewalMillis), false, 0));
+      String why =
+          "a lease lasts at most %s ms, and its renewal took %s ms"
+              .formatted(LONGEST_MILLIS, renewalMillis);
+      destinationState.onFailure(new Result.Failed(why, false, 0));
     }
   }
 
