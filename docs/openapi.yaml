@@ -281,7 +281,18 @@ paths:
       operationId: detachArchive
       tags: [Effects]
       summary: Let effects go on without waiting for the archive
-      description: A restore from the archive may then repeat actions.
+      description: >-
+        They go on once the archive has recorded that it is incomplete. Until then the answer is 503.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *effects
+  /v1/groups/{group}/archive/detach-noted:
+    post:
+      operationId: detachArchiveAsNoted
+      tags: [Effects]
+      summary: Let effects go on at once, because the cluster file says that the archive is incomplete
+      description: First give that file a new `detached` line, as `semel backup detach` does.
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"

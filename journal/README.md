@@ -54,6 +54,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 ## Storage
 
 - [The archive, and why effects wait for it](archive.md)
+- [An archive cannot vouch for its own end](witnesses-of-the-archive.md)
 - [The shared log](shared-log.md)
 - [What a sync costs the log writer](log-writer-cost.md)
 - [Freeing a log that 64 groups share](checkpoint-rounds.md). *Its shares of the log were replaced* by [catching up](catching-up.md).

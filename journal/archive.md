@@ -24,7 +24,7 @@ A survivor that is cut off from the archive cannot see the seal, so a node makes
 The first sketch took it from each node's settings. One node started without `[backup]`, or on an unmounted folder, would then send unarchived effects while the archive still looked complete.
 Now the log names the archive's identity, and only an operator's `detach` ends the wait. Fences do not wait, since a view cannot open without them and commands must survive a fail-over in an outage.
 
-One hole cannot be closed. An archive that is out of reach cannot record a detachment, and a cluster that died looks the same as one that detached. The command says so.
+One hole cannot be closed. An archive that is out of reach cannot record a detachment, and a cluster that died looks the same as one that detached. The command says so. (Since then, [the cluster file records it](witnesses-of-the-archive.md).)
 
 ## An outage holds no log
 

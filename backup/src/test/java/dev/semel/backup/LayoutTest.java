@@ -147,7 +147,7 @@ class LayoutTest {
   }
 
   private List<Long> replay(long afterOp, long throughOp) throws IOException {
-    history.publish(new Description("", 1, Map.of(), Map.of()), 0);
+    history.publish(new Description("", 1, Map.of(), Map.of(), Map.of()), 0);
     List<Long> ops = new ArrayList<>();
     new HistoryReader(history)
         .replay(

@@ -3,9 +3,11 @@ package dev.semel.cli;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.verify.Verification;
 import dev.semel.cli.backup.ArchiveSummary;
 import dev.semel.cli.backup.ConfiguredArchive;
+import dev.semel.cli.backup.DetachmentLine;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.config.ClusterFile;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,13 +60,16 @@ public final class BackupCommand {
   int status() throws IOException {
     ClusterFile file = config.read();
     return ArchiveSummary.print(
-        ConfiguredArchive.open(file), Objects.requireNonNull(file.backup()).url(), output);
+        ConfiguredArchive.open(file),
+        Objects.requireNonNull(file.backup()).url(),
+        file.detached(),
+        output);
   }
 
   @Command(
       name = "verify",
       description = {
-        "Reads the archive back, and names every damaged, missing or foreign object.",
+        "Reads the archive back, and names every damaged, missing or foreign object, and every gap.",
         "It changes nothing, so it can be stopped and run again at any time. Exits with 1 if it finds a fault."
       })
   int verify(
@@ -73,6 +80,7 @@ public final class BackupCommand {
       throws IOException {
     Archive archive = ConfiguredArchive.open(config.read());
     Set<String> faults = new LinkedHashSet<>();
+    List<String> gaps = new ArrayList<>();
     long checks = 0;
     for (String name : archive.histories()) {
       Verification verification =
@@ -95,11 +103,14 @@ public final class BackupCommand {
         verification.run(onlyLatest);
       }
       checks += verification.done();
+      verification.gaps().forEach(gap -> gaps.add("History " + name + " " + gap));
     }
+    gaps.forEach(output::progress);
     output.result(
-        Map.of("checks", checks, "faults", faults),
+        Map.of("checks", checks, "faults", faults, "gaps", gaps),
         faults.isEmpty()
             ? "The archive is sound: %,d checks passed.".formatted(checks)
+                + (gaps.isEmpty() ? "" : " It has gaps, which a restore to its end does not cross.")
             : "Faults found: %,d. A restore that needs one of those objects is refused."
                 .formatted(faults.size()));
     return faults.isEmpty() ? 0 : 1;
@@ -131,35 +142,94 @@ public final class BackupCommand {
       name = "detach",
       description = {
         "Lets effects go on without waiting for the archive, until `semel backup attach`.",
-        "A restore from the archive may then repeat actions."
+        "A restore from the archive may then repeat actions. If the archive cannot record that, the cluster file does."
       })
-  int detach() throws IOException {
-    return change(
-        "detach",
-        """
-        Detached %d groups: their effects no longer wait for the archive.
-        An archive that is out of reach learns that only when it returns. Until then it looks complete,
-        so restore from it only with --incomplete.""");
+  int detach(
+      @Option(
+              names = "--noted",
+              paramLabel = "NAME",
+              description = "You have put this new `detached` line into the cluster file yourself.")
+          @Nullable String noted)
+      throws IOException {
+    ClusterFile file = config.read();
+    if (noted != null && !noted.equals(file.detached())) {
+      throw new IllegalArgumentException(
+          config.path() + " does not begin with " + new DetachmentLine(noted).text());
+    }
+    try (GroupRequests requests = new GroupRequests(file)) {
+      String text = "Detached %d groups: their effects no longer wait for the archive.";
+      GroupRequests.Round<Integer> round = ask(requests, noted == null ? "detach" : "detach-noted");
+      if (noted != null || round.failures().isEmpty()) {
+        return report(round, text, "");
+      }
+      DetachmentLine line = DetachmentLine.newIn(requests.clusterStatus().map().cluster());
+      try {
+        line.writeTo(config.path());
+      } catch (IOException e) {
+        throw new IOException(
+            "effects wait until the archive or the cluster file has recorded the detachment, and neither could (%s). Begin the file with the line %s, and run this again with --noted %s"
+                .formatted(e, line.text(), line.name()),
+            e);
+      }
+      return report(
+          ask(requests, "detach-noted"),
+          text,
+          "\nThe archive could not record that, so "
+              + config.path()
+              + " now begins with\n  "
+              + line.text()
+              + "\nPut that line into every copy of the file. Without it, a restore takes the archive for complete.");
+    }
   }
 
   @Command(name = "attach", description = "Undoes `semel backup detach`.")
   int attach() throws IOException {
-    return change(
-        "attach",
-        "The effects of %d groups wait for the archive again once it has caught up; see `semel status`.");
+    ClusterFile file = config.read();
+    try (GroupRequests requests = new GroupRequests(file)) {
+      GroupRequests.Round<Integer> round = ask(requests, "attach");
+      if (round.failures().isEmpty()) {
+        endDetachment(
+            file,
+            requests.clusterStatus().map().cluster(),
+            round.answers().values().stream().map(it -> it.required("op").asLong()).toList());
+      }
+      return report(
+          round,
+          "The effects of %d groups wait for the archive again once it has caught up; see `semel status`.",
+          "");
+    }
   }
 
-  private int change(String verb, String text) throws IOException {
-    try (GroupRequests requests = new GroupRequests(config.read())) {
-      GroupRequests.Round<Integer> round =
-          requests.askEach(
-              requests.groups(List.of()),
-              group -> GroupRequests.Request.post("/v1/groups/" + group + "/archive/" + verb));
-      round.throwIfAllRefused();
-      output.result(
-          Map.of("groups", round.answers().keySet(), "failures", round.failures()),
-          text.formatted(round.answers().size()) + round.describeFailures("in groups"));
-      return round.exitCode();
+  /** Tells the archive that it will know of the file's detachment once it has reached these ops. */
+  private static void endDetachment(ClusterFile file, String history, List<Long> ops)
+      throws IOException {
+    if (file.backup() != null && file.detached() != null && file.detached().startsWith(history)) {
+      try {
+        ConfiguredArchive.open(file)
+            .history(history)
+            .note(file.detached(), new Shortfall("it had not caught up after a detachment", ops));
+      } catch (IOException e) {
+        throw new IOException(
+            "the groups are attached, but the archive counts as incomplete until this command has reached it too; run it again where it can: "
+                + e.getMessage(),
+            e);
+      }
     }
+  }
+
+  private static GroupRequests.Round<Integer> ask(GroupRequests requests, String verb) {
+    GroupRequests.Round<Integer> round =
+        requests.askEach(
+            requests.groups(List.of()),
+            group -> GroupRequests.Request.post("/v1/groups/" + group + "/archive/" + verb));
+    round.throwIfAllRefused();
+    return round;
+  }
+
+  private int report(GroupRequests.Round<Integer> round, String format, String more) {
+    output.result(
+        Map.of("groups", round.answers().keySet(), "failures", round.failures()),
+        format.formatted(round.answers().size()) + more + round.describeFailures("in groups"));
+    return round.exitCode();
   }
 }

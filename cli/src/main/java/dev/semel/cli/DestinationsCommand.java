@@ -165,8 +165,13 @@ final class DestinationsCommand {
               names = "--addresses-checked",
               description =
                   "After a restore from an incomplete archive: the old cluster called no other url than this one.")
-          boolean checked)
-      throws IOException {
+          boolean checked,
+      @Option(
+              names = "--without-receivers",
+              description =
+                  "After a restore: do not wait for fenced receivers to confirm that the archive was complete.")
+          boolean withoutReceivers)
+      throws IOException, InterruptedException {
     if (all == (name != null)) {
       throw new IllegalArgumentException("give either a destination's name or --all");
     }
@@ -184,6 +189,7 @@ final class DestinationsCommand {
                 + unchecked
                 + " the url and account that the old cluster used last, and then add --addresses-checked");
       }
+      ReceiversWord.await(primaries, withoutReceivers);
       List<Integer> groups = primaries.groups(chosen);
       GroupRequests.Round<Integer> round =
           primaries.askEach(

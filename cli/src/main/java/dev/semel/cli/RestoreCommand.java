@@ -3,6 +3,7 @@ package dev.semel.cli;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.store.FolderStore;
 import dev.semel.backup.store.Vault;
+import dev.semel.cli.backup.SurvivingNodes;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.config.BackupSettings;
 import dev.semel.server.config.ClusterFile;
@@ -80,7 +81,7 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--incomplete",
-      description = "The old cluster was detached from the archive, and may have acted since.")
+      description = "The old cluster may have acted on more than the archive holds.")
   private boolean incomplete;
 
   @Option(
@@ -117,10 +118,11 @@ final class RestoreCommand implements Callable<Integer> {
             at == null ? null : millisOf(at),
             incomplete ? Trust.INCOMPLETE : moved ? Trust.MOVED : Trust.AS_FOUND,
             backup.effectsWait(),
-            file.limits().idempotencyRetention().toSeconds());
+            file.limits().idempotencyRetention().toSeconds(),
+            file.detached());
     Archive archive = backup.open();
     Vault vault = plans == null ? archive.vault() : archive.vault().on(new FolderStore(plans));
-    Planner planner = new Planner(archive, backup.url(), vault, request);
+    Planner planner = new Planner(archive, backup.url(), vault, request, new SurvivingNodes(file));
     FolderRestore.Result result =
         new FolderRestore(archive, planner, file.node(id).id(), output::progress).run(data, afresh);
     output.result(result, describe(result));
@@ -153,6 +155,12 @@ final class RestoreCommand implements Callable<Integer> {
           Effects that the old cluster may have sent will be unknown, and a lost command's retry runs again.
           """
               .formatted(result.whyIncomplete()));
+    } else {
+      text.append(
+          """
+          The archive counts as complete. That assumes that its storage has lost no object and was not put back,
+          and that this cluster file has the last `detached` line, if there was one. If in doubt, restore again with --incomplete.
+          """);
     }
     if (result.droppedCommands() > 0) {
       text.append(

@@ -101,6 +101,21 @@ class BackupTest extends ProcessTest {
   }
 
   @Test
+  void objectsThatVanishWhileNoRequestFailsAreUploadedAgain() throws Exception {
+    cluster.startAll();
+    emitAndAwait();
+    eventually(() -> semel("backup", "status").succeeded());
+    StorageSnapshot snapshot = StorageSnapshot.of(folder.resolve("archive"));
+    emitAndAwait();
+
+    snapshot.putBack();
+    emitAndAwait();
+
+    eventually(() -> semel("backup", "verify").succeeded());
+    eventually(() -> semel("backup", "status").succeeded());
+  }
+
+  @Test
   void detachingLetsEffectsGoOnAndMarksTheArchiveUntilItIsAttached() throws Exception {
     cluster.startAll();
     emitAndAwait();

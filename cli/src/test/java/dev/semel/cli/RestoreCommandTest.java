@@ -215,6 +215,56 @@ class RestoreCommandTest extends ProcessTest {
   }
 
   @Test
+  void aDetachmentThatTheArchiveNeverSawIsShownByASurvivorOrByTheClusterFile() throws Exception {
+    cluster.startAll();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    Files.move(folder.resolve("archive"), folder.resolve("away"));
+    settings = settings.replace("/archive", "/away");
+    semel(cluster, "backup", "detach").succeeded();
+    order(cluster, "a");
+    awaitActions("a");
+
+    assertThat(restoreNode(newMachines(), 1, "--moved").succeeded().out())
+        .contains("its effects do not wait for it");
+    cluster.close();
+    Files.move(folder.resolve("away"), folder.resolve("archive"));
+    assertThat(semel(cluster, "backup", "status").exitedWith(3).out()).contains("was detached");
+    assertThat(
+            semel(cluster, "restore", "--id=1", "--data=" + folder.resolve("new"), "--take-over")
+                .succeeded()
+                .out())
+        .contains("counts as incomplete", "was detached");
+  }
+
+  @Test
+  void aReceiverThatHasSeenMoreThanTheArchiveStopsEveryRelease() throws Exception {
+    cluster.startAll();
+    order(cluster, "a");
+    awaitActions("a");
+    cluster.close();
+    StorageSnapshot snapshot = StorageSnapshot.of(folder.resolve("archive"));
+    cluster.startAll();
+    order(cluster, "b");
+    awaitActions("a", "b");
+    cluster.close();
+    snapshot.putBack();
+
+    LocalCluster next = restore("--take-over");
+    next.startAll();
+    assertThat(semel(next, "destinations", "release", "--all").exitedWith(2).err())
+        .contains("[pay]", "--incomplete");
+    eventually(() -> semel(next, "backup", "status").succeeded());
+    next.close();
+
+    LocalCluster last = restore("--take-over", "--incomplete");
+    last.startAll();
+    semel(last, "destinations", "release", "--all").succeeded();
+    order(last, "c");
+    awaitActions("a", "b", "c");
+    assertThat(semel(last, "status").out()).doesNotContain("halted");
+  }
+
+  @Test
   void aRestoreThatIsGivenUpLeavesItsDoubtAndNoFault() throws Exception {
     archiveAndStop();
     restoreNode(newMachines(), 1, "--take-over", "--incomplete").succeeded();
@@ -256,7 +306,7 @@ class RestoreCommandTest extends ProcessTest {
     Files.move(folder.resolve("archive"), folder.resolve("copy"));
     settings = settings.replace("/archive", "/copy");
     assertThat(restoreNode(newMachines(), 1, "--moved").succeeded().out())
-        .doesNotContain("incomplete");
+        .contains("counts as complete");
     assertThat(restoreNode(newMachines(), 1).succeeded().out()).contains("may be a stale copy");
 
     LocalCluster next = restore("--take-over");

@@ -24,7 +24,9 @@ public record Attachment(Mode mode, long cluster, long archive, long op) {
     /** The archive holds other entries than the log, so effects wait for an operator. */
     FORKED,
     /** An operator has let effects go on. */
-    DETACHED
+    DETACHED,
+    /** An operator has asked for that, and effects wait until the archive has this entry. */
+    DETACHING
   }
 
   public static Attachment of(Fields<GroupField> fields) {

@@ -70,11 +70,14 @@ final class DestinationMatching {
   static Holds firstHolds(String name, List<AppliedDestination> logged) {
     Holds holds = Holds.NONE;
     for (AppliedDestination other : logged) {
+      if (other.record().holds().has(Hold.EXACT_RESTORE)) {
+        holds = holds.with(Hold.RESTORE, "the cluster was restored");
+      }
       for (Map.Entry<Hold, String> each : other.record().holds().reasons().entrySet()) {
         boolean applies =
             switch (each.getKey()) {
               case PAUSE -> other.record().name().equals(name);
-              case ALARM, RESTART -> false;
+              case ALARM, RESTART, EXACT_RESTORE -> false;
               case ROLLBACK, RESTORE, DRILL -> true;
             };
         holds = applies ? holds.with(each.getKey(), each.getValue()) : holds;

@@ -44,7 +44,9 @@ final class ArchiveSetup {
                 archive.placeAt(backup.url()),
                 groups,
                 addresses(declared),
-                new JarFiles(options.data()).putInto(history)),
+                new JarFiles(options.data()).putInto(history),
+                options.file().nodes().stream()
+                    .collect(Collectors.toMap(it -> it.id(), it -> it.http().toString()))),
         history -> Planner.ancestorsOf(history, archive),
         Executors.newFixedThreadPool(
             ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));

@@ -11,16 +11,20 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one cluster. It keeps nothing in memory, so any thread may call it. */
 public final class ArchivedHistory {
+  private static final String SHORTFALL = "shortfall-";
+
   private final Vault vault;
   private final String folder;
 
@@ -107,6 +111,61 @@ public final class ArchivedHistory {
   /** Whether {@link #seal} has begun. */
   public boolean isSealed() throws IOException {
     return vault.find(folder + "/sealed") != null;
+  }
+
+  /** Keeps evidence for every later restore, unless some is kept under that name already. */
+  public void note(String name, Shortfall shortfall) throws IOException {
+    vault.put(folder + "/" + SHORTFALL + name, shortfall.encode());
+  }
+
+  /** The names of all that has been noted. */
+  public List<String> notes() throws IOException {
+    return vault.list(folder).stream()
+        .filter(name -> name.startsWith(SHORTFALL))
+        .map(name -> name.substring(SHORTFALL.length()))
+        .toList();
+  }
+
+  /**
+   * The evidence against this history.
+   *
+   * @param detachments those that cluster files name. Each starts with its history's name, and has
+   *     no bound until a note of its name gives one.
+   */
+  public List<Shortfall> shortfalls(Collection<String> detachments) throws IOException {
+    List<String> notes = notes();
+    List<Shortfall> all = new ArrayList<>();
+    for (String name : notes) {
+      all.add(vault.read(folder + "/" + SHORTFALL + name, Shortfall::readFrom));
+    }
+    if (detachments.stream()
+        .anyMatch(it -> folder.endsWith("/" + it.split("-", 2)[0]) && !notes.contains(it))) {
+      all.add(
+          new Shortfall(
+              "the cluster file says that it was detached, and `semel backup attach` has not undone that",
+              List.of()));
+    }
+    return all;
+  }
+
+  /** Whether a segment that was stored is gone, although retention keeps it. */
+  public boolean hasLostSegment(int node, long number) throws IOException {
+    return hasLost(stream(node), number, manifest -> manifest.stream(node));
+  }
+
+  /** The same for a checkpoint. */
+  public boolean hasLostCheckpoint(int group, long number) throws IOException {
+    return hasLost(
+        checkpoints(group).series(), number, manifest -> manifest.checkpoints().get(group));
+  }
+
+  private boolean hasLost(Series<?> series, long number, Function<HistoryManifest, Span> kept)
+      throws IOException {
+    if (series.has(number)) {
+      return false;
+    }
+    HistoryManifest latest = manifests().latest();
+    return latest == null || kept.apply(latest).first() <= number;
   }
 
   /** Stores an application's jar unless it is there, and returns its digest. */

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's checkpoints. A new one shares parts only with the one just before it, and takes the
@@ -69,7 +71,27 @@ public final class CheckpointShelf {
     }
     ArchivedCheckpoint made =
         new ArchivedCheckpoint(number, snapshot.checkpoint(), wallMillis, waitsFromOp, parts);
-    return series.put(number, made.encode()) ? made : series.get(number);
+    return publish(made, previous);
+  }
+
+  /** Storage that is put back during an upload loses parts, which later checkpoints would share. */
+  private ArchivedCheckpoint publish(ArchivedCheckpoint made, @Nullable ArchivedCheckpoint previous)
+      throws IOException {
+    long number = made.number();
+    ArchivedCheckpoint latest = series.latest();
+    if (latest != null && latest.number() >= number) {
+      return latest;
+    } else if (Objects.equals(latest, previous)) {
+      if (!series.put(number, made.encode())) {
+        return series.get(number);
+      }
+      Set<String> own = Set.copyOf(vault.list(partsFolder + "/" + number));
+      if (made.parts().stream().allMatch(it -> it.owner() < number || own.contains(it.digest()))) {
+        return made;
+      }
+      series.takeBack(number);
+    }
+    throw new IOException("it lost objects during the upload of " + series.nameOf(number));
   }
 
   /** Gives a checkpoint's chunks in order, as {@link StateStore.Install#add} takes them. */

@@ -41,9 +41,14 @@ public record HistoryManifest(
    *     elsewhere is a copy.
    * @param destinations each one's addresses, by name
    * @param jars each one's digest for {@link ArchivedHistory#jar}, by file name
+   * @param nodes each one's HTTP address, by number. It is empty below feature level 6.
    */
   public record Description(
-      String place, int groups, Map<String, String> destinations, Map<String, String> jars) {}
+      String place,
+      int groups,
+      Map<String, String> destinations,
+      Map<String, String> jars,
+      Map<Integer, String> nodes) {}
 
   public Span stream(int node) {
     return streams.getOrDefault(node, Span.EMPTY);
@@ -60,20 +65,30 @@ public record HistoryManifest(
     out.list(
         new TreeMap<>(streams).entrySet(),
         (it, item) -> it.getValue().writeTo(item.varint(it.getKey())));
-    return out.list(checkpoints, Span::writeTo).toArray();
+    out.list(checkpoints, Span::writeTo);
+    return out.list(
+            new TreeMap<>(description.nodes()).entrySet(),
+            (it, item) -> item.varint(it.getKey()).text(it.getValue()))
+        .toArray();
   }
 
   static HistoryManifest readFrom(ByteReader in) {
+    long number = in.varint();
+    long wallMillis = in.varint();
+    String place = in.text();
+    int groups = in.varint32();
+    Map<String, String> destinations = readMap(in, ByteReader::text, ByteReader::text);
+    Map<String, String> jars = readMap(in, ByteReader::text, ByteReader::text);
+    Map<Integer, Span> streams = readMap(in, ByteReader::varint32, Span::readFrom);
+    List<Span> checkpoints = in.list(Span::readFrom);
+    Map<Integer, String> nodes =
+        in.hasMore() ? readMap(in, ByteReader::varint32, ByteReader::text) : Map.of();
     return new HistoryManifest(
-        in.varint(),
-        in.varint(),
-        new Description(
-            in.text(),
-            in.varint32(),
-            readMap(in, ByteReader::text, ByteReader::text),
-            readMap(in, ByteReader::text, ByteReader::text)),
-        readMap(in, ByteReader::varint32, Span::readFrom),
-        in.list(Span::readFrom));
+        number,
+        wallMillis,
+        new Description(place, groups, destinations, jars, nodes),
+        streams,
+        checkpoints);
   }
 
   private static <K, V> Map<K, V> readMap(

@@ -36,6 +36,15 @@ public final class Series<T> {
     return vault.read(nameOf(number), decoder);
   }
 
+  public boolean has(long number) throws IOException {
+    return vault.has(nameOf(number));
+  }
+
+  /** Deletes an object that its writer has just stored on top of others that were lost. */
+  public void takeBack(long number) throws IOException {
+    vault.delete(nameOf(number));
+  }
+
   /** The highest number, or 0 if there is no object. */
   public long last() throws IOException {
     for (long thousand : numbersIn(vault, folder).reversed()) {

@@ -49,6 +49,11 @@ public final class StreamWriter {
     end.marks().forEach(mark -> marks.put(mark.group(), mark));
   }
 
+  /** The number of the last segment. */
+  public long last() {
+    return last;
+  }
+
   /**
    * Stores the next segment, and returns its size in bytes.
    *

@@ -99,6 +99,18 @@ public final class BucketStore implements ObjectStore {
   }
 
   @Override
+  public boolean has(String name) throws IOException {
+    try {
+      client.headObject(it -> it.bucket(bucket).key(prefix + name));
+      return true;
+    } catch (NoSuchKeyException absent) {
+      return false;
+    } catch (SdkException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
   public List<String> list(String folder) throws IOException {
     String start = prefix + folder + "/";
     List<String> keys = new ArrayList<>();

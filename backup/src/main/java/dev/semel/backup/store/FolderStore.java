@@ -68,6 +68,15 @@ public final class FolderStore implements ObjectStore {
   }
 
   @Override
+  public boolean has(String name) throws IOException {
+    try {
+      return Files.size(root.resolve(name)) >= 0;
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
+  }
+
+  @Override
   public List<String> list(String folder) throws IOException {
     try (Stream<Path> files = Files.list(root.resolve(folder))) {
       return files

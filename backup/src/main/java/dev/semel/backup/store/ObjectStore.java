@@ -15,6 +15,10 @@ public interface ObjectStore {
   /** Null if there is no such object. */
   byte @Nullable [] get(String name) throws IOException;
 
+  default boolean has(String name) throws IOException {
+    return get(name) != null;
+  }
+
   /**
    * The last parts of the names of the objects and folders directly in a folder, sorted. A folder
    * that is listed may be empty.

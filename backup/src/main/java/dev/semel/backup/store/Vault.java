@@ -32,6 +32,10 @@ public final class Vault {
     return stored == null ? null : key.decrypt(name, stored);
   }
 
+  public boolean has(String name) throws IOException {
+    return store.has(name);
+  }
+
   /** An object that must exist. */
   public byte[] get(String name) throws IOException {
     byte[] contents = find(name);

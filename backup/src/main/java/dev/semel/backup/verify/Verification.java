@@ -39,6 +39,7 @@ public final class Verification {
   private final ArchivedHistory history;
   private final Consumer<String> faults;
   private final AtomicLong done = new AtomicLong();
+  private final Gaps gaps = new Gaps();
   private volatile long total;
 
   /** Each fault is a sentence that names the object. */
@@ -55,6 +56,11 @@ public final class Verification {
   /** From any thread: how many checks there are, or 0 until that is known. */
   public long total() {
     return total;
+  }
+
+  /** After a whole run: the periods that a restore cannot go to, or cross. */
+  public List<String> gaps() {
+    return gaps.describe();
   }
 
   /**
@@ -82,9 +88,8 @@ public final class Verification {
               afterOps[group] = end.latest().op();
               throughOps[group] = end.op();
               long last = end.latest().number();
-              checks.addAll(
-                  parts(
-                      group, onlyLatest ? last : manifest.checkpoints().get(group).first(), last));
+              long first = onlyLatest ? last : manifest.checkpoints().get(group).first();
+              checks.addAll(parts(group, first, last));
             };
         faultOf(new Check(ends, _ -> true)).ifPresent(faults);
       }
@@ -102,7 +107,7 @@ public final class Verification {
                     .mapToObj(
                         number ->
                             new Check(
-                                () -> history.stream(node).get(number),
+                                () -> gaps.add(history.stream(node).get(number)),
                                 now -> now.stream(node).first() <= number)));
       }
       total = count;
@@ -127,12 +132,12 @@ public final class Verification {
       long number = each;
       Predicate<HistoryManifest> isKept = now -> now.checkpoints().get(group).first() <= number;
       Read list =
-          () ->
-              shelf
-                  .series()
-                  .get(number)
-                  .parts()
-                  .forEach(part -> checks.put(part, new Check(() -> shelf.read(part), isKept)));
+          () -> {
+            ArchivedCheckpoint kept = shelf.series().get(number);
+            gaps.add(group, checks.isEmpty() ? 0 : kept.op(), kept.op(), kept.wallMillis());
+            kept.parts()
+                .forEach(part -> checks.put(part, new Check(() -> shelf.read(part), isKept)));
+          };
       faultOf(new Check(list, isKept)).ifPresent(faults);
     }
     return checks.values();

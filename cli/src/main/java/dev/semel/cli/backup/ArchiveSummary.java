@@ -2,6 +2,7 @@ package dev.semel.cli.backup;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code semel backup status} prints. */
@@ -29,18 +31,20 @@ public final class ArchiveSummary {
       long checkpointBytes,
       List<Integer> incompleteGroups,
       @Nullable String copyOf,
+      @Nullable String shortfall,
       @Nullable String fault) {
     boolean mayLackActions() {
-      return !incompleteGroups.isEmpty() || copyOf != null;
+      return !incompleteGroups.isEmpty() || copyOf != null || shortfall != null;
     }
   }
 
   /** Returns the exit code. */
-  public static int print(Archive archive, String url, Output output) throws IOException {
+  public static int print(Archive archive, String url, @Nullable String detached, Output output)
+      throws IOException {
     List<Summary> all = new ArrayList<>();
     Columns table = new Columns("HISTORY", "STATE", "EARLIEST", "LATEST", "CHECKPOINTS", "");
     for (String name : archive.histories()) {
-      Summary it = summarize(name, archive.history(name), archive.placeAt(url));
+      Summary it = summarize(name, archive.history(name), archive.placeAt(url), detached);
       all.add(it);
       String verdict =
           it.incompleteGroups().isEmpty()
@@ -55,7 +59,11 @@ public final class ArchiveSummary {
           Objects.toString(it.earliest(), "-"),
           Objects.toString(it.latest(), "-"),
           (it.checkpointBytes() >> 20) + " MiB",
-          Objects.toString(it.fault(), verdict));
+          Objects.toString(
+              it.fault(),
+              it.shortfall() == null || !it.incompleteGroups().isEmpty()
+                  ? verdict
+                  : "incomplete: " + it.shortfall()));
     }
     output.result(Map.of("histories", all), table.toString().strip());
     if (all.stream().anyMatch(it -> it.fault() != null)) {
@@ -64,7 +72,8 @@ public final class ArchiveSummary {
     return all.stream().allMatch(it -> it.sealed() || !it.mayLackActions()) ? 0 : 3;
   }
 
-  private static Summary summarize(String name, ArchivedHistory history, String place)
+  private static Summary summarize(
+      String name, ArchivedHistory history, String place, @Nullable String detached)
       throws IOException {
     try {
       HistoryReader reader = new HistoryReader(history);
@@ -73,6 +82,8 @@ public final class ArchiveSummary {
       long latest =
           reader.streamEnds().values().stream().mapToLong(StreamEnd::wallMillis).max().orElse(0);
       long bytes = 0;
+      List<Shortfall> shortfalls = history.shortfalls(Stream.ofNullable(detached).toList());
+      String shortfall = null;
       List<Integer> incomplete = new ArrayList<>();
       for (int group = 0; group < reader.manifest().description().groups(); group++) {
         GroupEnd end = reader.end(group);
@@ -80,6 +91,9 @@ public final class ArchiveSummary {
         earliest = Math.max(earliest, history.checkpoints(group).series().get(first).wallMillis());
         latest = Math.max(latest, end.latest().wallMillis());
         bytes += end.latest().bytes();
+        for (Shortfall each : shortfalls) {
+          shortfall = each.standsAt(group, end.op()) ? each.why() : shortfall;
+        }
         if (!end.complete()) {
           incomplete.add(group);
         }
@@ -92,10 +106,11 @@ public final class ArchiveSummary {
           bytes,
           incomplete,
           written.equals(place) ? null : written,
+          shortfall,
           null);
     } catch (BadArchive fault) {
       return new Summary(
-          name, history.isSealed(), null, null, 0, List.of(), null, fault.getMessage());
+          name, history.isSealed(), null, null, 0, List.of(), null, null, fault.getMessage());
     }
   }
 }

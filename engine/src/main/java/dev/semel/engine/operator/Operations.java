@@ -70,8 +70,8 @@ public final class Operations {
             || operation instanceof GroupRequest.ShowEffect;
     Consumer<GroupReply> then = reads ? caller : gate.onceArchived(caller);
     switch (operation) {
-      case GroupRequest.SetDetached(boolean detached) -> {
-        gate.setDetached(detached);
+      case GroupRequest.SetDetached(boolean detached, boolean noted) -> {
+        gate.setDetached(detached, noted);
         decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
       }
       case GroupRequest.ListEffects list -> list(list, then);

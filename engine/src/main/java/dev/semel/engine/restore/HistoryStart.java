@@ -87,6 +87,11 @@ final class HistoryStart {
       if (record.kind() != DestinationKind.FENCED) {
         record = record.withLease(record.leaseMillis() + SEAL_UNNOTICED_MILLIS);
       }
+      if (!exact && record.isRetired() && record.restore().isPending()) {
+        // The last restore's first fence raised this alarm, and the next raises it again if it
+        // holds.
+        record = record.withHolds(record.holds().without(hold -> hold == Hold.ALARM));
+      }
       // A restore by an earlier release may not have reached its receiver yet.
       boolean unasked =
           record.kind() == DestinationKind.FENCED
@@ -99,7 +104,7 @@ final class HistoryStart {
           record
               .afterRestore(destination.sequences().issued())
               .retired(cut.history(), exact && !unasked);
-      entry().destination(number, held(record));
+      entry().destination(number, held(record, exact));
     }
     if (!exact) {
       RestoreDoubts.Doubt doubt =
@@ -118,9 +123,17 @@ final class HistoryStart {
     seal();
   }
 
-  private DestinationRecord held(DestinationRecord record) {
+  private DestinationRecord held(DestinationRecord found, boolean exact) {
+    DestinationRecord record =
+        found.withHolds(found.holds().without(hold -> hold == Hold.EXACT_RESTORE));
     if (cut.drill()) {
       return record.withHold(Hold.DRILL, "this cluster is a drill, and calls nobody");
+    } else if (exact && record.kind() == DestinationKind.FENCED) {
+      return record.withHolds(
+          record
+              .holds()
+              .without(hold -> hold == Hold.RESTORE)
+              .with(Hold.EXACT_RESTORE, Hold.RECEIVER_CONFIRMS));
     }
     String address = record.calls().address();
     return record.withHold(

@@ -13,11 +13,19 @@ public enum Hold {
   /** The cluster was restored from an archive. */
   RESTORE(Scope.ALL),
   /** The cluster is a trial restore, whose fences would stop the live cluster. It never ends. */
-  DRILL(Scope.ALL);
+  DRILL(Scope.ALL),
+  /**
+   * The same as {@link #RESTORE}, at a receiver whose fence shows whether the archive was complete.
+   */
+  EXACT_RESTORE(Scope.ALL_BUT_FENCES);
 
   /** Starts the reason of a {@link #RESTORE} that needs an operator's word on an address. */
   public static final String ADDRESS_UNCHECKED =
       "the archive was incomplete, so check that the old cluster called ";
+
+  /** The reason of an {@link #EXACT_RESTORE}. */
+  public static final String RECEIVER_CONFIRMS =
+      "the cluster was restored, and this receiver is asked whether the archive was complete";
 
   /** The calls that a hold stops. Each scope includes those before it. */
   public enum Scope {
@@ -30,7 +38,7 @@ public enum Hold {
 
   /** Whether {@code release} ends it. A pause and an alarm have commands of their own. */
   public boolean endsOnRelease() {
-    return this == RESTART || this == ROLLBACK || this == RESTORE;
+    return this == RESTART || this == ROLLBACK || this == RESTORE || this == EXACT_RESTORE;
   }
 
   final Scope scope;

@@ -54,7 +54,8 @@ final class ArchiveUpkeep {
   private record Latest(Reached reached, long wallMillis, long uploadedBytes) {
     static Latest of(int group, ArchivedCheckpoint stored) {
       return new Latest(
-          new Reached(group, stored.op(), stored.checkpoint().hash()),
+          new Reached(
+              group, stored.op(), stored.checkpoint().hash(), Reached.CHECKPOINT, stored.number()),
           stored.wallMillis(),
           stored.parts().stream()
               .filter(part -> part.owner() == stored.number())
@@ -76,6 +77,10 @@ final class ArchiveUpkeep {
   private final LinkedHashMap<Integer, Candidate> waiting = new LinkedHashMap<>();
   private final Set<Integer> uploading = new HashSet<>();
   private boolean pruning;
+
+  /** The archive that {@code latest} describes. */
+  private @Nullable KnownArchive latestIn;
+
   private volatile @Nullable String uploadError;
   private volatile @Nullable String pruneError;
 
@@ -102,6 +107,10 @@ final class ArchiveUpkeep {
   }
 
   void consider(Candidate candidate, KnownArchive archive) {
+    if (!archive.equals(latestIn)) {
+      latestIn = archive;
+      latest.clear();
+    }
     if (candidate.neededOp() >= 0) {
       waiting.putFirst(candidate.group(), candidate);
     } else if (isDue(candidate, latest.get(candidate.group()))) {

@@ -79,6 +79,7 @@ public final class Archiver {
   }
 
   public ArchiveStatus status() {
+    KnownArchive known = stream.known();
     return new ArchiveStatus(
         ports.url(),
         stream.error(),
@@ -87,7 +88,8 @@ public final class Archiver {
         0,
         Map.of(),
         stream.bytes.sum(),
-        stream.objects.sum());
+        stream.objects.sum(),
+        known == null ? List.of() : known.ops());
   }
 
   Use use() {

@@ -148,14 +148,14 @@ public final class GroupArchiver {
         && log.bytesThrough(last) - log.bytesThrough(sentOp) < FULL_OFFER_BYTES) {
       last++;
     }
-    Reached reached = beforeGap == null ? new Reached(group, last, log.hashAt(last)) : beforeGap;
+
     Mark mark =
         new Mark(
             group,
             last,
             log.commit(),
-            Math.max(0, reached.op()),
-            reached.hash(),
+            beforeGap == null ? last : Math.max(0, beforeGap.op()),
+            beforeGap == null ? log.hashAt(last) : beforeGap.hash(),
             waitsFromOp <= log.commit() ? waitsFromOp : 0);
     if (!mark.equals(offered)) {
       offered = mark;

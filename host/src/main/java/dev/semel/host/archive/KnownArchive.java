@@ -2,6 +2,7 @@ package dev.semel.host.archive;
 
 import dev.semel.backup.layout.Mark;
 import dev.semel.host.wire.ArchiveNews.Reached;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 
@@ -12,10 +13,16 @@ import java.util.stream.IntStream;
 final class KnownArchive {
   final long id;
 
-  /** A copy has the same ID, but what is known of the original need not hold for it. */
+  /**
+   * It changes when a copy replaces the archive, or a node notes a loss. What was known of the
+   * archive need not hold then.
+   */
   final long fingerprint;
 
   private final AtomicReferenceArray<Reached> reached;
+
+  /** The number of the last segment of this node's stream that it has relied on. */
+  volatile long lastSegment;
 
   KnownArchive(long id, long fingerprint, int groups) {
     this.id = id;
@@ -23,7 +30,7 @@ final class KnownArchive {
     reached =
         new AtomicReferenceArray<>(
             IntStream.range(0, groups)
-                .mapToObj(group -> new Reached(group, -1, 0))
+                .mapToObj(group -> new Reached(group, -1, 0, 0, 0))
                 .toArray(Reached[]::new));
   }
 
@@ -39,9 +46,18 @@ final class KnownArchive {
   }
 
   /** A mark has 0 where no checkpoint was known. */
-  void learn(Mark mark) {
+  void learn(Mark mark, int node, long segment) {
     if (mark.archivedOp() > 0) {
-      learn(new Reached(mark.group(), mark.archivedOp(), mark.archivedHash()));
+      learn(new Reached(mark.group(), mark.archivedOp(), mark.archivedHash(), node, segment));
     }
+  }
+
+  /** The op of each group. */
+  List<Long> ops() {
+    return all().stream().map(Reached::op).toList();
+  }
+
+  List<Reached> all() {
+    return IntStream.range(0, reached.length()).mapToObj(this::of).toList();
   }
 }

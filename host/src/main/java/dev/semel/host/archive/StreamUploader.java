@@ -6,17 +6,20 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamWriter;
 import dev.semel.base.Backoff;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.host.wire.ArchiveNews.Reached;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -54,11 +57,13 @@ final class StreamUploader {
   record Offer(
       KnownArchive archive, List<Entry> entries, long bytes, Mark mark, Runnable whenStored) {}
 
-  private record Opened(long id, long fingerprint, StreamWriter writer, List<Mark> marks) {}
+  private record Opened(
+      long id, long fingerprint, StreamWriter writer, Map<Integer, StreamEnd> ends) {}
 
   private final KnownCluster cluster;
   private final ArchivePorts ports;
   private final ArchivedHistory history;
+  private final LossCheck losses;
   private final ArchiveTasks tasks;
   private final LongSupplier nanoTime;
   private final LongSupplier wallMillis;
@@ -94,6 +99,7 @@ final class StreamUploader {
     this.cluster = cluster;
     this.ports = ports;
     this.history = history;
+    losses = new LossCheck(ports.archive(), history, cluster.self.node());
     this.tasks = tasks;
     this.random = random;
     this.onSealed = onSealed;
@@ -141,13 +147,18 @@ final class StreamUploader {
     KnownArchive before = known;
     suspect = false;
     begin(
-        () -> openStream(before == null),
+        () -> openStream(before),
         opened -> {
           KnownArchive found =
               before != null && before.fingerprint == opened.fingerprint()
                   ? before
                   : new KnownArchive(opened.id(), opened.fingerprint(), cluster.groupCount());
-          opened.marks().forEach(found::learn);
+          opened
+              .ends()
+              .forEach(
+                  (node, end) ->
+                      end.marks().forEach(mark -> found.learn(mark, node, end.number())));
+          found.lastSegment = opened.writer().last();
           writer = opened.writer();
           known = found;
           if (error != null) {
@@ -159,22 +170,21 @@ final class StreamUploader {
   }
 
   /** On a worker. An archive that has vanished is not made again, since its disk may come back. */
-  private Opened openStream(boolean mayCreate) throws IOException {
-    if (!mayCreate && ports.archive().id() == 0) {
+  private Opened openStream(@Nullable KnownArchive before) throws IOException {
+    if (before != null && ports.archive().id() == 0) {
       throw new IOException("there is no archive at " + ports.url() + " any more");
     }
     long id = ports.archive().create(random);
-    long fingerprint = ports.archive().fingerprint();
+    if (before != null && before.id == id) {
+      losses.noteAnyLoss(before, random);
+    }
+    long fingerprint = losses.fingerprint();
     StreamWriter opened = new StreamWriter(history, cluster.self.node());
     if (history.manifests().last() == 0) {
       history.publish(
           ports.describer().describe(history, cluster.groupCount()), wallMillis.getAsLong());
     }
-    return new Opened(
-        id,
-        fingerprint,
-        opened,
-        history.streamEnds().values().stream().flatMap(end -> end.marks().stream()).toList());
+    return new Opened(id, fingerprint, opened, history.streamEnds());
   }
 
   private void upload() {
@@ -197,14 +207,21 @@ final class StreamUploader {
             .filter(it -> !it.entries().isEmpty())
             .map(it -> new StreamSegment.Run(it.mark().group(), it.entries()))
             .toList();
+    List<Reached> starts = taken.stream().map(it -> archive.of(it.mark().group())).toList();
     begin(
-        () -> stream.append(wallMillis.getAsLong(), runs, taken.stream().map(Offer::mark).toList()),
+        () -> {
+          int size =
+              stream.append(wallMillis.getAsLong(), runs, taken.stream().map(Offer::mark).toList());
+          losses.confirm(archive, starts);
+          return size;
+        },
         size -> {
+          archive.lastSegment = stream.last();
           failures = 0;
           bytes.add(size);
           objects.increment();
           for (Offer offer : taken) {
-            archive.learn(offer.mark());
+            archive.learn(offer.mark(), cluster.self.node(), stream.last());
             offers.set(offer.mark().group(), null); // A newer offer repeats these entries.
             offer.whenStored().run();
           }
@@ -270,9 +287,7 @@ final class StreamUploader {
           tasks.loop().schedule(CHECK_NANOS, this::check);
         };
     tasks.run(
-        () ->
-            archive == null
-                || (ports.archive().fingerprint() == archive.fingerprint && !history.isSealed()),
+        () -> archive == null || (losses.isUnchanged(archive) && !history.isSealed()),
         then,
         _ -> then.accept(false));
   }

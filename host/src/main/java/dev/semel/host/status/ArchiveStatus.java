@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealed whether a restore has taken over, which has stopped the node for good
  * @param lagMillis the longest that a committed decision has waited for the archive so far
  * @param groups how many of the groups that the node leads are in each state
+ * @param archivedOps how far the node believes each group to be archived; empty if it has no idea
  */
 public record ArchiveStatus(
     @Nullable String url,
@@ -24,9 +26,15 @@ public record ArchiveStatus(
     long lagMillis,
     Map<State, Integer> groups,
     long uploadedBytes,
-    long uploadedObjects) {
+    long uploadedObjects,
+    List<Long> archivedOps) {
   public static final ArchiveStatus NONE =
-      new ArchiveStatus(null, null, null, false, 0, Map.of(), 0, 0);
+      new ArchiveStatus(null, null, null, false, 0, Map.of(), 0, 0, List.of());
+
+  /** A node of an earlier release names no ops. */
+  public ArchiveStatus {
+    archivedOps = Objects.requireNonNullElse(archivedOps, List.of());
+  }
 
   /** How one group stands with the archive. */
   public enum State {
@@ -57,7 +65,15 @@ public record ArchiveStatus(
     reports.forEach(report -> counts.merge(report.state(), 1, Integer::sum));
     long lag = reports.stream().mapToLong(Report::lagMillis).max().orElse(0);
     return new ArchiveStatus(
-        url, error, upkeepError, isSealed, lag, counts, uploadedBytes, uploadedObjects);
+        url,
+        error,
+        upkeepError,
+        isSealed,
+        lag,
+        counts,
+        uploadedBytes,
+        uploadedObjects,
+        archivedOps);
   }
 
   /** Each is a clause about the node. */

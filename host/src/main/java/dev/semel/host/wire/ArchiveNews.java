@@ -11,16 +11,34 @@ import java.util.List;
  * @param archive the archive's fingerprint
  */
 public record ArchiveNews(long archive, List<Reached> groups) {
-  /** The archive restores a group through an op, at which its log has this hash. */
-  public record Reached(int group, long op, long hash) {}
+  /**
+   * The archive restores a group through an op, at which its log has this hash.
+   *
+   * @param stream the node whose segment shows that, or {@link #CHECKPOINT}
+   * @param object the number of that segment or checkpoint
+   */
+  public record Reached(int group, long op, long hash, int stream, long object) {
+    public static final int CHECKPOINT = 0;
+  }
 
   public void writeTo(ByteWriter out) {
     out.int64(archive)
-        .list(groups, (it, item) -> item.varint(it.group()).varint(it.op()).int64(it.hash()));
+        .list(
+            groups,
+            (it, item) ->
+                item.varint(it.group())
+                    .varint(it.op())
+                    .int64(it.hash())
+                    .varint(it.stream())
+                    .varint(it.object()));
   }
 
   public static ArchiveNews readFrom(ByteReader in) {
     return new ArchiveNews(
-        in.int64(), in.list(item -> new Reached(item.varint32(), item.varint(), item.int64())));
+        in.int64(),
+        in.list(
+            item ->
+                new Reached(
+                    item.varint32(), item.varint(), item.int64(), item.varint32(), item.varint())));
   }
 }

@@ -97,8 +97,12 @@ public sealed interface GroupRequest {
   /** Stops or restarts this group's calls to a destination. An alarm stays as it is. */
   record SetPaused(String destination, boolean paused) implements Operation {}
 
-  /** Lets this group's effects go on without the archive, or undoes that. */
-  record SetDetached(boolean detached) implements Operation {}
+  /**
+   * Lets this group's effects go on without the archive, or undoes that.
+   *
+   * @param noted whether the cluster file records the detachment, so that the archive need not
+   */
+  record SetDetached(boolean detached, boolean noted) implements Operation {}
 
   /**
    * Takes a halted destination's receiver as it is now, at the risk that actions are lost or

@@ -99,19 +99,29 @@ public final class ArchiveGate {
       } else if (same && progress.forked()) {
         change(Mode.FORKED, progress.archive());
       }
-    } else if (attachment.mode() == Mode.LEAVING
+    } else if ((attachment.mode() == Mode.LEAVING || attachment.mode() == Mode.DETACHING)
         && same
         && progress.archivedOp() >= attachment.op()) {
-      change(Mode.NONE, progress.archive());
+      change(attachment.mode() == Mode.LEAVING ? Mode.NONE : Mode.DETACHED, progress.archive());
     }
   }
 
   /**
-   * Detached effects go on at once. Once that is undone, they wait when the archive has caught up.
+   * Detached effects go on once the archive knows that it is incomplete, or at once if the cluster
+   * file says so. Once that is undone, they wait when the archive has caught up.
    */
-  public void setDetached(boolean detached) {
-    if (detached != (attachment.mode() == Mode.DETACHED)) {
-      change(detached ? Mode.DETACHED : Mode.NONE, 0);
+  public void setDetached(boolean detached, boolean noted) {
+    Mode mode = attachment.mode();
+    if (!detached) {
+      if (mode == Mode.DETACHED) {
+        change(Mode.NONE, 0);
+      } else if (mode == Mode.DETACHING) {
+        change(Mode.ATTACHED, attachment.archive());
+      }
+    } else if (noted || !attachment.holdsEffects() || attachment.archive() == 0) {
+      change(Mode.DETACHED, 0);
+    } else if (mode == Mode.ATTACHED || mode == Mode.LEAVING) {
+      change(Mode.DETACHING, attachment.archive());
     }
   }
 

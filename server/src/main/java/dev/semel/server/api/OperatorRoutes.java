@@ -39,19 +39,16 @@ final class OperatorRoutes {
     addDestinationChange(router, "pause", request -> setPaused(request, true));
     addDestinationChange(router, "resume", request -> setPaused(request, false));
     addDestinationChange(router, "clear-alarm", OperatorRoutes::clearAlarm);
-    for (String verb : List.of("detach", "attach")) {
-      GroupRequest change = new GroupRequest.SetDetached(verb.equals("detach"));
-      router.add(
-          "POST",
-          "/v1/groups/{group}/archive/" + verb,
-          Access.OPERATOR,
-          (request, responder) -> {
-            refuseParameters(request);
-            gateway.ask(gateway.group(request.variable(0)), change, request.http(), responder);
-          });
-    }
+    addGroupChange(router, "archive/detach", request -> setDetached(request, true, false));
+    addGroupChange(router, "archive/detach-noted", request -> setDetached(request, true, true));
+    addGroupChange(router, "archive/attach", request -> setDetached(request, false, false));
     addDestinationChange(router, "release", request -> release(request, request.variable(1)));
     addGroupChange(router, "release", request -> release(request, null));
+  }
+
+  private static GroupRequest setDetached(RouteRequest request, boolean detached, boolean noted) {
+    refuseParameters(request);
+    return new GroupRequest.SetDetached(detached, noted);
   }
 
   private void addEffectChange(

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings each application's own
  * @param credentials null for a cluster without TLS and tokens
  * @param backup null for a cluster without an archive
+ * @param detached names the last detachment that the archive could not record, if there was one
  */
 public record ClusterFile(
     Path folder,
@@ -50,9 +51,11 @@ public record ClusterFile(
     Map<String, Map<String, String>> settings,
     List<DestinationSettings> destinations,
     @Nullable Credentials credentials,
-    @Nullable BackupSettings backup) {
+    @Nullable BackupSettings backup,
+    @Nullable String detached) {
   public static final int DEFAULT_GROUPS = 64;
 
+  public static final String DETACHED = "detached";
   private static final int MAX_LOOPS = 64;
   private static final String RETENTION = "idempotency-retention";
   private static final String RESTART_WAIT = "restart-wait";
@@ -125,7 +128,18 @@ public record ClusterFile(
         settings(top.table("settings")),
         DestinationSettings.readAll(top.table("destinations")),
         top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
-        top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null);
+        top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null,
+        top.has(DETACHED) ? detached(top) : null);
+  }
+
+  private static String detached(SettingsTable top) {
+    String name = top.text(DETACHED, "").strip().toLowerCase(Locale.ROOT);
+    if (!name.matches("[0-9a-f]{12}-[0-9a-z]{1,64}")) {
+      throw top.bad(
+          DETACHED,
+          "must be as `semel backup detach` wrote it: the cluster's name, a hyphen, and letters or digits");
+    }
+    return name;
   }
 
   private static Limits limits(SettingsTable top) {

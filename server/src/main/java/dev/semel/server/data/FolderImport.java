@@ -93,7 +93,8 @@ public final class FolderImport {
       jars.putAll(folder.jars().putInto(history));
     }
     // A data folder does not say which cluster file its node ran with.
-    history.publish(new Description(url, plan.groups().size(), Map.of(), jars), wallMillis);
+    history.publish(
+        new Description(url, plan.groups().size(), Map.of(), jars, Map.of()), wallMillis);
   }
 
   private void importFrom(DataFolder folder, Path copy, StreamWriter stream)

@@ -6,6 +6,7 @@ import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.BadArchive;
@@ -38,11 +39,21 @@ public final class Planner {
   /** One history of a line. The first has no plan. */
   private record Step(String history, @Nullable RestorePlan plan) {}
 
+  /** Asks those nodes of a history that still run what they have acted on. */
+  public interface Survivors {
+    List<Shortfall> ask(String history, Map<Integer, String> addresses) throws IOException;
+  }
+
   private final Archive archive;
   private final String url;
   private final Vault plans;
   private final RestoreRequest request;
   private final Map<String, HistoryReader> readers = new HashMap<>();
+  private final Survivors survivors;
+
+  /** The evidence against each history of the line. */
+  private final Map<String, List<Shortfall>> shortfalls = new HashMap<>();
+
   private String place = "";
   private @Nullable String whyIncomplete;
 
@@ -52,11 +63,13 @@ public final class Planner {
    * @param url where the archive was found
    * @param plans where this restore's plan is kept. For a take-over that is the archive itself.
    */
-  public Planner(Archive archive, String url, Vault plans, RestoreRequest request) {
+  public Planner(
+      Archive archive, String url, Vault plans, RestoreRequest request, Survivors survivors) {
     this.archive = archive;
     this.url = url;
     this.plans = plans;
     this.request = request;
+    this.survivors = survivors;
   }
 
   /**
@@ -85,11 +98,19 @@ public final class Planner {
       if (!afresh && latest != null && awaits(latest, node)) {
         return latest;
       }
+      // Survivors are asked before the archive is read, so a sound one has all that they name.
+      ArchivedHistory last = archive.history(parent);
+      HistoryManifest manifest = last.manifests().latest();
+      List<Shortfall> heard =
+          survivors.ask(parent, manifest == null ? Map.of() : manifest.description().nodes());
       // The first draft finds most faults while the old cluster is still unharmed.
-      RestorePlan plan = draft(line, nowMillis, random);
+      RestorePlan plan = draft(line, heard, nowMillis, random);
       if (request.takeOver()) {
-        archive.history(parent).seal();
-        plan = draft(line, nowMillis, random);
+        last.seal();
+        for (Shortfall each : heard) {
+          last.note(HexFormat.of().toHexDigits(random.nextLong()), each);
+        }
+        plan = draft(line, heard, nowMillis, random);
       }
       if (plans.put(next, StatusJson.write(plan))) {
         return plan;
@@ -175,7 +196,8 @@ public final class Planner {
     return lines.getFirst();
   }
 
-  private RestorePlan draft(List<Step> line, long nowMillis, RandomGenerator random)
+  private RestorePlan draft(
+      List<Step> line, List<Shortfall> heard, long nowMillis, RandomGenerator random)
       throws IOException {
     Long atMillis = request.atMillis();
     if (atMillis != null && atMillis > nowMillis) {
@@ -186,6 +208,7 @@ public final class Planner {
     readers.clear();
     whyIncomplete = null;
     place = archive.placeAt(url);
+    gatherShortfalls(line, heard);
     int source = line.size() - 1;
     while (source > 0 && !isWanted(line.get(source))) {
       source--;
@@ -218,6 +241,21 @@ public final class Planner {
         groups);
   }
 
+  private void gatherShortfalls(List<Step> line, List<Shortfall> heard) throws IOException {
+    List<String> detachments =
+        Stream.concat(
+                Stream.of(request),
+                line.stream().map(Step::plan).filter(Objects::nonNull).map(RestorePlan::request))
+            .map(RestoreRequest::detached)
+            .filter(Objects::nonNull)
+            .toList();
+    for (Step step : line) {
+      List<Shortfall> all = new ArrayList<>(archive.history(step.history).shortfalls(detachments));
+      all.addAll(step.equals(line.getLast()) ? heard : List.of());
+      shortfalls.put(step.history, all);
+    }
+  }
+
   /** A history whose nodes never started holds nothing of its own, so it is chosen only by name. */
   private boolean isWanted(Step step) throws IOException {
     Long atMillis = request.atMillis();
@@ -231,7 +269,8 @@ public final class Planner {
   private Group sourceOf(int group, Step step) throws IOException {
     if (step.plan != null && !hasCheckpoint(step, group)) {
       Group again = step.plan.groups().get(group);
-      boolean complete = isComplete(step, null) && trusts(again.complete(), "its source was");
+      boolean complete =
+          isComplete(step, group, null) && trusts(again.complete(), "its source was");
       return new Group(
           again.source(),
           again.checkpoint(),
@@ -249,7 +288,7 @@ public final class Planner {
         end.committedOp(),
         atMillis,
         List.of(),
-        isComplete(step, end));
+        isComplete(step, group, end));
   }
 
   private ArchivedCheckpoint before(long atMillis, Step step, int group) throws IOException {
@@ -278,11 +317,16 @@ public final class Planner {
             && trusts(
                 Objects.requireNonNull(step.plan).request().trust() != Trust.INCOMPLETE,
                 "an earlier restore was given --incomplete")
-            && isComplete(step, end));
+            && isComplete(step, group, end));
   }
 
   /** {@code end} is null for a group of which the history has archived no checkpoint. */
-  private boolean isComplete(Step step, @Nullable GroupEnd end) throws IOException {
+  private boolean isComplete(Step step, int group, @Nullable GroupEnd end) throws IOException {
+    for (Shortfall each : shortfalls.getOrDefault(step.history, List.of())) {
+      if (!trusts(!each.standsAt(group, end == null ? -1 : end.op()), each.why())) {
+        return false;
+      }
+    }
     String written =
         end == null
             ? Objects.requireNonNull(step.plan).place()

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param history the one to restore, or null to let the archive and the time decide
  * @param atMillis the wall time to go back to, or null for the archive's end
  * @param effectsWait whether the new history's effects will wait for the archive
+ * @param detached the detachment that the cluster file names, if any
  */
 public record RestoreRequest(
     List<NodeEntry> nodes,
@@ -18,7 +19,8 @@ public record RestoreRequest(
     @Nullable Long atMillis,
     Trust trust,
     boolean effectsWait,
-    long idempotencyRetentionSeconds) {
+    long idempotencyRetentionSeconds,
+    @Nullable String detached) {
   /** What the operator knows of the archive that the archive cannot show. */
   public enum Trust {
     /** It is complete if it says so, and lies where it was written. */

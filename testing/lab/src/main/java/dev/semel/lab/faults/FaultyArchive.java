@@ -22,6 +22,11 @@ record FaultyArchive(ObjectStore real, FaultInjector injector) implements Object
   }
 
   @Override
+  public boolean has(String name) throws IOException {
+    return real.has(name);
+  }
+
+  @Override
   public List<String> list(String folder) throws IOException {
     return real.list(folder);
   }

@@ -37,6 +37,9 @@ public final class ArchivedFirst implements Checker {
   /** The groups that an operator has asked to detach. */
   private final BitSet asked = new BitSet();
 
+  /** Those whose detachment is in the cluster file, so that the archive need not show it. */
+  private final BitSet noted = new BitSet();
+
   public ArchivedFirst(CommittedLogs logs, ArchivedHistory history) {
     this.logs = logs;
     this.history = history;
@@ -76,8 +79,12 @@ public final class ArchivedFirst implements Checker {
               && !(change instanceof GroupRequest.RetryEffect) ->
           check(done.group(), event, "an operator's answer", end -> end.op() >= done.op());
       case Event.Asked(Attempt attempt)
-          when attempt.request().equals(new GroupRequest.SetDetached(true)) ->
-          asked.set(attempt.group());
+          when attempt.request()
+                  instanceof GroupRequest.SetDetached(boolean detached, boolean inFile)
+              && detached -> {
+        asked.set(attempt.group());
+        noted.set(attempt.group(), inFile || noted.get(attempt.group()));
+      }
       default -> {}
     }
   }
@@ -106,7 +113,8 @@ public final class ArchivedFirst implements Checker {
     try {
       GroupEnd end = new HistoryReader(history).end(group);
       boolean excused =
-          detachedOps[group] > 0 && (!end.complete() || end.op() < detachedOps[group]);
+          detachedOps[group] > 0
+              && (!end.complete() || (noted.get(group) && end.op() < detachedOps[group]));
       if (!excused && !(end.complete() && isCovered.test(logs.of(group).get((int) end.op())))) {
         throw new Violation(
             rule,

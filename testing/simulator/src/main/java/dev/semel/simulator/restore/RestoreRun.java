@@ -86,6 +86,9 @@ public final class RestoreRun {
       if (prng.chance(0.2)) {
         drill();
       }
+      if (archive.effectsWait() && orders.size() % 4 == 0) {
+        putArchiveBack();
+      }
       takeOver();
     }
     load(prng.between(0, 20));
@@ -106,14 +109,41 @@ public final class RestoreRun {
 
   private void load(int polls) {
     for (int poll = 0; poll < polls; poll++) {
-      for (int count = prng.between(0, 4); count > 0; count--) {
-        orders.add(
-            new Order(
-                orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList()));
-      }
+      addOrders();
       if (prng.chance(0.15)) {
         world.after(prng.millis(100, 3_000), beginFault());
       }
+      poll();
+    }
+  }
+
+  private void addOrders() {
+    for (int count = prng.between(0, 4); count > 0; count--) {
+      orders.add(
+          new Order(
+              orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList()));
+    }
+  }
+
+  /** The running cluster is the only witness, so no other fault strikes until it has had time. */
+  private void putArchiveBack() {
+    pollFor(10_000);
+    Runnable putBack = archive.snapshot();
+    for (int left = prng.between(1, 8); left > 0; left--) {
+      addOrders();
+      poll();
+    }
+    world.trace(() -> "FAULT the archive's storage is put back");
+    putBack.run();
+    addOrders();
+    pollFor(10_000);
+    if (restore(false, null, new History(world), services, _ -> {}) == null) {
+      throw new Violation("a running cluster mends its archive", "the restore is refused");
+    }
+  }
+
+  private void pollFor(long millis) {
+    for (long until = world.now() + millis * World.MILLI; world.now() < until; ) {
       poll();
     }
   }
@@ -219,8 +249,11 @@ public final class RestoreRun {
             atMillis,
             RestoreRequest.Trust.AS_FOUND,
             archive.effectsWait(),
-            RETENTION.toSeconds());
-    Planner planner = new Planner(archive.direct(), "simulated", archive.direct().vault(), request);
+            RETENTION.toSeconds(),
+            null);
+    Planner planner =
+        new Planner(
+            archive.direct(), "simulated", archive.direct().vault(), request, (_, _) -> List.of());
     Cluster next = null;
     try {
       for (int node = 1; node <= shape.nodes(); node++) {

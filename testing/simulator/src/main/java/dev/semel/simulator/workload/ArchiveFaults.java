@@ -37,6 +37,11 @@ public record ArchiveFaults(
   }
 
   private void setDetached(int group, boolean detached) {
-    client.send(group, new GroupRequest.SetDetached(detached), null, TRIES, _ -> {});
+    client.send(
+        group,
+        new GroupRequest.SetDetached(detached, detached && world.now() % 2 == 0),
+        null,
+        TRIES,
+        _ -> {});
   }
 }

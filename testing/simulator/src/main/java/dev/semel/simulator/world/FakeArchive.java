@@ -58,6 +58,15 @@ public final class FakeArchive {
     return effectsWait;
   }
 
+  /** Takes a snapshot of the storage, and returns what puts it back with no request failing. */
+  public Runnable snapshot() {
+    Map<String, byte[]> then = Map.copyOf(store.objects());
+    return () -> {
+      store.objects().clear();
+      store.objects().putAll(then);
+    };
+  }
+
   /** Troubles some nodes' requests, and returns what ends that. */
   public Runnable suffer(Trouble trouble, IntPredicate nodes) {
     Spell spell = new Spell(trouble, nodes);
@@ -73,7 +82,8 @@ public final class FakeArchive {
         effectsWait,
         retention,
         checkpointBytes,
-        (_, groups) -> new Description(direct().placeAt("simulated"), groups, Map.of(), Map.of()),
+        (_, groups) ->
+            new Description(direct().placeAt("simulated"), groups, Map.of(), Map.of(), Map.of()),
         _ -> List.of(),
         task ->
             world.after(

@@ -1,0 +1,79 @@
+package dev.semel.host.archive;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.Shortfall;
+import dev.semel.host.wire.ArchiveNews.Reached;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds out whether the archive still has the objects that a node relies on. Every call blocks. */
+record LossCheck(Archive archive, ArchivedHistory history, int node) {
+  private static final Logger LOG = LoggerFactory.getLogger(LossCheck.class);
+
+  /** See {@link KnownArchive#fingerprint}. */
+  long fingerprint() throws IOException {
+    return archive.fingerprint() + history.notes().hashCode();
+  }
+
+  boolean isUnchanged(KnownArchive known) throws IOException {
+    return fingerprint() == known.fingerprint && !hasLost(known, List.of());
+  }
+
+  /**
+   * Throws unless the segment that was just stored has its predecessors. A check before the write
+   * would miss storage that is put back between the two.
+   *
+   * @param starts where its groups' entries go on from
+   */
+  void confirm(KnownArchive known, List<Reached> starts) throws IOException {
+    List<Reached> foreign =
+        starts.stream().filter(it -> it.op() >= 0 && it.stream() != node).toList();
+    // A node that has noted a loss uses the lost numbers again, so its objects' names prove
+    // nothing.
+    if (hasLost(known, foreign) || (!foreign.isEmpty() && fingerprint() != known.fingerprint)) {
+      throw new IOException("it no longer holds what this node had seen in it");
+    }
+  }
+
+  /**
+   * If the archive has gone back, removes the segment that could not be confirmed, and notes how
+   * far the archive had been. The note makes every node forget what it knew, and upload again.
+   */
+  void noteAnyLoss(KnownArchive known, RandomGenerator random) throws IOException {
+    long unconfirmed = known.lastSegment + 1;
+    if ((hasLost(known, known.all())
+            || (fingerprint() != known.fingerprint && history.stream(node).has(unconfirmed)))
+        && !history.isSealed()) {
+      LOG.warn(
+          "the archive has lost objects or was replaced, and is incomplete until it has caught up");
+      history.stream(node).takeBack(unconfirmed);
+      history.note(
+          HexFormat.of().toHexDigits(random.nextLong()),
+          new Shortfall("it lost objects, and had not caught up again", known.ops()));
+    }
+  }
+
+  private boolean hasLost(KnownArchive known, List<Reached> relied) throws IOException {
+    Map<Integer, Long> segments = new TreeMap<>(Map.of(node, known.lastSegment));
+    for (Reached each : relied) {
+      if (each.stream() != Reached.CHECKPOINT) {
+        segments.merge(each.stream(), each.object(), Math::max);
+      } else if (each.op() >= 0 && history.hasLostCheckpoint(each.group(), each.object())) {
+        return true;
+      }
+    }
+    for (Map.Entry<Integer, Long> last : segments.entrySet()) {
+      if (history.hasLostSegment(last.getKey(), last.getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
