@@ -1,6 +1,6 @@
 # A held key keeps every version that it writes
 
-Open.
+Fixed by [keeping only what a chain has used](kept-records.md), which deleted the mechanism below. `KeptRecordsTest` has its scenario.
 
 **Found by** a model, testing [the order of expiry](bug-old-order-outlives-its-progress.md) from outside.
 

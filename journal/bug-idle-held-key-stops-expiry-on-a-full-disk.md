@@ -1,6 +1,6 @@
 # An idle key's hold stops its group's expiry on a full disk
 
-Open, in part.
+Fixed by [keeping only what a chain has used](kept-records.md), which deleted the mechanism below. `KeptRecordsTest` has its scenario.
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A stuck effect keeps all the records of its key
 
-Open.
+Fixed by [keeping only what a chain has used](kept-records.md), which deleted the mechanism below. `KeptRecordsTest` has its scenario.
 
 **Found by** a model, reading the code.
 

@@ -15,9 +15,17 @@ public interface Transaction extends Records {
 
   /**
    * Writes a record that stays for at least {@code lifetime} of the cluster's running time, and
-   * beyond that while its key has an open effect with an outcome handler.
+   * beyond that while a chain of runs that has used its name waits for an outcome.
    */
   void put(String name, Object value, Duration lifetime);
+
+  /**
+   * Keeps a record from expiring while this chain of runs waits, as reading or writing it does. It
+   * need not exist yet.
+   */
+  default void keep(String name) {
+    get(name, byte[].class);
+  }
 
   /** Removes a record, if it exists. */
   void delete(String name);

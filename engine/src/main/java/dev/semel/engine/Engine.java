@@ -224,7 +224,6 @@ public final class Engine {
             bars,
             new GroupApplications(applications, log));
     Operations operations = new Operations(group, primaryLog, ports, log, gate, outbox, runner);
-    outbox.watermark().inherit(applier.heldKeys());
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(
         log,

@@ -83,7 +83,7 @@ class ApplierTest {
     gatherCharges(group, 0, 1000);
     List<Row> pages = effectRows(group.rows);
     assertThat(pages).hasSizeBetween(9, 12);
-    assertThat(pages.stream().mapToInt(page -> page.value().length).sum()).isLessThan(20_000);
+    assertThat(pages.stream().mapToInt(page -> page.value().length).sum()).isLessThan(21_000);
 
     group.newView().ask(new GroupRequest.SetPaused("pay", false));
     group.runSeconds(1);

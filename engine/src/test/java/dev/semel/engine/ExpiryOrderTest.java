@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.format.RowKey;
+import dev.semel.format.GroupField;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
 import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -29,6 +31,9 @@ class ExpiryOrderTest {
     final String key;
     final int lifetimeSeconds;
     final List<Long> writtenMillis = new ArrayList<>();
+
+    /** Those that a chain has read, and that may therefore outlast later ones. */
+    final BitSet kept = new BitSet();
 
     Series(String key, int lifetimeSeconds) {
       this.key = key;
@@ -57,12 +62,17 @@ class ExpiryOrderTest {
 
     /** Returns how many have expired. */
     int assertInOrder() {
-      String present = body(group.ask(app.query(key, (records, _) -> presentIn(records))));
-      assertThat(present)
+      String present =
+          body(group.ask(app.query(key, (records, _) -> presentIn(records)))).replace("\"", "");
+      StringBuilder others = new StringBuilder(present);
+      kept.stream().filter(i -> present.charAt(i) == '1').forEach(i -> others.setCharAt(i, 'k'));
+      assertThat(others.toString().replace("k", ""))
           .as("%s's of %d s, after %d ms", key, lifetimeSeconds, group.runningMillis())
           .doesNotContain("10");
       int expired = present.replaceAll("[^0]", "").length();
-      assertThat(expired > 0 && isWithinLifetime(expired - 1)).as("expired early").isFalse();
+      assertThat(expired > 0 && isWithinLifetime(present.lastIndexOf('0')))
+          .as("expired early")
+          .isFalse();
       return expired;
     }
 
@@ -154,10 +164,10 @@ class ExpiryOrderTest {
     group.diskRoom = new DiskRoom(0, 0, 0);
     group.runSeconds(100);
     group.checkpoint();
-    assertThat(group.rows.get(RowKey.ofHeldKeys())).isNull();
+    assertThat(GroupMetadata.read(group.rows).fields().number(GroupField.LIFETIMES_START)).isZero();
   }
 
-  /** A short retention makes rounds scan the effects, and a long one makes them wait. */
+  /** A short retention brings renewals, and a long one none. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void norDoesAnyMixOfWritesReadsBusySpellsDelaysAndChangesOfPrimary(int seed) {
@@ -200,16 +210,14 @@ class ExpiryOrderTest {
     all.forEach(Series::assertAllExpireInOrder);
   }
 
-  /** One that is past its lifetime may outlast those not read, so all later ones are read too. */
   private static List<String> namesToRead(List<Series> all, String key, Random random) {
     List<String> names = new ArrayList<>();
     for (Series series : all.stream().filter(it -> it.key.equals(key)).toList()) {
       int written = series.writtenMillis.size();
-      boolean readsTheRest = false;
       for (int i = Math.max(0, written - 30); i < written; i++) {
-        if (readsTheRest || random.nextInt(10) == 0) {
+        if (random.nextInt(10) == 0) {
           names.add(series.name(i));
-          readsTheRest |= !series.isWithinLifetime(i);
+          series.kept.set(i);
         }
       }
     }

@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiryTest {
   private final TestGroup group = new TestGroup(1);
@@ -185,7 +184,7 @@ class ExpiryTest {
   }
 
   @Test
-  void soItIsForAThirdThatBeganWhileTheSecondWasOpen() {
+  void aRecordIsKeptForAThirdEffectThatBeganWhileTheSecondWasOpen() {
     Scripted app = new Scripted(group);
     List<Boolean> found = new ArrayList<>();
     app.onOutcome = (tx, _) -> found.add(tx.get("paper", Integer.class).isPresent());
@@ -217,12 +216,11 @@ class ExpiryTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: stuck-effect-keeps-a-busy-key")
-  void aStuckEffectKeepsOnlyTheRecordsThatItsHandlerWillRead() {
+  void aStuckEffectKeepsOnlyTheRecordsThatItsChainHasUsed() {
     group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(10));
     Scripted app = new Scripted(group);
     group.services.get("pay").instead = _ -> FakeServices.REFUSED;
-    group.newView().ask(app.command(tx -> review(tx, "stuck")));
+    group.newView().ask(app.command(tx -> call(tx, "stuck")));
     group.ask(app.command(tx -> put(tx, Duration.ofSeconds(3))));
     runWithCheckpoints(100);
     assertThat(rowsWithLifetimes()).isZero();
@@ -234,6 +232,11 @@ class ExpiryTest {
   }
 
   private static int review(Transaction tx, String name) {
+    tx.get("paper", Integer.class);
+    return call(tx, name);
+  }
+
+  private static int call(Transaction tx, String name) {
     tx.emit(Effect.call("pay", "", name).then(Scripted.OUTCOME, ""));
     return 0;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
+import dev.semel.format.effect.KeptNames;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
@@ -106,7 +107,14 @@ class LargeRowsTest {
   void extendingTheRecordsOfAStuckEffectWaitsForCheckpoints() {
     group.services.get("pay").instead = _ -> FakeServices.REFUSED;
     Effect stuck = Effect.call("pay", "", 0).then(Scripted.OUTCOME, "");
-    group.ask(app.command(tx -> write(() -> tx.emit(stuck))));
+    group.ask(
+        app.command(
+            tx ->
+                write(
+                    () -> {
+                      tx.keep("x".repeat(KeptNames.MOST_BYTES)); // So it keeps its whole key.
+                      tx.emit(stuck);
+                    })));
     store(Duration.ofSeconds(1));
     long firstBucket = largeRows().getLast().bucket();
     for (int round = 0; round < 15; round++) {

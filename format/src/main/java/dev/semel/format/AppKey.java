@@ -14,6 +14,7 @@ import java.util.Arrays;
 public record AppKey(String app, String key, byte[] prefix) {
   private static final byte RECORD = 'r';
   private static final byte IDEMPOTENCY_RECORD = 'i';
+  private static final int CALL_COUNT = 0xFF;
 
   public static AppKey of(String app, String key) {
     ByteWriter prefix = new ByteWriter().int8(RowKey.APP_KEY).text(app).text(key);
@@ -37,7 +38,12 @@ public record AppKey(String app, String key, byte[] prefix) {
   /** A record that no handler can name, since UTF-8 has no byte 255. It counts a chain's calls. */
   public byte[] callCount(long hash) {
     ByteWriter out = new ByteWriter(prefix.length + 16).raw(prefix, 0, prefix.length);
-    return out.int8(RECORD).int8(0xFF).int64(hash).toArray();
+    return out.int8(RECORD).int8(CALL_COUNT).int64(hash).toArray();
+  }
+
+  /** Whether one of this key's records is a {@link #callCount}. */
+  public boolean isCallCount(byte[] rowKey) {
+    return rowKey.length > prefix.length + 1 && rowKey[prefix.length + 1] == (byte) CALL_COUNT;
   }
 
   public byte[] idempotencyRecord(String idempotencyKey) {

@@ -10,6 +10,9 @@ public enum GroupField implements Fields.Field {
   FULL_RESTART(5),
   /** The {@link Deployment} whose jars the group runs. */
   DEPLOYMENT(3),
+
+  /** The group time in seconds before which no new lifetime starts. */
+  LIFETIMES_START(20),
   /** See {@link Attachment}. */
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */

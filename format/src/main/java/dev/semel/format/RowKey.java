@@ -28,11 +28,6 @@ public final class RowKey implements Comparable<RowKey> {
     return new byte[] {METADATA, EFFECT};
   }
 
-  /** This row is older than the {@link SystemTable}s, and has the prefix of an empty app key. */
-  public static byte[] ofHeldKeys() {
-    return new byte[] {APP_KEY, 0, 0, 'h'};
-  }
-
   /** A destination's effects sort by sequence. */
   public static byte[] ofEffect(int destination, long sequence) {
     return ByteBuffer.allocate(EFFECT_LENGTH)

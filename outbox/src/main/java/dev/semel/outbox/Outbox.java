@@ -10,6 +10,7 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.RateLimiter;
 import dev.semel.outbox.send.EndedCalls;
 import dev.semel.primary.expiry.ExpiryWatermark;
+import dev.semel.primary.expiry.WaitingEffects;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
@@ -89,17 +90,9 @@ public final class Outbox {
     this.gate = new SendGate(primaryLog);
     this.ended = new EndedCalls(log);
 
-    this.watermark =
-        new ExpiryWatermark(
-            rows,
-            ports,
-            limits,
-            memory,
-            log,
-            clock,
-            pending,
-            this::watermarkLimitSeconds,
-            this::mostOpenWithHandler);
+    this.watermark = new ExpiryWatermark(rows, ports, limits, log, clock, pending);
+    watermark.add(
+        new WaitingEffects(rows, ports, this::watermarkLimitSeconds, this::mostOpenWithHandler));
   }
 
   /** Creates the destination queues, and starts to fence their receivers. */
@@ -243,7 +236,6 @@ public final class Outbox {
    * Returns whether a client may be waiting for just this effect.
    */
   public boolean close(OpenEffect effect) {
-    watermark.onClosed(effect.row());
     return queueOf(effect).close(effect);
   }
 
@@ -318,7 +310,6 @@ public final class Outbox {
 
   public void stop() {
     List.of(queues).forEach(DestinationQueue::stop);
-    watermark.stop();
   }
 
   public long pendingOutcomes() {

@@ -6,6 +6,7 @@ import dev.semel.app.Decision;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.effect.ServiceAnswer;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * An effect that was emitted. Answering it runs its outcome handler, and closes it. A body over 64
@@ -14,11 +15,15 @@ import java.util.Optional;
 public final class Call {
   final Decision.Emitted effect;
 
+  /** The records that its chain of runs has used. */
+  final Set<Store.Name> kept;
+
   private final Sandbox sandbox;
 
   private final String key;
 
-  Call(Sandbox sandbox, String key, Decision.Emitted effect) {
+  Call(Sandbox sandbox, String key, Decision.Emitted effect, Set<Store.Name> kept) {
+    this.kept = kept;
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;

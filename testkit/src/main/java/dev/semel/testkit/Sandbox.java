@@ -14,6 +14,7 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,7 +64,7 @@ public final class Sandbox {
     Run run = start(key, ValueJson.normalize(body), command.destinations());
     try {
       Decision<Store.Name> decision = decide(run, command::run);
-      apply(key, decision);
+      apply(key, Set.of(), decision);
       return new Reply(decision.reply());
     } catch (MalformedInput e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
@@ -135,6 +136,7 @@ public final class Sandbox {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       apply(
           call.key(),
+          call.kept,
           decide(
               run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler())));
     }
@@ -173,21 +175,23 @@ public final class Sandbox {
     }
   }
 
-  private void apply(String key, Decision<Store.Name> decision) {
+  private void apply(String key, Set<Store.Name> usedBefore, Decision<Store.Name> decision) {
+    Set<Store.Name> used = new HashSet<>(usedBefore);
     for (Decision.Touched<Store.Name> record : decision.records()) {
+      used.add(record.row());
       if (record.isWritten()) {
         store.set(record.row(), record.value(), record.lifetime());
       }
     }
-    decision.effects().forEach(effect -> open.add(new Call(this, key, effect)));
+    decision.effects().forEach(effect -> open.add(new Call(this, key, effect, used)));
   }
 
-  /** An open call with a handler keeps every record of its key. */
+  /** An open call with a handler keeps the records that its chain has used. */
   private void expire() {
     store.expire(
         open.stream()
             .filter(call -> call.effect.intent().hasHandler())
-            .map(Call::key)
+            .flatMap(call -> call.kept.stream())
             .collect(Collectors.toSet()));
   }
 }

@@ -37,16 +37,14 @@ final class Store {
     }
   }
 
-  /** Drops what is due by now, but for the records of the keys that are held. */
-  void expire(Set<String> heldKeys) {
+  /** Drops what is due by now, but for the records that are kept. */
+  void expire(Set<Name> kept) {
     values
         .entrySet()
         .removeIf(
             each -> {
               Duration expiry = each.getValue().expiry;
-              return expiry != null
-                  && expiry.compareTo(now) <= 0
-                  && !heldKeys.contains(each.getKey().key);
+              return expiry != null && expiry.compareTo(now) <= 0 && !kept.contains(each.getKey());
             });
   }
 }

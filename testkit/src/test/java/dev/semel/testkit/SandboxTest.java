@@ -38,6 +38,7 @@ class SandboxTest {
           Note.class,
           Set.of("bank"),
           (tx, note) -> {
+            tx.keep(note.text());
             tx.emit(Effect.call("bank", "/reminders", note).then(note.handler(), ""));
             return 0;
           });
@@ -159,10 +160,11 @@ class SandboxTest {
   }
 
   @Test
-  void soDoesACallThatBeganWhileAnotherWasOpen() {
+  void aLaterCallKeepsOnlyTheRecordThatItsRunNamed() {
     semel.command("a", "write", new Note("hi", "ignore"));
     semel.advance(Duration.ofDays(1));
-    semel.command("a", "remind", new Note("", "ignore"));
+    semel.command("a", "remind", new Note("note", "ignore"));
+    semel.command("a", "remind", new Note("another", "ignore"));
     semel.calls().getFirst().succeed();
     assertThat(read("a")).isEqualTo("hi");
     semel.calls().getFirst().succeed();

@@ -78,7 +78,7 @@ final class Commands {
     this.pending = pending;
     this.outbox = outbox;
     this.runs = runs;
-    this.writer = new DecisionWriter(log, pending, outbox);
+    this.writer = new DecisionWriter(log, clock, pending, outbox);
     this.settlements = settlements;
     this.answers = answers;
     this.failures = failures;
@@ -225,7 +225,7 @@ final class Commands {
           }
           List<EffectId> ids = new ArrayList<>();
           writer
-              .write(appKey, decision, commandId, keys, null)
+              .write(run, decision, commandId, keys, null)
               .forEach(effect -> ids.add(effect.id()));
           decide(recordRef, fingerprint, commandId, OK, ids, decision.reply());
         }

@@ -3,15 +3,17 @@ package dev.semel.engine.command;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.Decision.Touched;
-import dev.semel.format.AppKey;
 import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.KeptNames;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.expiry.Waiting;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
@@ -24,7 +26,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies handlers' decisions to a primary's pending state and outbox, which log them. */
-record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
+record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
   /** Outcome handlers mostly read the records that the run before them used: its first few. */
   private static final int MOST_EXPECTED_ROWS = 4;
 
@@ -51,7 +53,7 @@ record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
    * first, so nothing that must commit with them may have been added yet.
    */
   List<OpenEffect> write(
-      AppKey appKey,
+      HandlerRun run,
       Decision<RowRef> decision,
       long commandId,
       @Nullable ActionKeys keys,
@@ -60,14 +62,17 @@ record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
     for (Emitted effect : decision.effects()) {
       continues |= effect.intent().hasHandler();
     }
+    KeptNames kept = continues ? run.keptNames() : KeptNames.NONE;
     if (continues) {
       extendOverdue(decision, commandId);
+      if (!run.beginsChain()) {
+        outbox.watermark().onContinued(new Waiting.Chain(run.appKey, kept));
+      }
     }
     for (Touched<RowRef> record : decision.records()) {
       if (record.isWritten()) {
         Duration lifetime = record.lifetime();
-        long bucket =
-            lifetime == null ? Row.PERMANENT : outbox.watermark().bucketFor(appKey, lifetime);
+        long bucket = lifetime == null ? Row.PERMANENT : clock.bucketFor(lifetime);
         pending.write(record.row(), record.value(), bucket);
       }
     }
@@ -80,27 +85,26 @@ record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
       rowHashes[i] = pending.expect(decision.records().get(i).row());
     }
     List<Fields<EffectField>> fields =
-        Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention(appKey));
+        Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention());
     List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
     for (Emitted effect : decision.effects()) {
       DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
+      Fields<EffectField> own = fields.get(effects.size());
       EffectRow row =
-          new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)
-              .withFields(fields.get(effects.size()));
+          new EffectRow(commandId, run.appKey, effect.intent(), EffectProgress.PLAIN)
+              .withFields(
+                  effect.intent().hasHandler() ? own.with(EffectField.KEPT, kept.encode()) : own);
       effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
       if (effect.intent().hasHandler()) {
         effects.getLast().prepareHandler(rowHashes, keys.chain());
       }
-      outbox.watermark().onEmitted(effects.getLast().row());
     }
     return effects;
   }
 
   /**
-   * Extends the records that a handler read although they were due to expire before its command
-   * ran. They were visible only because the watermark lags the clock. The watermark may already
-   * have been allowed to pass them, since their key had no open effect. They go into the first
-   * bucket that it will not pass, so they overtake no record that it leaves alive.
+   * Extends the records that a handler read although the watermark may pass them while their chain
+   * waits. They were visible only because it lags the clock.
    *
    * <p>A handler may read far more than an entry holds. These writes change no value, so they need
    * not commit with the decision, and go before it into as many entries as they fill.
@@ -117,8 +121,12 @@ record DecisionWriter(DecisionLog log, PendingState pending, Outbox outbox) {
         overdue.put(ref, value);
       }
     }
+    if (overdue.isEmpty()) {
+      return;
+    }
+    long bucket = outbox.watermark().bucketAfter(reachSeconds);
     for (Map.Entry<RowRef, byte[]> row : overdue.entrySet()) {
-      pending.write(row.getKey(), row.getValue(), reachSeconds + 1);
+      pending.write(row.getKey(), row.getValue(), bucket);
       log.sealIfFull();
     }
   }

@@ -13,6 +13,7 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.format.AppKey;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.Lineage;
 import dev.semel.outbox.DestinationQueue;
@@ -189,9 +190,6 @@ final class HandlerRun extends WriteSet<RowRef> {
           : new Threw(
               new NotReady("the handler names other records on disk each time that it runs"));
     }
-    for (Touched<RowRef> record : records()) {
-      primary.outbox.watermark().onRead(appKey, record.name(), record.row().bucket());
-    }
     return end;
   }
 
@@ -203,6 +201,19 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** The keys of the effects that an outcome handler has emitted, or null if there are none. */
   @Nullable ActionKeys keys() {
     return keys;
+  }
+
+  /** The records that this run and its ancestors have used. */
+  KeptNames keptNames() {
+    List<byte[]> rowKeys = new ArrayList<>(records().size());
+    for (Touched<RowRef> record : records()) {
+      rowKeys.add(record.row().key);
+    }
+    return (parent == null ? KeptNames.NONE : KeptNames.of(parent.row())).with(appKey, rowKeys);
+  }
+
+  boolean beginsChain() {
+    return parent == null;
   }
 
   /** The rows that this run has touched, after some others. */

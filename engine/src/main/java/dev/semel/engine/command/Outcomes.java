@@ -53,7 +53,7 @@ final class Outcomes {
     this.turn = turn;
     this.apps = apps;
     this.runs = runs;
-    this.writer = new DecisionWriter(log, pending, outbox);
+    this.writer = new DecisionWriter(log, runs.clock(), pending, outbox);
     this.settlements = settlements;
     this.failures = failures;
   }
@@ -133,8 +133,7 @@ final class Outcomes {
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, refusal);
       case HandlerRun.Returned(var decision) -> {
-        List<OpenEffect> next =
-            writer.write(row.appKey(), decision, row.commandId(), run.keys(), followOns);
+        List<OpenEffect> next = writer.write(run, decision, row.commandId(), run.keys(), followOns);
         if (effect.chain() != null) {
           effect.chain().onHandled();
         }

@@ -8,6 +8,9 @@ public enum EffectField implements Fields.Field {
   /** A {@link Lineage}. */
   LINEAGE(1),
   // Tag 2 is retired. Level 5 stored it, and it is ignored.
+
+  /** The {@link KeptNames}, if it has an outcome handler. */
+  KEPT(4),
   /**
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */

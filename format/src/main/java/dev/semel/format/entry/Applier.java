@@ -32,7 +32,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -61,7 +60,6 @@ public final class Applier {
   /** While an entry is being {@link #describe}d, its steps. Their rows come after them all. */
   private @Nullable List<Supplier<EffectStep>> described;
 
-  private byte @Nullable [] storedHeldKeys;
   private final Map<SystemTable, List<Row>> storedTables = new EnumMap<>(SystemTable.class);
 
   /** Whether the entry that is being read has today's layout, and not that of the group's level. */
@@ -164,20 +162,9 @@ public final class Applier {
     return inherited;
   }
 
-  /** The row of held keys, or no bytes if there is none. Only the first call reads the store. */
-  public byte[] heldKeys() {
-    if (storedHeldKeys == null) {
-      Row stored = rows.get(RowKey.ofHeldKeys());
-      storedHeldKeys = stored == null ? new byte[0] : stored.value();
-    }
-    Change logged = permanent.find(RowKey.ofHeldKeys());
-    return Objects.requireNonNullElse(logged == null ? null : logged.value(), storedHeldKeys);
-  }
-
   /** Does what a new primary must not do on its loop: it indexes blocks and reads the store. */
   public void preload() {
     records();
-    heldKeys();
     Arrays.stream(SystemTable.values()).filter(SystemTable::isLoadedWhole).forEach(this::stored);
   }
 

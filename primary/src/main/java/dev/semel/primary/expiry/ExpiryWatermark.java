@@ -1,42 +1,27 @@
 package dev.semel.primary.expiry;
 
-import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
-import dev.semel.format.effect.EffectRow;
+import dev.semel.format.GroupField;
+import dev.semel.primary.expiry.Waiting.Chain;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
-import dev.semel.primary.state.MemoryAccount;
-import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
-import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how far the expiry watermark may advance. Records whose buckets are at or below the
  * watermark have expired.
  *
- * <p>No record expires while its key has an open effect with an outcome handler, because the
- * handler may need any of them. Only such effects count here. While a group has some, the watermark
- * moves in rounds. A round takes the present time as its goal, and waits until the effects of
- * earlier commands have closed. A key that has had no open effect at some moment since then has
- * lost its due records at that moment, as far as anybody can tell. A {@link TtlExtender} moves the
- * other due records past the goal:
- *
- * <ul>
- *   <li>all those of a key that had a later command's effect open when an earlier one closed,
- *       unless it falls idle before they are found;
- *   <li>each one that a handler reads while its key has a later command's effect open;
- *   <li>all those of the {@link HeldKeys}, for which there are rounds even with no open effect.
- * </ul>
- *
- * <p>One stuck effect would stop expiry in the whole group. So once the watermark lags too far, a
- * round does not wait, but extends the due records of every key that has an open effect.
+ * <p>A chain of runs that waits keeps the records that it has used. Each of those lies in a bucket
+ * after the time of the chain's command, so the watermark stops at the oldest such time, and as a
+ * rule nothing is copied. Once it has lagged for too long, a {@link Renewal} lets it move on.
  */
 public final class ExpiryWatermark {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -46,54 +31,29 @@ public final class ExpiryWatermark {
   private static final long HOLD_WITHOUT_ROOM_SECONDS = 60;
 
   /**
-   * The hold lasts at least a second for this many open effects. That bounds the mean cost of
-   * extending, and leaves a backlog to its drain, which lets the same records expire with no copy.
+   * The hold lasts at least a second for this many chains. That bounds the mean cost of renewals,
+   * and leaves a backlog to its drain, which lets the same records expire with no copy.
    */
-  private static final long EFFECTS_PER_HELD_SECOND = 32;
-
-  /**
-   * The app keys that wait may always take this much memory, which is that of 16,384 short ones.
-   */
-  private static final int OWN_WAITING_BYTES = 4 << 20;
+  private static final long CHAINS_PER_HELD_SECOND = 32;
 
   /** A watermark that lags less than this leaves few enough buckets alive as they are. */
   private static final long LEAST_ROUNDED_LAG_SECONDS = 16;
-
-  /**
-   * One step of the watermark.
-   *
-   * @param lastCommandId tells earlier commands from later ones
-   * @param busy the keys with open effects of later commands
-   */
-  private record Round(long goalSeconds, long lastCommandId, BusyKeys busy, TtlExtender extender) {
-    boolean isLater(EffectRow effect) {
-      return effect.commandId() > lastCommandId;
-    }
-
-    boolean outlasted(long oldestOpenSeconds) {
-      // In a burst, command IDs run ahead of the clock.
-      return oldestOpenSeconds > CommandId.seconds(lastCommandId);
-    }
-  }
 
   private final Rows rows;
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final GroupClock clock;
   private final PendingState pending;
-  private final LongSupplier heldAtSeconds;
-  private final LongSupplier openEffects;
   private final long retentionSeconds;
-  private final BusySpells spells;
-  private final HeldKeys held;
-  private final MemoryBudget budget;
-  private final MemoryAccount waitingKeys;
 
-  private @Nullable Round round;
+  /**
+   * Chains from this second or before hold the watermark where it is. Below feature level 6, their
+   * records were only sure to lie beyond it.
+   */
+  private final long inheritedSeconds;
 
-  /** As of the last period. */
-  private long oldestOpenSeconds;
-
+  private final List<Waiting> waiting = new ArrayList<>();
+  private @Nullable Renewal renewal;
   private long checkpointOp;
   private long dueNanos;
 
@@ -101,30 +61,23 @@ public final class ExpiryWatermark {
       Rows rows,
       PrimaryPorts ports,
       Limits limits,
-      MemoryBudget budget,
       DecisionLog log,
       GroupClock clock,
-      PendingState pending,
-      LongSupplier heldAtSeconds,
-      LongSupplier openEffects) {
+      PendingState pending) {
     this.rows = rows;
     this.ports = ports;
     this.log = log;
     this.clock = clock;
     this.pending = pending;
-    this.heldAtSeconds = heldAtSeconds;
-    this.openEffects = openEffects;
-    this.retentionSeconds = limits.idempotencyRetention().toSeconds();
-    this.spells = new BusySpells(clock.lastCommandId());
-    this.budget = budget;
-    this.waitingKeys = new MemoryAccount(budget);
-    this.held = new HeldKeys(log, clock);
-    this.dueNanos = ports.nanos();
+    retentionSeconds = limits.idempotencyRetention().toSeconds();
+    inheritedSeconds = CommandId.seconds(clock.lastCommandId());
+    dueNanos = ports.nanos();
+    clock.startLifetimesAt(log.groupFields().number(GroupField.LIFETIMES_START));
   }
 
-  /** Call it before the first tick, with the row of the keys that earlier primaries held. */
-  public void inherit(byte[] heldKeys) {
-    held.inherit(heldKeys);
+  /** Call it before the first tick. */
+  public void add(Waiting kind) {
+    waiting.add(kind);
   }
 
   public void onCheckpoint(long op) {
@@ -132,179 +85,94 @@ public final class ExpiryWatermark {
   }
 
   /**
-   * How far the watermark may move with no regard for an effect that this command emits now. Every
-   * later round takes it into account.
+   * How far the watermark may move with no regard for what a command's chain begins to keep now.
    */
   public long reachSeconds(long commandId) {
-    long goalSeconds = round != null && commandId > round.lastCommandId ? round.goalSeconds : 0;
-    return Math.max(goalSeconds, clock.nextWatermarkSeconds());
+    long allowed = Math.max(CommandId.seconds(commandId), clock.nextWatermarkSeconds());
+    return renewal == null ? allowed : Math.max(allowed, renewal.goalSeconds);
   }
 
-  /** The bucket for a key's new record. One of a held key goes where it needs no extending. */
-  public long bucketFor(AppKey appKey, Duration lifetime) {
-    return Math.max(clock.bucketFor(lifetime), held.untilSeconds(appKey));
+  /** The bucket for a record that is kept past that second, and past its lifetime. */
+  public long bucketAfter(long seconds) {
+    return Math.max(seconds, Math.max(clock.seconds(), clock.earliestStartSeconds())) + 1;
   }
 
-  /**
-   * The same for a record that need only outlast its key's open effects. It shares a bucket that
-   * entries have anyway.
-   */
-  public long bucketOfRetention(AppKey appKey) {
-    return bucketFor(appKey, Duration.ofSeconds(retentionSeconds));
+  /** For a row that need only outlast its chain. It shares a bucket that entries have anyway. */
+  public long bucketOfRetention() {
+    return clock.bucketFor(Duration.ofSeconds(retentionSeconds));
   }
 
-  /** Call it once the effect is in the open entry. */
-  public void onEmitted(EffectRow effect) {
-    if (effect.intent().hasHandler()) {
-      // What was allowed to expire while no effect was open must not be seen under this one.
-      clock.advanceWatermark();
-      spells.onEmitted(effect);
-      if (round != null && round.isLater(effect)) {
-        round.busy.add(effect);
+  /** Call it when an outcome handler makes its chain wait again. */
+  public void onContinued(Chain chain) {
+    if (renewal != null) {
+      renewal.onContinued(chain);
+      if (renewal.isOverrun()) {
+        dropRenewal();
       }
     }
-  }
-
-  public void onClosed(EffectRow effect) {
-    if (!effect.intent().hasHandler()) {
-      return;
-    }
-    boolean fellIdle = spells.onClosed(effect);
-    if (round == null) {
-      return;
-    }
-    if (round.isLater(effect)) {
-      // A round that waits includes the key again if an earlier effect closes under a later one.
-      fellIdle |= round.busy.remove(effect.appKey()) && !round.extender.scansEffects();
-    }
-    if (fellIdle) {
-      round.extender.exclude(effect.appKey());
-    } else if (!round.isLater(effect)
-        && (round.extender.mayMissAKey() || round.busy.mayContain(effect.appKey()))) {
-      round.extender.include(effect.appKey(), effect.commandId());
-      dropRoundIfOverrun(round);
-    }
-  }
-
-  /** Call it for each record that a run has read, with the bucket that holds it. */
-  public void onRead(AppKey appKey, String name, long bucket) {
-    if (round != null
-        && Row.expiresBy(bucket, round.goalSeconds)
-        && !clock.hasExpired(bucket)
-        && round.busy.mayContain(appKey)) {
-      round.extender.includeRecord(appKey, name);
-      dropRoundIfOverrun(round);
-    }
-  }
-
-  private void dropRoundIfOverrun(Round current) {
-    long waitingBytes = current.extender.waitingBytes();
-    waitingKeys.set(waitingBytes);
-    if (current.extender.isOverrun() || (waitingBytes > OWN_WAITING_BYTES && budget.isTight())) {
-      dropRound();
-    }
-  }
-
-  private void dropRound() {
-    if (round != null) {
-      round.extender.abandon();
-      round = null;
-      waitingKeys.set(0);
-    }
-  }
-
-  public void stop() {
-    waitingKeys.close();
   }
 
   public boolean needsPromptTicks() {
-    return round != null && round.extender.hasWork(checkpointOp);
+    return renewal != null && renewal.hasWork(checkpointOp);
   }
 
   public void tick(long nowNanos) {
-    boolean isDue = nowNanos - dueNanos >= 0;
-    if (isDue) {
+    if (renewal != null && renewal.advance(checkpointOp)) {
+      log.entry();
+      clock.allowWatermark(renewal.goalSeconds);
+      clock.advanceWatermark();
+      renewal = null;
+    }
+    if (nowNanos - dueNanos >= 0) {
       dueNanos = nowNanos + PERIOD_NANOS;
-      oldestOpenSeconds = heldAtSeconds.getAsLong();
-      long nowSeconds = clock.seconds();
-      if (oldestOpenSeconds == Long.MAX_VALUE && held.after(nowSeconds).isEmpty()) {
-        dropRound();
-        clock.allowWatermark(nowSeconds);
-        return;
-      }
-      if (oldestOpenSeconds == Long.MAX_VALUE
-          && isDiskFull()
-          && round != null
-          && round.extender.hasCopiesToMake()) {
-        dropRound(); // They may be for effects that have closed, so the next round may need none.
-      }
+      followOldestChain();
     }
-    if (round != null
-        && round.extender.advance(checkpointOp)
-        && (round.extender.scansEffects() || round.outlasted(oldestOpenSeconds))) {
-      finish(round);
+  }
+
+  private void followOldestChain() {
+    long oldest = waiting.stream().mapToLong(Waiting::oldestSeconds).min().orElseThrow();
+    if (oldest > inheritedSeconds) {
+      clock.allowWatermark(oldest);
     }
-    waitingKeys.set(round == null ? 0 : round.extender.waitingBytes());
-    if (isDue) {
-      beginRoundIfNeeded();
-      roundUpLifetimes();
+    if (renewal != null && renewal.goalSeconds <= clock.nextWatermarkSeconds()) {
+      dropRenewal();
+    }
+    long now = clock.seconds();
+    long lagSeconds = now - clock.nextWatermarkSeconds();
+    roundUpLifetimes(now, Math.min(lagSeconds, LONGEST_HOLD_SECONDS));
+    if (renewal == null && lagSeconds > holdSeconds()) {
+      renewal = new Renewal(rows, ports, log, pending, waiting, now, bucketAfter(now));
+    }
+  }
+
+  private void dropRenewal() {
+    if (renewal != null) {
+      renewal.abandon();
+      renewal = null;
     }
   }
 
   /**
    * While the watermark lags, short lifetimes would fill ever more buckets. So all that start
-   * within a quarter to a half of the lag are counted from the same second. A full disk can make
-   * the lag days long, and new records must not stay for days because of that.
+   * within a quarter to a half of the lag are counted from the same second. Later primaries must
+   * honour that, or a record could go before one that was written earlier. With a full disk,
+   * backups may refuse an entry that writes anything.
    */
-  private void roundUpLifetimes() {
-    long nowSeconds = clock.seconds();
-    long lagSeconds = Math.min(nowSeconds - clock.watermarkSeconds(), LONGEST_HOLD_SECONDS);
+  private void roundUpLifetimes(long nowSeconds, long lagSeconds) {
     if (lagSeconds >= LEAST_ROUNDED_LAG_SECONDS
         && nowSeconds >= clock.earliestStartSeconds()
-        && !isDiskFull()) {
-      held.startLifetimesAt(nowSeconds + Long.highestOneBit(lagSeconds / 2));
+        && ports.diskRoom().forFreeing() > 0) {
+      long start = nowSeconds + Long.highestOneBit(lagSeconds / 2);
+      clock.startLifetimesAt(start);
+      log.setGroupFields(log.groupFields().with(GroupField.LIFETIMES_START, start));
     }
-  }
-
-  /** The watermark moves at once, since no round would notice a later read of a due record. */
-  private void finish(Round finished) {
-    round = null;
-    if (clock.watermarkSeconds() < finished.goalSeconds) {
-      log.entry();
-      clock.allowWatermark(finished.goalSeconds);
-      clock.advanceWatermark();
-    }
-  }
-
-  private void beginRoundIfNeeded() {
-    long holdSeconds = holdSeconds();
-    boolean overdue = clock.seconds() - clock.watermarkSeconds() > holdSeconds;
-    if (round == null || (overdue && !round.extender.scansEffects())) {
-      long goalSeconds = clock.seconds();
-      long lastCommandId = clock.lastCommandId();
-      held.dropThrough(goalSeconds);
-      TtlExtender extender =
-          new TtlExtender(rows, ports, log, clock, pending, spells, held, goalSeconds, holdSeconds);
-      // A round that waits comes first, since it costs far less, and often ends within a second.
-      if (round != null) {
-        extender.includeKeysOfEffectsThrough(lastCommandId);
-      }
-      dropRound();
-      round = new Round(goalSeconds, lastCommandId, new BusyKeys(lastCommandId), extender);
-    }
-  }
-
-  /** Backups may then refuse an entry that writes anything, and with it all that follow. */
-  private boolean isDiskFull() {
-    return ports.diskRoom().forFreeing() == 0;
   }
 
   private long holdSeconds() {
+    long chains = waiting.stream().mapToLong(Waiting::count).sum();
     return ports.diskRoom().forOutcomes() > 0
         ? Math.clamp(
-            Math.max(retentionSeconds, openEffects.getAsLong() / EFFECTS_PER_HELD_SECOND),
-            1,
-            LONGEST_HOLD_SECONDS)
+            Math.max(retentionSeconds, chains / CHAINS_PER_HELD_SECOND), 1, LONGEST_HOLD_SECONDS)
         : Math.clamp(retentionSeconds, 1, HOLD_WITHOUT_ROOM_SECONDS);
   }
 }
