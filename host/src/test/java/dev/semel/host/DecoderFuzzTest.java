@@ -118,13 +118,15 @@ class DecoderFuzzTest {
         new NodeHealth(
             500_000_000,
             90_000,
+            70_000_000,
+            false,
             true,
             true,
             true,
             false,
             true,
             2,
-            new NodeLoad(13, 5000, 7500, 900_000),
+            new NodeLoad(13, 5000, 75),
             List.of(new TransferTarget(7, 2, 900)),
             List.of("payment", "café"),
             List.of(new QuotaGrant("sms", true, 3, 13)),
@@ -141,7 +143,9 @@ class DecoderFuzzTest {
                 12,
                 nodeHealth,
                 900,
-                70)),
+                70,
+                5_000,
+                -4_000)),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }
@@ -150,7 +154,7 @@ class DecoderFuzzTest {
   void snapshotMessages() {
     fuzz(
         List.<SnapshotMessage>of(
-            new SnapshotMessage.GetChunk(-1, 3, true, false, new byte[] {4, 5}),
+            new SnapshotMessage.GetChunk(-1, 3, 7, true, false, new byte[] {4, 5}),
             new SnapshotMessage.Refused(-1),
             new SnapshotMessage.Chunk(-1, 3, CHECKPOINT, new byte[] {1, 2, 3})),
         SnapshotMessage::writeTo,

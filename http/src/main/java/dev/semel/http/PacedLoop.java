@@ -57,10 +57,6 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
    */
   private volatile long timeSheet = ~0L;
 
-  // The time spent working, when the present turn began and when the one before it did.
-  private long turnBusyNanos;
-  private long lastTurnBusyNanos;
-
   /** The thread that runs the loop now; null until the one that Netty started is replaced. */
   private volatile @Nullable Thread driver;
 
@@ -111,11 +107,6 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** On the loop: the share of its time that it has lately spent working. */
   public double busyShare() {
     return busyShare;
-  }
-
-  /** On the loop: the time spent working in the last turn, and in this one so far. */
-  public long queueingNanos() {
-    return busyNanos() - lastTurnBusyNanos;
   }
 
   /**
@@ -201,8 +192,6 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private void beginTurn() {
     long busyNanos = timeSheet;
     if (busyNanos >= 0) {
-      lastTurnBusyNanos = turnBusyNanos;
-      turnBusyNanos = busyNanos;
       turnStartNanos = nanos();
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }

@@ -59,7 +59,9 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
   }
 
   List<WorkerLoop> workerLoops() {
-    return loops().stream().<WorkerLoop>map(loop -> new Worker((PacedLoop) loop)).toList();
+    return loops().stream()
+        .<WorkerLoop>map(loop -> new Worker((PacedLoop) loop, new ProcessorWaits()))
+        .toList();
   }
 
   List<EventLoop> loops() {
@@ -81,7 +83,7 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
   }
 
   /** As with {@link #asLoop}, a task's failure halts the node. */
-  private record Worker(PacedLoop loop) implements WorkerLoop {
+  private record Worker(PacedLoop loop, ProcessorWaits waits) implements WorkerLoop {
     @Override
     public void execute(Runnable task) {
       loop.execute(() -> Halt.unlessSucceeds(task));
@@ -113,8 +115,8 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
     }
 
     @Override
-    public long queueingNanos() {
-      return loop.queueingNanos();
+    public long processorWaitNanos() {
+      return waits.meanNanos();
     }
   }
 }

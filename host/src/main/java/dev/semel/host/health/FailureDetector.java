@@ -38,9 +38,9 @@ public final class FailureDetector {
   public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
 
   /**
-   * A node that waits for processors also stands still for a moment now and then. Each millisecond
-   * of lag beyond the tolerated, here or at the peer, therefore allows this many more of silence.
-   * Failing over from such a node would load the others until they fell silent too.
+   * On machines that are short of processors, nodes stand still for a moment now and then. Each
+   * millisecond of this node's lag beyond the tolerated therefore allows this many more of silence.
+   * Failing over would load the others until they fell silent too.
    */
   private static final long SILENCE_FOR_EACH_OF_LAG = 40;
 
@@ -60,6 +60,7 @@ public final class FailureDetector {
 
     DurablePosition vouched = DurablePosition.NONE;
     NodeHealth nodeHealth = NodeHealth.UNKNOWN;
+    final Link link = new Link();
     boolean admitted;
     boolean hearsUs;
 
@@ -77,6 +78,9 @@ public final class FailureDetector {
 
     /** Until when its heartbeats are ignored, because a connection was lost. */
     long ignoredUntilNanos;
+
+    /** Until when it counts as having just taken this node for dead. */
+    long missedUsUntilNanos;
   }
 
   private final KnownCluster cluster;
@@ -140,18 +144,22 @@ public final class FailureDetector {
     noteIfSilent(envelope.fromNode(), from);
     boolean wasHeard = isHeard(from);
     DurablePosition vouched = aboutUs ? remembered : DurablePosition.NONE;
-    boolean news =
-        from.lastPosition.boot() != envelope.position().boot()
-            || from.vouched.boot() != vouched.boot();
+    boolean sameBoot = from.lastPosition.boot() == envelope.position().boot();
+    boolean news = !sameBoot || from.vouched.boot() != vouched.boot();
     from.lastPosition = envelope.position();
     from.vouched = vouched;
     from.nodeHealth = heartbeat.nodeHealth();
     from.admitted =
         rollbackDetector.admitsHeartbeat(
             envelope.position(), heartbeat.checkedOffset(), heartbeat.vouched());
-    from.hearsUs = heartbeat.heardBoot() == log.identity().boot();
+    boolean hearsUs = heartbeat.heardBoot() == log.identity().boot();
+    if (sameBoot && from.hearsUs && !hearsUs) {
+      from.missedUsUntilNanos = clock.nanos() + Link.LONGEST_GAP_NANOS;
+    }
+    from.hearsUs = hearsUs;
+    from.link.onHeartbeat(heartbeat, sameBoot, hearsUs, clock.nanos());
     from.wantsReplies = heartbeat.wantsReplies();
-    from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(heartbeat.nodeHealth());
+    from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(from.link);
     if (isHeard(from) && !wasHeard) {
       from.inTouch = true;
       cluster.setSilent(envelope.fromNode(), false);
@@ -235,6 +243,23 @@ public final class FailureDetector {
     return up;
   }
 
+  /** The round trip within which half of the peers that are up answer. */
+  public long roundTripNanos() {
+    long[] sorted =
+        peers.values().stream()
+            .filter(this::isUp)
+            .mapToLong(peer -> peer.link.roundTripNanos())
+            .sorted()
+            .toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  /** Whether most peers have just said that they took this node for dead. */
+  public boolean wasTakenForDead() {
+    return peers.values().stream().filter(it -> clock.nanos() < it.missedUsUntilNanos).count()
+        > peers.size() / 2;
+  }
+
   /** Whether a peer has come, gone or reported urgent news since this judgement was made. */
   public boolean hasNewsSince(ClusterHealth judged) {
     int up = 1; // The judgement includes this node.
@@ -276,9 +301,11 @@ public final class FailureDetector {
     return shares;
   }
 
-  private long allowedSilenceNanos(NodeHealth peer) {
-    long lagNanos = Math.max(peer.lagNanos(), cluster.health().own().lagNanos());
-    return silenceNanos + SILENCE_FOR_EACH_OF_LAG * Math.max(0, lagNanos - Health.LAGGING_NANOS);
+  private long allowedSilenceNanos(Link link) {
+    long lagNanos = Math.max(0, cluster.health().own().lagNanos() - Health.LAGGING_NANOS);
+    long nanos =
+        Math.max(silenceNanos + SILENCE_FOR_EACH_OF_LAG * lagNanos, link.toleratedGapNanos());
+    return Math.max(silenceNanos, Math.min(nanos, Link.LONGEST_GAP_NANOS));
   }
 
   private void noteIfSilent(int node, Peer peer) {
@@ -310,7 +337,9 @@ public final class FailureDetector {
             cluster.assignment().version(),
             cluster.health().own(),
             recorder.checkedBy(node),
-            rollbackDetector.checkedOffsetOf(to.lastPosition.disk()))
+            rollbackDetector.checkedOffsetOf(to.lastPosition.disk()),
+            clock.nanos(),
+            to.link.echoNanos(clock.nanos()))
         .writeTo(body);
     frames.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }

@@ -6,46 +6,48 @@ import dev.semel.host.wire.NodeHealth;
 import java.util.function.ToLongFunction;
 
 /**
- * Watches one kind of delay at this node, and tells whether it is long, and whether it is far
- * longer than at most peers. What slows every node down then moves nothing, and only a minority can
- * ever stand out.
+ * Watches one kind of delay at this node, and tells whether it is both long and far longer than at
+ * most peers. What slows every node down then moves nothing, and only a minority can stand out.
+ *
+ * <p>The mean is geometric, so a delay that keeps recurring counts, and a few long ones do not.
  */
 final class OutlierDetector {
-  private final long toleratedNanos;
-  private final MovingAverage average = new MovingAverage(Health.MEMORY_NANOS);
-  private final MovingAverage steadiness = new MovingAverage(Health.MEMORY_NANOS);
+  /**
+   * Samples count as within this factor of the tolerated delay. So trouble shows within a second,
+   * and is forgotten as soon, however long it was.
+   */
+  private static final double RANGE = 16;
 
-  OutlierDetector(long toleratedNanos) {
+  private final long toleratedNanos;
+  private final ToLongFunction<NodeHealth> figure;
+  private final MovingAverage logarithm = new MovingAverage(Health.MEMORY_NANOS);
+
+  OutlierDetector(long toleratedNanos, ToLongFunction<NodeHealth> figure) {
     this.toleratedNanos = toleratedNanos;
+    this.figure = figure;
+    logarithm.set(-Math.log(RANGE));
   }
 
   /** Adds a delay that was seen at the end of a period. */
   void sample(long delayNanos, long periodNanos) {
-    average.add(
-        (double) Math.clamp(delayNanos, 0, Health.LONGEST_SAMPLE * toleratedNanos), periodNanos);
-    steadiness.add(
-        Math.clamp(delayNanos / (Health.STEADY_SHARE * toleratedNanos), 0, 1), periodNanos);
+    double times = Math.clamp((double) delayNanos / toleratedNanos, 1 / RANGE, RANGE);
+    logarithm.add(Math.log(times), periodNanos);
   }
 
   /** Takes the delay to be long at once, on other evidence. */
   void raise() {
-    average.set(Math.max(average.value(), 2.0 * toleratedNanos));
+    logarithm.set(Math.max(logarithm.value(), 1));
   }
 
   long nanos() {
-    return (long) average.value();
+    return (long) (toleratedNanos * Math.exp(logarithm.value()));
   }
 
   boolean isLong() {
     return nanos() > toleratedNanos;
   }
 
-  /** Whether the delay keeps recurring, however short it is. A few long ones do not count. */
-  boolean isSteady() {
-    return steadiness.value() > 1.0 / 3;
-  }
-
-  boolean standsOutFrom(Peers peers, ToLongFunction<NodeHealth> theirNanos) {
-    return nanos() / Health.TIMES_THE_PEERS > peers.median(theirNanos, Long.MAX_VALUE);
+  boolean standsOutFrom(Peers peers) {
+    return isLong() && nanos() / Health.TIMES_THE_PEERS > peers.median(figure, Long.MAX_VALUE);
   }
 }

@@ -223,9 +223,9 @@ public final class Group
     }
   }
 
-  /** How long requests wait in this group's own queue. */
-  long queueingNanos() {
-    return held == null ? 0 : held.queueingNanos();
+  @Override
+  public long behindNanos() {
+    return held == null ? 0 : held.behindNanos();
   }
 
   /**

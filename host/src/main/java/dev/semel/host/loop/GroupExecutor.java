@@ -83,6 +83,11 @@ final class GroupExecutor implements GroupTasks {
     return loop;
   }
 
+  /** On a loop: whether that loop may touch the group. */
+  boolean isOn(GroupLoop current) {
+    return current.equals(holder);
+  }
+
   /** From any thread: how many tasks the group has run, as a measure of its share of the work. */
   long tasksRun() {
     return tasksRun.getOpaque();

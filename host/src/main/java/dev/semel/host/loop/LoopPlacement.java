@@ -1,7 +1,6 @@
 package dev.semel.host.loop;
 
 import dev.semel.base.MovingAverage;
-import dev.semel.host.policy.Policy.Capacity;
 import dev.semel.host.policy.Policy.Placement;
 import java.util.Arrays;
 
@@ -19,8 +18,8 @@ final class LoopPlacement {
   /** Each group's recent tasks, the older ones counting for less. */
   private final double[] tasks;
 
-  /** How many loops' whole time the node's work takes. Its capacity is measured by this too. */
-  private final MovingAverage work = new MovingAverage(Capacity.MEMORY_NANOS);
+  /** How many loops' whole time the node's work takes. */
+  private final MovingAverage work = new MovingAverage(Placement.WORK_MEMORY_NANOS);
 
   private int loopsInUse = 1;
   private long calmNanos;
@@ -56,6 +55,10 @@ final class LoopPlacement {
       calmNanos = 0;
     }
     return loopsInUse == 1 ? gathered(loopOf) : spread(loopOf);
+  }
+
+  int loopsInUse() {
+    return loopsInUse;
   }
 
   double busyShare() {

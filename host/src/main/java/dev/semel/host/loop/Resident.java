@@ -39,6 +39,9 @@ final class Resident {
 
     Pace pace();
 
+    /** How long work that the group has taken on has waited for the loop. */
+    long behindNanos();
+
     /** Called after each of the group's tasks, to ask for the seal that it may have made due. */
     void afterTask();
 
@@ -49,6 +52,7 @@ final class Resident {
   private final Work work;
   private long tickDueNanos;
   private long reportDueNanos;
+  private long behindNanos;
   private long sealDueNanos = Long.MAX_VALUE;
   private @Nullable Urgency sealWanted;
 
@@ -65,6 +69,7 @@ final class Resident {
   long tickIfDue(long nowNanos) {
     if (nowNanos >= tickDueNanos) {
       work.tick();
+      behindNanos = work.behindNanos();
       if (nowNanos >= reportDueNanos) {
         reportDueNanos = nextMultiple(GroupStatus.PERIOD_NANOS, nowNanos);
         work.report();
@@ -73,6 +78,11 @@ final class Resident {
       tickDueNanos = pace == Pace.BUSY ? nowNanos : nextMultiple(pace.periodNanos, nowNanos);
     }
     return tickDueNanos;
+  }
+
+  /** As of the last tick. */
+  long behindNanos() {
+    return behindNanos;
   }
 
   /** Notes that a batch is open, and returns whether it has only now become urgent. */

@@ -24,8 +24,8 @@ public interface WorkerLoop extends Loop {
   double busyShare();
 
   /**
-   * How long input that is handled now may have waited for the loop: its work in the last turn, and
-   * in this one so far. It must be called on the loop.
+   * How long the loop has waited for a processor each time that it needed one, on average since the
+   * last call; 0 if the system does not say. It must be called on the loop.
    */
-  long queueingNanos();
+  long processorWaitNanos();
 }

@@ -17,6 +17,12 @@ import java.util.function.LongSupplier;
 final class SnapshotIntake {
   private static final int SLOTS = 4;
 
+  /**
+   * The chunks that all repairs together may have on their way. Those of 1 MiB fit a source's queue
+   * for this node, and carry 200 MB/s over a round trip of 70 ms.
+   */
+  private static final int WINDOW_CHUNKS = 14;
+
   /** Keeps one source from bearing the whole load or, if it is slow, from holding every slot. */
   private static final int SLOTS_PER_SOURCE = 2;
 
@@ -77,6 +83,11 @@ final class SnapshotIntake {
       urgentUntilNanos = now + URGENCY_NANOS;
     }
     return false;
+  }
+
+  /** One repair's share of the window. */
+  synchronized int windowChunks() {
+    return WINDOW_CHUNKS / sources.size();
   }
 
   synchronized void end(Member source) {

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Pulls one snapshot into the store, beside the group's current rows. It first takes the sealed
  * files that it lacks from another member, the <i>helper</i>, and then the rest from the source. So
  * the source, which is usually the primary, keeps its log for the receiver only briefly, however
- * large the group is. The next chunk travels while the last ones are stored.
+ * large the group is. The next chunks travel while the last ones are stored.
  */
 public final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
@@ -86,6 +86,7 @@ public final class SnapshotReceiver {
 
   private Step step = Step.PREPARING;
   private int index;
+  private boolean repair;
   private int unstoredChunks;
   private long bytes;
   private long helperBytes;
@@ -138,7 +139,7 @@ public final class SnapshotReceiver {
   }
 
   public void onAnswer(SnapshotMessage answer) {
-    if (step != Step.ASKING) {
+    if (step != Step.ASKING && step != Step.PAUSING) {
       return;
     }
     if (answer instanceof Refused refused && refused.transfer() == transfer) {
@@ -195,13 +196,15 @@ public final class SnapshotReceiver {
   }
 
   private void take(Chunk chunk) {
+    if (step == Step.ASKING) {
+      intake.onChunkAwaited(now() - askedNanos);
+    }
     step = chunk.isLast() ? Step.FINISHING : Step.PAUSING;
     previous = chunk;
-    intake.onChunkAwaited(now() - askedNanos);
     index++;
     unstoredChunks++;
     bytes += chunk.bytes().length;
-    boolean repair = lacksCopy(chunk.checkpoint().members());
+    repair = lacksCopy(chunk.checkpoint().members());
     dueNanos = now() + intake.pauseNanosAfter(chunk.bytes().length, repair);
     queue.add(() -> requireNonNull(install).add(chunk.bytes()), () -> onStored(chunk));
     askIfDue();
@@ -267,7 +270,9 @@ public final class SnapshotReceiver {
     if (step == Step.ASKING) {
       dueNanos = now() + RESEND_NANOS;
       byte[] inventory = index == 0 ? requireNonNull(install).inventory() : new byte[0];
-      GetChunk request = new GetChunk(transfer, index, urgent, helper != null, inventory);
+      // A move has a low rate, which a window would spend in bursts.
+      int window = repair ? intake.windowChunks() : 1;
+      GetChunk request = new GetChunk(transfer, index, window, urgent, helper != null, inventory);
       sender.accept(asked(), request);
     }
   }

@@ -12,6 +12,7 @@ import dev.semel.host.wire.SnapshotMessage.GetChunk;
 import dev.semel.host.wire.SnapshotMessage.Refused;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Member;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -28,11 +29,10 @@ public final class SnapshotSource {
    */
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
-  /**
-   * A transfer starts with chunks this many times smaller than the largest. They double while they
-   * arrive before the receiver asks again, and halve otherwise, so a slow link carries small ones.
-   */
+  /** A transfer's least window, and so its smallest chunk, is the largest chunk divided by this. */
   private static final int CHUNK_SIZE_RANGE = 16;
+
+  private record Sent(Chunk chunk, long nanos) {}
 
   /** The group whose snapshots these are. */
   public interface Owner {
@@ -84,7 +84,7 @@ public final class SnapshotSource {
       transfers.put(from, transfer);
       transfer.read(0);
     }
-    transfer.onRequest(request.index());
+    transfer.onRequest(request);
   }
 
   /**
@@ -110,7 +110,11 @@ public final class SnapshotSource {
     }
   }
 
-  /** One snapshot on its way to one receiver. It is read a chunk ahead of the requests. */
+  /**
+   * One snapshot on its way to one receiver. Its window of bytes grows with each chunk that is
+   * acknowledged before the receiver would ask again, and shrinks with each that is not. A far link
+   * is thus kept full, and a slow one carries one small chunk at a time.
+   */
   private final class Transfer {
     final long id;
     private final Member receiver;
@@ -127,19 +131,20 @@ public final class SnapshotSource {
     long op = group.checkpointOp();
 
     long askedNanos;
-    private int askedIndex;
-    private int chunkBytes = settings.snapshotChunkBytes() / CHUNK_SIZE_RANGE;
-
-    /** Whether the last chunk was asked for again after it had been sent. */
-    private boolean late;
+    private int windowChunks;
+    private long windowBytes = settings.snapshotChunkBytes() / CHUNK_SIZE_RANGE;
 
     /** Belongs to the queue's tasks. */
     private StateStore.@Nullable Snapshot snapshot;
 
-    /** Kept in case it is asked for again. */
-    private @Nullable Chunk sent;
+    /** The chunks on their way, which are kept in case they are asked for again. */
+    private final ArrayDeque<Sent> sent = new ArrayDeque<>();
 
+    private long sentBytes;
+
+    /** The chunk that has been read, and waits for room in the window. */
     private @Nullable Chunk ahead;
+
     private boolean closed;
 
     Transfer(Member receiver, GetChunk first) {
@@ -150,25 +155,41 @@ public final class SnapshotSource {
       opening = first.filesOnly() ? 0 : executor.random().nextLong() | 1;
     }
 
-    void onRequest(int index) {
-      if (index > askedIndex) {
-        // The receiver may have paused since the chunk came, so go by its last repeat.
-        resends.onAnswer(Math.min(executor.nanos(), askedNanos + SnapshotReceiver.RESEND_NANOS));
-        askedIndex = index;
-        int most = settings.snapshotChunkBytes();
-        chunkBytes =
-            Math.clamp(late ? chunkBytes / 2 : 2L * chunkBytes, most / CHUNK_SIZE_RANGE, most);
-      }
+    void onRequest(GetChunk request) {
+      long lastAskedNanos = askedNanos;
       askedNanos = executor.nanos();
-      late = sent != null && sent.index() == askedIndex;
-      if (sent != null && late && resends.take(askedNanos)) {
-        sender.accept(receiver, sent);
+      windowChunks = request.window();
+      Sent oldest = sent.peek();
+      if (oldest != null && oldest.chunk().index() < request.index()) {
+        // The receiver may have paused since the chunk came, so go by its last repeat.
+        resends.onAnswer(Math.min(askedNanos, lastAskedNanos + SnapshotReceiver.RESEND_NANOS));
+        acknowledgeBefore(request.index());
+      } else if (oldest != null
+          && oldest.chunk().index() == request.index()
+          && resends.take(askedNanos)) {
+        // The receiver has dropped whatever came after a chunk that was lost.
+        sent.forEach(each -> sender.accept(receiver, each.chunk()));
       }
-      sendIfAsked();
+      sendIfRoom();
+    }
+
+    private void acknowledgeBefore(int index) {
+      long least = settings.snapshotChunkBytes() / CHUNK_SIZE_RANGE;
+      long most = (long) settings.snapshotChunkBytes() * Math.max(1, windowChunks);
+      while (!sent.isEmpty() && sent.element().chunk().index() < index) {
+        Sent arrived = sent.remove();
+        long bytes = arrived.chunk().bytes().length;
+        boolean timely = askedNanos - arrived.nanos() < SnapshotReceiver.RESEND_NANOS;
+        sentBytes -= bytes;
+        windowBytes = Math.clamp(windowBytes + (timely ? bytes : -bytes / 2), least, most);
+      }
+      if (!sent.isEmpty()) {
+        resends.take(askedNanos);
+      }
     }
 
     void read(int index) {
-      int maxBytes = chunkBytes;
+      int maxBytes = (int) Math.min(windowBytes, settings.snapshotChunkBytes());
       queue.add(() -> readChunk(index, maxBytes), () -> {});
     }
 
@@ -204,19 +225,23 @@ public final class SnapshotSource {
     private void onRead(Chunk chunk) {
       op = chunk.checkpoint().op();
       ahead = chunk;
-      sendIfAsked();
+      sendIfRoom();
     }
 
-    private void sendIfAsked() {
-      if (closed || ahead == null || ahead.index() != askedIndex) {
+    private void sendIfRoom() {
+      Chunk next = ahead;
+      if (closed || next == null || sent.size() >= windowChunks || sentBytes >= windowBytes) {
         return;
       }
-      sent = ahead;
       ahead = null;
-      resends.take(executor.nanos());
-      sender.accept(receiver, sent);
-      if (!sent.isLast()) {
-        read(askedIndex + 1);
+      if (sent.isEmpty()) {
+        resends.take(executor.nanos());
+      }
+      sent.add(new Sent(next, executor.nanos()));
+      sentBytes += next.bytes().length;
+      sender.accept(receiver, next);
+      if (!next.isLast()) {
+        read(next.index() + 1);
       }
     }
   }

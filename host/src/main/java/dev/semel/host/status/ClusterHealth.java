@@ -35,8 +35,24 @@ public record ClusterHealth(
     }
   }
 
-  /** A reason to hand over. If it is {@code urgent}, any member that has caught up will do. */
-  public record Exit(String reason, boolean urgent) {}
+  /** A reason to hand every group over. */
+  public enum Exit {
+    STOPPING("this node is stopping"),
+    DRAINED("this node is being drained"),
+    LACKS_JARS("this node has yet to load the deployed jars"),
+    FULL_DISK("this node's disk is nearly full"),
+    REACHES_LESS("this node cannot reach a destination that others can"),
+    UNDELIVERED("this node's entries do not reach others; check its network's MTU"),
+    STARVED("this node is short of processor time"),
+    SLOW_DISK("this node's disk is slow"),
+    FAR("this node's links to the others are slow");
+
+    public final String reason;
+
+    Exit(String reason) {
+      this.reason = reason;
+    }
+  }
 
   public static ClusterHealth initial(Member self) {
     return new ClusterHealth(
@@ -155,7 +171,7 @@ public record ClusterHealth(
     }
     List<TransferTarget> coming =
         announcedByOthers().filter(target -> target.node() == node.member().node()).toList();
-    return load.plus(coming.size(), coming.stream().mapToLong(TransferTarget::offered).sum());
+    return load.plus(coming.size(), coming.stream().mapToLong(TransferTarget::offered).sum(), 0);
   }
 
   private Stream<TransferTarget> announcedByOthers() {

@@ -16,6 +16,8 @@ import dev.semel.host.disk.DurablePosition;
  * @param assignmentVersion the version of the assignment that the sender follows
  * @param checkedOffset how far the sender's log was durable when the recipient last checked it
  * @param rememberedCheck the latest {@code checkedOffset} that the recipient has sent, or 0
+ * @param sentNanos the time by the sender's own clock
+ * @param echoNanos the recipient's latest {@code sentNanos}, plus the time since that arrived
  */
 public record Heartbeat(
     DurablePosition remembered,
@@ -26,13 +28,15 @@ public record Heartbeat(
     long assignmentVersion,
     NodeHealth nodeHealth,
     long checkedOffset,
-    long rememberedCheck) {
+    long rememberedCheck,
+    long sentNanos,
+    long echoNanos) {
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out);
     vouched.writeTo(out);
     nodeHealth.writeTo(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
-    out.varint(checkedOffset).varint(rememberedCheck);
+    out.varint(checkedOffset).varint(rememberedCheck).int64(sentNanos).int64(echoNanos);
   }
 
   public static Heartbeat readFrom(ByteReader in) {
@@ -45,6 +49,8 @@ public record Heartbeat(
         in.varint(),
         NodeHealth.readFrom(in),
         in.varint(),
-        in.varint());
+        in.varint(),
+        in.int64(),
+        in.int64());
   }
 }

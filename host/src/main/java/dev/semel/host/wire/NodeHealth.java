@@ -10,14 +10,15 @@ import java.util.List;
 /**
  * A node's own report of its health, as sent in its heartbeats.
  *
- * @param syncNanos how long its log's syncs have lately taken
- * @param lagNanos how long a thread with little to do has lately waited for a processor
+ * @param diskNanos how long its disk has lately kept a sync or other work waiting
+ * @param lagNanos how long its loops have lately waited for a processor each time
+ * @param roundTripNanos how long a round trip to the nearest majority has lately taken
  * @param syncIsLate whether a sync of the log is late at this moment, which alone does not make the
  *     disk slow
  * @param canLead whether it has caught up, and has no reason to give up its groups
- * @param stable whether it has been healthy, with time to spare, for long enough to take groups
- *     that are moved only to spread load
- * @param warm whether it has served enough since its start to take a node's usual load
+ * @param stable whether it has been well for long enough to take groups that are only spread
+ * @param warm whether its code is compiled well enough to take a node's usual load
+ * @param compiling whether it is not warm, and should get no further group just now
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
  * @param featureLevel the highest that its release supports
  * @param transferTargets the hand-overs that it is about to make, or has just made
@@ -26,12 +27,14 @@ import java.util.List;
  * @param rates one for each destination that has a rate limit
  */
 public record NodeHealth(
-    long syncNanos,
+    long diskNanos,
     long lagNanos,
+    long roundTripNanos,
     boolean syncIsLate,
     boolean canLead,
     boolean stable,
     boolean warm,
+    boolean compiling,
     boolean shortOfRoom,
     int featureLevel,
     NodeLoad load,
@@ -45,6 +48,8 @@ public record NodeHealth(
       new NodeHealth(
           0,
           0,
+          0,
+          false,
           false,
           false,
           false,
@@ -58,7 +63,7 @@ public record NodeHealth(
           DiskRoom.AMPLE);
 
   public boolean hasSlowDisk() {
-    return syncNanos > Health.SLOW_SYNC_NANOS;
+    return diskNanos > Health.SLOW_NANOS;
   }
 
   /** What the node itself has probed and found unreachable. */
@@ -74,8 +79,13 @@ public record NodeHealth(
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(syncNanos).varint(lagNanos).bool(syncIsLate);
-    out.bool(canLead).bool(stable).bool(warm).bool(shortOfRoom).varint(featureLevel);
+    out.varint(diskNanos).varint(lagNanos).varint(roundTripNanos).bool(syncIsLate);
+    out.bool(canLead)
+        .bool(stable)
+        .bool(warm)
+        .bool(compiling)
+        .bool(shortOfRoom)
+        .varint(featureLevel);
     load.writeTo(out);
     out.list(transferTargets, TransferTarget::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
@@ -87,6 +97,8 @@ public record NodeHealth(
     return new NodeHealth(
         in.varint(),
         in.varint(),
+        in.varint(),
+        in.bool(),
         in.bool(),
         in.bool(),
         in.bool(),

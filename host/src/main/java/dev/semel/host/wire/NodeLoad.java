@@ -2,32 +2,37 @@ package dev.semel.host.wire;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.host.policy.Policy.Balancing;
 
 /**
- * A node's load and what it can carry. Rates are in requests a second.
+ * A node's load.
  *
  * @param groups how many groups it leads
- * @param offered what those groups are offered, refused requests included
- * @param capacity the rate at which its loops would be as busy as they should ever be
- * @param warmFor the rate that the JIT has had time to compile its code for
+ * @param offered the requests a second that those groups are offered, refused ones included
+ * @param busyPercent the share of their time that its loops have lately worked
  */
-public record NodeLoad(int groups, long offered, long capacity, long warmFor) {
-  public static final NodeLoad NONE = new NodeLoad(0, 0, 0, 0);
+public record NodeLoad(int groups, long offered, int busyPercent) {
+  public static final NodeLoad NONE = new NodeLoad(0, 0, 0);
 
   /** This load with so many more groups and requests, or fewer if they are negative. */
-  public NodeLoad plus(int moreGroups, long moreOffered) {
-    return new NodeLoad(groups + moreGroups, offered + moreOffered, capacity, warmFor);
+  public NodeLoad plus(int moreGroups, long moreOffered, int morePercent) {
+    return new NodeLoad(groups + moreGroups, offered + moreOffered, busyPercent + morePercent);
   }
 
-  public NodeLoad withCapacityAtMost(long most) {
-    return new NodeLoad(groups, offered, Math.min(capacity, most), warmFor);
+  /** In requests a second. */
+  public double weight() {
+    return offered + Balancing.IDLE_WEIGHT * groups;
+  }
+
+  public boolean fillsTheLoops() {
+    return busyPercent > Balancing.FULL_PERCENT;
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(groups).varint(offered).varint(capacity).varint(warmFor);
+    out.varint(groups).varint(offered).varint(busyPercent);
   }
 
   static NodeLoad readFrom(ByteReader in) {
-    return new NodeLoad(in.varint32(), in.varint(), in.varint(), in.varint());
+    return new NodeLoad(in.varint32(), in.varint(), in.varint32());
   }
 }

@@ -5,17 +5,20 @@ import dev.semel.base.ByteWriter;
 import dev.semel.vsr.log.Checkpoint;
 
 /**
- * A snapshot is pulled a chunk at a time, so the receiver sets the pace and repeats what is lost.
+ * A snapshot is pulled in chunks, so the receiver sets the pace and asks again for what is lost.
  */
 public sealed interface SnapshotMessage {
   /**
-   * Asks for a chunk. Index 0 opens the transfer, which the receiver names at random.
+   * Acknowledges the chunks before an index, and asks for the next. Index 0 opens the transfer,
+   * which the receiver names at random.
    *
+   * @param window how many chunks from that index on may be on their way
    * @param urgent the group cannot commit without the receiver
    * @param filesOnly for the group's sealed files alone, which any node that has them may give
    * @param inventory what the receiver has of the group already; empty unless the index is 0
    */
-  record GetChunk(long transfer, int index, boolean urgent, boolean filesOnly, byte[] inventory)
+  record GetChunk(
+      long transfer, int index, int window, boolean urgent, boolean filesOnly, byte[] inventory)
       implements SnapshotMessage {}
 
   /** The source will not, or can no longer, serve this transfer. */
@@ -50,6 +53,7 @@ public sealed interface SnapshotMessage {
           out.int8(0)
               .int64(m.transfer())
               .varint(m.index())
+              .varint(m.window())
               .bool(m.urgent())
               .bool(m.filesOnly())
               .bytes(m.inventory());
@@ -65,7 +69,8 @@ public sealed interface SnapshotMessage {
   static SnapshotMessage readFrom(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {
-      case 0 -> new GetChunk(in.int64(), in.varint32(), in.bool(), in.bool(), in.bytes());
+      case 0 ->
+          new GetChunk(in.int64(), in.varint32(), in.varint32(), in.bool(), in.bool(), in.bytes());
       case 1 -> new Refused(in.int64());
       case 2 ->
           new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.bytes(), in.int64());

@@ -29,12 +29,19 @@ import org.junit.jupiter.api.Test;
 /** Node 1 plans. Every group is on every node, and is offered {@link #RATE} requests a second. */
 class BalancerTest {
   private static final long RATE = 1_000;
-  private static final long AMPLE = 1_000_000;
+
+  private enum Mood {
+    WELL,
+    RESTING,
+    COLD,
+    COMPILING
+  }
 
   private final Map<Integer, ClusterHealth.Node> nodes = new TreeMap<>();
   private @Nullable Exit exit;
   private @Nullable List<Integer> assigned;
   private int behind;
+  private int lightGroup = -1;
   private long rate = RATE;
   private @Nullable PrimaryReport report;
 
@@ -47,13 +54,10 @@ class BalancerTest {
   }
 
   @Test
-  void aNodeThatIsJustOverItsCapacityHasLittleToGain() {
-    node(1, 13, 12 * RATE, AMPLE, false);
-    node(2, 13);
-    assertThat(targets()).isEqualTo(Map.of(2, 1L));
-    assertThat(plan().gain()).isBetween(1.08, 1.09);
-    node(1, 13, 4 * RATE, AMPLE, false);
-    assertThat(plan().gain()).isGreaterThan(3);
+  void nodesThatAreAllNearlyFullKeepTheirGroups() {
+    node(1, 13, 97, Mood.WELL);
+    node(2, 13, 72, Mood.WELL);
+    assertThat(targets()).isEmpty();
   }
 
   @Test
@@ -73,87 +77,66 @@ class BalancerTest {
     rate = 10;
     node(1, 2);
     assertThat(targets()).isEmpty();
-    node(1, 2, 5, AMPLE, false);
+    node(1, 2, 100, Mood.WELL);
     assertThat(targets()).isEmpty();
     node(1, 3);
     assertThat(targets()).isEqualTo(Map.of(2, 1L));
   }
 
   @Test
-  void aSlowNodeShedsAllThatItCannotServeInOnePlan() {
-    node(1, 12, 2 * RATE, AMPLE, false);
-    node(2, 13);
-    node(3, 13);
-    assertThat(targets()).isEqualTo(Map.of(2, 5L, 3, 5L));
+  void aFullNodeShedsGroupsToOnesWithMuchTimeToSpare() {
+    node(1, 12, 100, Mood.WELL);
+    node(2, 13, 40, Mood.WELL);
+    node(3, 13, 40, Mood.WELL);
+    assertThat(targets()).isEqualTo(Map.of(2, 1L, 3, 1L));
   }
 
   @Test
-  void aSlowNodeIsGivenNoMoreThanItCanServe() {
+  void aFullNodeGetsNothingFromOneThatHasTime() {
     node(1, 13);
-    node(2, 2, 2 * RATE, AMPLE, true);
+    node(2, 2, 90, Mood.WELL);
     assertThat(targets()).isEmpty();
   }
 
   @Test
-  void inAGeneralOverloadOnlyANodeThatIsFarEmptierGetsGroups() {
-    node(1, 13, 4 * RATE, AMPLE, false);
-    node(2, 10, 9 * RATE, AMPLE, false);
-    assertThat(targets()).isEmpty();
-    node(2, 5, 4 * RATE, AMPLE, false);
-    assertThat(targets()).containsOnlyKeys(2);
-  }
-
-  @Test
-  void aStarvedNodeGetsNothingFromNodesThatAreOverloadedThemselves() {
-    node(1, 16, 12 * RATE, AMPLE, false);
-    node(2, 0, RATE / 10, AMPLE, false);
+  void aNodeThatWasLatelyUnwellGetsNothingEvenFromAFullOne() {
+    node(1, 16, 100, Mood.WELL);
+    node(2, 0, 5, Mood.RESTING);
     assertThat(targets()).isEmpty();
   }
 
   @Test
-  void aNodeThatWasLatelyUnwellGetsGroupsOnlyFromOneThatHasNoRoom() {
-    node(1, 16);
-    node(2, 0, AMPLE, AMPLE, false);
-    assertThat(targets()).isEmpty();
-    node(1, 16, 14 * RATE, AMPLE, false);
-    assertThat(targets()).isEqualTo(Map.of(2, 2L));
+  void aNodeThatGotMostGroupsInAGeneralOverloadShedsSeveralInOnePlan() {
+    node(1, 41, 100, Mood.WELL);
+    node(2, 6, 90, Mood.WELL);
+    node(3, 6, 90, Mood.WELL);
+    assertThat(targets()).isEqualTo(Map.of(2, 4L, 3, 4L));
   }
 
   @Test
-  void aNodeThatGotMostGroupsInAGeneralOverloadShedsThemInOnePlan() {
-    node(1, 41, 10 * RATE, AMPLE, false);
-    node(2, 6, 8 * RATE, AMPLE, false);
-    node(3, 6, 8 * RATE, AMPLE, false);
-    assertThat(targets().values()).containsExactlyInAnyOrder(9L, 10L);
-  }
-
-  @Test
-  void aGroupThatIsTooMuchForAnyNodeStays() {
-    node(1, 1, RATE / 2, AMPLE, false);
-    node(2, 0, RATE / 10, AMPLE, true);
+  void aNodesOnlyBusyGroupStaysHoweverIdleTheOthersAre() {
+    node(1, 1, 100, Mood.WELL);
+    node(2, 0, 0, Mood.WELL);
     assertThat(targets()).isEmpty();
   }
 
   @Test
-  void aColdNodeGetsOneGroupAndMoreOnlyAsItWarmsUp() {
-    node(1, 16);
-    node(2, 0, 400, 400, true);
-    assertThat(targets()).as("it has no capacity for a group").isEmpty();
-    node(2, 0, AMPLE, 400, true);
-    assertThat(targets()).isEqualTo(Map.of(2, 1L));
-    node(2, 1, AMPLE, RATE - 1, true);
+  void aColdNodeGetsTheLightestGroupAloneAndOnlyWhileItsCompilersAreQuiet() {
+    lightGroup = 7;
+    node(1, 16, 100, Mood.WELL);
+    node(2, 0, 10, Mood.COMPILING);
     assertThat(targets()).isEmpty();
-    node(2, 1, AMPLE, RATE + 1, true);
-    assertThat(targets()).isEqualTo(Map.of(2, 1L));
+    node(2, 0, 10, Mood.COLD);
+    assertThat(plan().moves()).extracting(Move::group).containsExactly(7);
   }
 
   @Test
   void anExitEvensOutTheWarmNodesAndSparesAColdOne() {
-    exit = new Exit("stopping", true);
+    exit = Exit.STOPPING;
     node(1, 8);
     node(2, 4);
     node(3, 8);
-    node(4, 0, AMPLE, 400, true);
+    node(4, 0, 10, Mood.COLD);
     assertThat(targets()).isEqualTo(Map.of(2, 6L, 3, 2L));
   }
 
@@ -212,19 +195,21 @@ class BalancerTest {
   }
 
   private void node(int id, int groups) {
-    node(id, groups, AMPLE, AMPLE, true);
+    node(id, groups, 30, Mood.WELL);
   }
 
-  private void node(int id, int groups, long capacity, long warmFor, boolean stable) {
-    NodeLoad load = new NodeLoad(groups, groups * rate, capacity, warmFor);
+  private void node(int id, int groups, int busyPercent, Mood mood) {
+    NodeLoad load = new NodeLoad(groups, groups * rate, busyPercent);
     NodeHealth health =
         new NodeHealth(
             0,
             0,
+            0,
             false,
             true,
-            stable,
-            true,
+            mood != Mood.RESTING,
+            mood == Mood.WELL || mood == Mood.RESTING,
+            mood == Mood.COMPILING,
             false,
             2,
             load,
@@ -255,6 +240,7 @@ class BalancerTest {
     List<Member> caughtUp = members.stream().filter(member -> member.node() != behind).toList();
     GroupStatus.State state = GroupStatus.State.PRIMARY;
     return new Led(
-        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, report, null), rate);
+        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, report, null),
+        group == lightGroup ? rate / 2 : rate);
   }
 }

@@ -55,7 +55,7 @@ class TransferQueueTest {
   @Test
   void aHandOverIsDroppedIfItsReasonPassesDuringTheNotice() {
     plan = new Balancer.Plan(List.of(new Move(7, OPTIONAL.to(), 100, false, "slow")), 1);
-    ClusterHealth.Exit exit = new ClusterHealth.Exit("slow", false);
+    ClusterHealth.Exit exit = ClusterHealth.Exit.SLOW_DISK;
     assertThat(run(100, new ClusterHealth(SELF, Map.of(), 64, Room.ENOUGH, exit))).isEmpty();
     assertThat(queue.transferTargets()).isNotEmpty();
 
@@ -83,10 +83,12 @@ class TransferQueueTest {
         new NodeHealth(
             0,
             0,
+            0,
             false,
             true,
             true,
             true,
+            false,
             false,
             1,
             NodeLoad.NONE,

@@ -10,8 +10,6 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
   private final ModelCluster cluster = new ModelCluster();
-  private final Admission admission = new Admission(0, 0);
-  private long now;
 
   @Test
   void refusesNothingThatTheLoopsHaveTimeFor() {
@@ -47,7 +45,7 @@ class AdmissionTest {
     Tally tally = cluster.run(3, 10);
 
     assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 9 / 10);
-    assertThat(tally.p99Millis()).isLessThan(100);
+    assertThat(tally.p99Millis()).isLessThan(50);
     assertThat(tally.quietRefused).isZero();
   }
 
@@ -72,39 +70,53 @@ class AdmissionTest {
 
   @Test
   void aPauseOfSecondsIsNoOverload() {
-    assertThat(offer(1000, 1)).isEqualTo(1000);
-    now += MILLISECONDS.toNanos(2_000);
-    assertThat(offer(500, 2_000)).isEqualTo(500);
+    cluster.run(0.6, 5);
+    cluster.pause(0, 2_000);
+    assertThat(cluster.run(0.6, 10).refused).isZero();
   }
 
   @Test
-  void aBurstThatIsNotAnsweredGetsThroughForUnderHalfASecond() {
-    assertThat(offer(15_000, 50)).isBetween(4500, 4510);
+  void aSecondAtHalfSpeedRefusesNothingAndCostsOnlyItsQueue() {
+    cluster.run(0.8, 5);
+    cluster.slowness = 2;
+    assertThat(cluster.run(0.8, 1).refused).isZero();
+    cluster.slowness = 1;
+    Tally after = cluster.run(0.8, 5);
+    assertThat(after.refused).isZero();
+    assertThat(after.p99Millis()).isLessThan(600);
   }
 
   @Test
-  void aLongDelayIsToleratedForLess() {
-    assertThat(offer(15_000, 2_000)).isBetween(1500, 1510);
+  void aSuddenOverloadIsRefusedWithinASecond() {
+    cluster.run(0.8, 5);
+    assertThat(cluster.run(3, 1).refused).isGreaterThan(CAPACITY);
+    assertThat(cluster.longestTurnNanos).isLessThan(MILLISECONDS.toNanos(200));
   }
 
   @Test
-  void aLoopThatIsAlwaysLateStillServesAFewRequestsAtATime() {
-    for (int admitted = offer(15_000, 50); admitted > 0; admitted--) {
-      admission.onAnswered(now);
-    }
-    assertThat(admission.admits(1, false, MILLISECONDS.toNanos(50), now, now)).isFalse();
-    assertThat(offer(100, 50)).isEqualTo(32);
+  void aMildOverloadRefusesLittleMoreThanItsExcess() {
+    cluster.run(1.1, 20);
+    Tally tally = cluster.run(1.1, 10);
+    assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 97 / 100);
+    assertThat(tally.p99Millis()).isLessThan(300);
   }
 
-  /** Offers ten requests a millisecond, each so late, and answers none. */
-  private int offer(int requests, long queueingMillis) {
-    int admitted = 0;
-    for (int i = 0; i < requests; i++) {
-      now += 100_000;
-      if (admission.admits(1, true, MILLISECONDS.toNanos(queueingMillis), now, now)) {
-        admitted++;
-      }
-    }
-    return admitted;
+  /** The noise takes about a fifth of the time of turns that are not kept short. */
+  @Test
+  void onANoisyHostGoodputGoesBeforeShortWaits() {
+    cluster.noiseNanos = MILLISECONDS.toNanos(10);
+    assertThat(cluster.run(0.8, 10).refused).isZero();
+    cluster.run(3, 2);
+    assertThat(cluster.run(3, 10).settled).isGreaterThan(10 * CAPACITY * 7 / 10);
+    cluster.run(0.6, 3);
+    assertThat(cluster.run(0.6, 5).refused).isZero();
+  }
+
+  @Test
+  void fewerRequestsStartWhileOutcomesFallBehindInShortTurns() {
+    cluster.outcomesATurn = 2;
+    cluster.run(1.5, 20);
+    assertThat(cluster.mostBehindNanos).isLessThan(MILLISECONDS.toNanos(2_000));
+    assertThat(cluster.run(1.5, 10).settled).isGreaterThan(10 * CAPACITY / 2);
   }
 }

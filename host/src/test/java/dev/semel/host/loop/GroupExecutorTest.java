@@ -167,6 +167,11 @@ class GroupExecutorTest implements Resident.Work {
   }
 
   @Override
+  public long behindNanos() {
+    return 0;
+  }
+
+  @Override
   public void afterTask() {}
 
   @Override
@@ -257,7 +262,7 @@ class GroupExecutorTest implements Resident.Work {
     }
 
     @Override
-    public long queueingNanos() {
+    public long processorWaitNanos() {
       return 0;
     }
   }

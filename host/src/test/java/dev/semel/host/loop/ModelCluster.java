@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -45,6 +46,15 @@ final class ModelCluster {
   /** The mean time for which one turn in four loses its processor. */
   long noiseNanos;
 
+  /** How many times its usual cost all work has, as in code that is not compiled. */
+  int slowness = 1;
+
+  /** Further outcomes wait for the next turn, as they do behind a group's slice of time. */
+  int outcomesATurn = Integer.MAX_VALUE;
+
+  long longestTurnNanos;
+  long mostBehindNanos;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final SplittableRandom random = new SplittableRandom(1);
@@ -84,16 +94,47 @@ final class ModelCluster {
     events.add(new Event(nanos, order++, action));
   }
 
+  private final class Command implements Admission.Request {
+    private final ModelLoop loop;
+    private final int group;
+    private final long sentNanos;
+    private final double rank;
+
+    Command(ModelLoop loop, int group, long sentNanos, double rank) {
+      this.loop = loop;
+      this.group = group;
+      this.sentNanos = sentNanos;
+      this.rank = rank;
+    }
+
+    @Override
+    public double rank() {
+      return rank;
+    }
+
+    @Override
+    public void start() {
+      loop.work(DECISION_COST_NANOS);
+      loop.batch.add(sentNanos);
+    }
+
+    @Override
+    public void refuse() {
+      tally.refused++;
+      tally.quietRefused += group == 0 ? 1 : 0;
+    }
+  }
+
   private final class ModelLoop {
-    private final Admission admission = new Admission(0, 0);
+    private final Admission<Command> admission = new Admission<>(0, 0);
     private final List<GroupDemand> groups =
         Stream.generate(() -> new GroupDemand(0)).limit(GROUPS_A_LOOP).toList();
     private final List<Runnable> endOfTurn = new ArrayList<>();
+    private final ArrayDeque<Long> outcomes = new ArrayDeque<>();
     private List<Runnable> inbox = new ArrayList<>();
     private List<Long> batch = new ArrayList<>();
     private boolean inTurn;
     private long turnStartNanos;
-    private long lastTurnNanos;
     private long busyNanos;
 
     /** This loop's time, as its turn goes on. */
@@ -114,24 +155,32 @@ final class ModelCluster {
           });
     }
 
+    void work(long costNanos) {
+      nanos += slowness * costNanos;
+    }
+
     void submit(int index, long sentNanos) {
       GroupDemand group = groups.get(index);
-      nanos += READ_COST_NANOS;
-      long turnNanos = nanos - turnStartNanos;
-      boolean admitted =
-          admission.admits(
-              group.offeredPerSecond(),
-              true,
-              lastTurnNanos + turnNanos,
-              busyNanos + turnNanos,
-              nanos);
-      group.onOffered(admitted);
-      if (admitted) {
-        nanos += DECISION_COST_NANOS;
-        batch.add(sentNanos);
+      work(READ_COST_NANOS);
+      group.onOffered();
+      Command command = new Command(this, index, sentNanos, group.drawRank(random));
+      if (admission.tryStart()) {
+        command.start();
       } else {
-        tally.refused++;
-        tally.quietRefused += index == 0 ? 1 : 0;
+        admission.add(command);
+      }
+    }
+
+    private void endRound() {
+      for (int left = outcomesATurn; left > 0 && outcomes.poll() != null; left--) {
+        work(OUTCOME_COST_NANOS);
+        tally.settled++;
+      }
+      long behindNanos = outcomes.isEmpty() ? 0 : nanos - outcomes.element();
+      mostBehindNanos = Math.max(mostBehindNanos, behindNanos);
+      admission.nextRound(behindNanos, busyNanos + nanos - turnStartNanos, nanos);
+      if (admission.hasWaiting() || !outcomes.isEmpty()) {
+        inbox.add(() -> {});
       }
     }
 
@@ -159,16 +208,11 @@ final class ModelCluster {
     }
 
     private void commit(long sentNanos) {
-      admission.onAnswered(nanos);
-      nanos += COMMIT_COST_NANOS;
+      admission.onCommit();
+      work(COMMIT_COST_NANOS);
       endOfTurn.add(() -> tally.waitMillis.add((nanos - sentNanos) / 1_000_000));
       double serviceMillis = 300 * Math.exp(0.8 * random.nextGaussian());
-      post(
-          nanos + MILLISECONDS.toNanos((long) serviceMillis),
-          () -> {
-            nanos += OUTCOME_COST_NANOS;
-            tally.settled++;
-          });
+      post(nanos + MILLISECONDS.toNanos((long) serviceMillis), () -> outcomes.add(nanos));
     }
 
     private void measure() {
@@ -185,13 +229,14 @@ final class ModelCluster {
         nanos = now;
         tasks.forEach(Runnable::run);
         nanos += random.nextInt(4) == 0 ? (long) (noiseNanos * random.nextExponential()) : 0;
+        endRound();
         if (!batch.isEmpty()) {
           seal();
         }
         endOfTurn.forEach(Runnable::run);
         endOfTurn.clear();
-        lastTurnNanos = nanos - turnStartNanos;
-        busyNanos += lastTurnNanos;
+        longestTurnNanos = Math.max(longestTurnNanos, nanos - turnStartNanos);
+        busyNanos += nanos - turnStartNanos;
         at(Math.max(nanos, turnStartNanos + TURN_INTERVAL_NANOS), this::turn);
       }
     }

@@ -72,6 +72,11 @@ class ResidentTest implements Resident.Work {
   }
 
   @Override
+  public long behindNanos() {
+    return 0;
+  }
+
+  @Override
   public void afterTask() {}
 
   @Override

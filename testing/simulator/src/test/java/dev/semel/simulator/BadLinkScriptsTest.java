@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.engine.Engine;
 import dev.semel.host.port.HostSettings;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.Prng;
@@ -121,6 +122,29 @@ class BadLinkScriptsTest {
 
     IntStream.range(0, 2 * records * recordBytes / bytesPerSecond).forEach(_ -> semel.run(SECOND));
     assertThat(semel.isWhole(0, 3)).isTrue();
+  }
+
+  /** Chunks, data and link are all a 128th of their size on a link of 1 Gbit/s. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "70, 1", "70, 8"})
+  void anEmptyDiskIsFilledAtMostOfItsLinksSpeed(int roundTripMillis, int groups) {
+    int bytesPerSecond = 125_000_000 / 128;
+    int records = 2_400;
+    ScriptedCluster semel = new ScriptedCluster(3, groups, settings(1 << 16, 1 << 13, 1 << 30));
+    IntStream.range(0, records).forEach(record -> semel.store(record % groups, RECORD_BYTES));
+    Machine emptied = semel.cluster.machine(semel.primary(0).node() % 3 + 1);
+    emptied.wipe();
+    semel.run(3 * SECOND);
+    semel.cluster.network().limitRateInto(emptied.node(), bytesPerSecond);
+    semel.cluster.network().moveAway(emptied.node(), roundTripMillis * MILLI / 2);
+    emptied.start();
+
+    semel.await("it fetches", () -> !Cluster.statusOf(emptied).isEmpty());
+    long startNanos = semel.world.now();
+    semel.await(
+        "it has all", () -> semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED) >= groups);
+    long leastNanos = SECOND * records * RECORD_BYTES / bytesPerSecond;
+    assertThat(100 * leastNanos / (semel.world.now() - startNanos)).isBetween(70L, 100L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.semel.simulator;
 
+import static dev.semel.simulator.ScriptedCluster.forwardsTo;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 import static dev.semel.simulator.world.World.SECOND;
@@ -12,7 +13,6 @@ import dev.semel.simulator.ScriptedLoad.Tally;
 import dev.semel.simulator.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Admission, balance and health on whole hosts whose tasks cost time, in simulated time. */
 class LoadScriptsTest {
@@ -47,7 +47,6 @@ class LoadScriptsTest {
 
   /** The others lose a quarter of their time, and the starved node three quarters. */
   @Test
-  @ExpectedToFail("Known issue: scenarios-miss-their-time-limits")
   void aStarvedNodesGroupsMoveInThreeSecondsThoughItsPeersLagToo() {
     semel.cluster.machines().stream()
         .filter(machine -> !machine.equals(victim))
@@ -58,14 +57,14 @@ class LoadScriptsTest {
   }
 
   @Test
-  void aNodeThatWasJustStarvedShowsNoCapacityThoughItLooksIdle() {
+  void aNodeThatWasJustStarvedAsksForNoGroupsThoughItLooksIdle() {
     starve(victim, 3 * SECOND, 20 * MILLI);
     load.run(3 * SECOND);
     assertThat(leads(victim)).isZero();
 
     load.run(3 * SECOND);
     assertThat(status(victim).nodeHealth().canLead()).isTrue();
-    assertThat(status(victim).nodeHealth().load().capacity()).isZero();
+    assertThat(status(victim).nodeHealth().stable()).isFalse();
   }
 
   @Test
@@ -126,15 +125,48 @@ class LoadScriptsTest {
   }
 
   @Test
-  void aGroupThatNoNodeCanServeStopsMoving() {
+  void aGroupThatNoNodeCanServeNeverMoves() {
     load.sendOnlyTo(0);
+    Machine primary = semel.primary(0);
     semel.cluster.machines().stream()
         .map(machine -> requireNonNull(machine.process()))
         .forEach(process -> process.slowDown(1_200 * MICRO, 60 * SECOND));
-    load.run(25 * SECOND);
+    for (int second = 0; second < 25; second++) {
+      load.run(SECOND);
+      assertThat(forwardsTo(primary, 0)).isEqualTo(primary.node());
+    }
     long handOvers = handOvers();
-    load.run(25 * SECOND);
+    assertThat(load.run(25 * SECOND).done).isPositive();
     assertThat(handOvers()).isEqualTo(handOvers);
+  }
+
+  @Test
+  void gapsThatKeepComingChangeNoMoreViewsAndTheirNodeIsRested() {
+    Runnable gap =
+        () -> {
+          requireNonNull(victim.process()).pause(400 * MILLI);
+          load.run(5 * SECOND);
+        };
+    gap.run();
+    assertThat(leads(victim)).isEqualTo(2);
+    gap.run();
+    assertThat(leads(victim)).isZero();
+    semel.await("its groups come back", () -> leads(victim) == 2);
+    load.run(2 * SECOND);
+
+    long views = viewChanges();
+    gap.run();
+    gap.run();
+    assertThat(viewChanges()).isEqualTo(views);
+  }
+
+  @Test
+  void aDistantNodeGivesItsGroupsAwayAndStaysReady() {
+    semel.cluster.network().moveAway(victim.node(), 125 * MILLI);
+    load.run(5 * SECOND);
+    assertThat(leads(victim)).isZero();
+    assertThat(status(victim).nodeHealth().canLead()).isTrue();
+    assertThat(load.run(20 * SECOND).longestWaitNanos).isLessThan(100 * MILLI);
   }
 
   @Test

@@ -61,6 +61,7 @@ public final class FakeNetwork {
   private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
 
   private final Map<Integer, SlowLink> slowLinks = new HashMap<>();
+  private final Map<Integer, Long> distances = new HashMap<>();
   private final Map<Integer, Integer> largestFrames = new HashMap<>();
 
   public FakeNetwork(World world, long usualDelayNanos, Endpoints endpoints) {
@@ -91,6 +92,11 @@ public final class FakeNetwork {
   /** From now on a node takes in only so many bytes a second, and loses none. */
   public void limitRateInto(int node, long bytesPerSecond) {
     slowLinks.put(node, new SlowLink(bytesPerSecond));
+  }
+
+  /** From now on every frame to or from a node takes this much longer. */
+  public void moveAway(int node, long nanos) {
+    distances.put(node, nanos);
   }
 
   /** From now on a node's larger frames are lost, as behind a wrong MTU. */
@@ -136,6 +142,7 @@ public final class FakeNetwork {
     long now = world.now();
     Runnable arrival = () -> arrive(from, to, channel, frame);
     long delayNanos = world.prng().nextLong(usualDelayNanos / 2, 2 * usualDelayNanos);
+    delayNanos += distances.getOrDefault(from, 0L) + distances.getOrDefault(to, 0L);
     SlowLink link = slowLinks.get(to);
     if (link != null && channel != Network.HEARTBEAT_CHANNEL) {
       link.busyUntilNanos =

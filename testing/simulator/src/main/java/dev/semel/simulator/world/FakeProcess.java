@@ -109,7 +109,7 @@ public final class FakeProcess {
     FakeThread waiting = running;
     FakeThread awaited = (FakeThread) thread;
     for (int left = awaited.tasks.size(); left > 0 && alive; left--) {
-      awaited.run(awaited.tasks.remove().task());
+      awaited.run(awaited.tasks.remove());
     }
     running = waiting;
     checkAlive();
@@ -135,11 +135,9 @@ public final class FakeProcess {
     }
   }
 
-  private record Queued(Runnable task, long sinceNanos) {}
-
   /** A task runs at one instant, and its thread then does nothing else for the task's cost. */
   private final class FakeThread implements WorkerLoop {
-    private final ArrayDeque<Queued> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final LongSupplier lagNanos;
     private final boolean costs;
     private final Runnable wake = this::wake;
@@ -148,7 +146,11 @@ public final class FakeProcess {
     private long busyNanos;
     private long freeAtNanos;
     private long stuckUntilNanos;
-    private long queueingNanos;
+
+    /** The wake-ups since the last report, and the time for which pauses have held them up. */
+    private int waits;
+
+    private long waitedNanos;
 
     FakeThread(LongSupplier lagNanos, boolean costs) {
       this.costs = costs;
@@ -158,7 +160,7 @@ public final class FakeProcess {
     @Override
     public void execute(Runnable task) {
       if (alive) {
-        tasks.add(new Queued(task, world.now()));
+        tasks.add(task);
         wakeLater(0);
       }
     }
@@ -196,8 +198,11 @@ public final class FakeProcess {
     }
 
     @Override
-    public long queueingNanos() {
-      return queueingNanos;
+    public long processorWaitNanos() {
+      long meanNanos = waitedNanos / Math.max(1, waits);
+      waits = 0;
+      waitedNanos = 0;
+      return meanNanos;
     }
 
     private void wakeLater(long delayNanos) {
@@ -215,23 +220,24 @@ public final class FakeProcess {
       freeAtNanos = world.now();
       for (int turn = world.prng().between(1, 4); turn > 0; turn--) {
         if (!tasks.isEmpty() && !isPaused() && world.now() >= stuckUntilNanos) {
-          Queued next = tasks.remove();
-          queueingNanos = freeAtNanos - next.sinceNanos();
           freeAtNanos += taskNanos;
           busyNanos += taskNanos;
           cpuNanos += taskNanos;
-          run(next.task());
+          run(tasks.remove());
         }
       }
       waking = false;
+      long pausedNanos = Math.max(0, pausedUntilNanos - world.now());
+      waits += pausedNanos == 0 ? 1 : 0;
+      waitedNanos += pausedNanos;
       if (!tasks.isEmpty()) {
-        wakeLater(Math.max(0, pausedUntilNanos - world.now()));
+        wakeLater(pausedNanos);
       }
     }
 
     /** A handler has stuck. The new thread starts late, and with the same task. */
     private void replaceAfterStall(Runnable task) {
-      tasks.addFirst(new Queued(task, world.now()));
+      tasks.addFirst(task);
       long nanos = world.prng().millis(5, 1_300);
       busyNanos += nanos;
       freeAtNanos = world.now() + nanos;
