@@ -147,12 +147,13 @@ class NewHistoryTest {
   }
 
   @Test
-  void nobodyIsFencedBeforeTheReleaseOrEverByADrill() {
+  void beforeTheReleaseOnlyAnExactTakeOverFencesAndNothingIsSent() {
     start(DestinationKind.FENCED);
     long fence = pay.fence;
     TestRestore drill = archive().drill();
+    TestRestore exact = archive();
 
-    archive().run();
+    archive().incomplete().run();
     group.order("a");
     group.runSeconds(5);
     drill.run();
@@ -160,6 +161,11 @@ class NewHistoryTest {
     release();
 
     assertThat(pay.fence).isEqualTo(fence);
+
+    exact.run();
+    group.order("c");
+    group.runSeconds(5);
+    assertThat(pay.fence).isGreaterThan(fence);
     assertThat(pay.sent).isEmpty();
   }
 
@@ -190,7 +196,6 @@ class NewHistoryTest {
     assertThat(alarms()).singleElement().asString().contains("--incomplete");
 
     archive().incomplete().run();
-    group.ask(new GroupRequest.ClearAlarm("pay", alarms().getFirst()));
     release();
     assertThat(alarms()).isEmpty();
   }
