@@ -15,7 +15,7 @@ import dev.semel.format.SystemTable;
 import dev.semel.format.entry.Applier;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.limit.RateLimiter;
+import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
@@ -34,7 +34,6 @@ import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.port.PrimaryLog;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +41,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** What a node's groups share: applications, destinations, limits and counters. Thread-safe. */
@@ -59,15 +57,12 @@ public final class Engine {
   private final NodeApplications applications;
 
   /** By name, which is the order in which new destinations get their numbers. */
-  private final SortedMap<String, RateLimiter> destinations = new TreeMap<>();
+  private final SortedMap<String, DestinationLimits> destinations = new TreeMap<>();
 
   private final Limits limits;
   private final Counters counters = new Counters();
   private final Hangs hangs = new Hangs();
   private final MemoryBudget memory;
-
-  /** How many of the node's destination queues are draining a backlog. */
-  private final AtomicInteger drains = new AtomicInteger();
 
   /** Has the node's newest dictionary. */
   private final AtomicReference<BlockCompressor> compressor =
@@ -87,7 +82,7 @@ public final class Engine {
     this.limits = limits;
     memory = new MemoryBudget(limits.memoryBytes());
     for (Destination destination : destinations) {
-      if (this.destinations.put(destination.name(), new RateLimiter(destination)) != null) {
+      if (this.destinations.put(destination.name(), new DestinationLimits(destination)) != null) {
         throw new IllegalArgumentException("two destinations are named " + destination.name());
       }
     }
@@ -205,8 +200,7 @@ public final class Engine {
             rows, ports, limits, counters, memory, log, clock, turn, applier.records());
     DueIndex dueIndex = new DueIndex(rows, ports, limits, memory, log, applier);
     Outbox outbox =
-        new Outbox(
-            group, primaryLog, rows, ports, limits, counters, memory, drains, log, clock, pending);
+        new Outbox(group, primaryLog, rows, ports, limits, counters, memory, log, clock, pending);
     Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
     HandlerRunner runner =
         new HandlerRunner(
@@ -237,29 +231,10 @@ public final class Engine {
         turn);
   }
 
-  /**
-   * Lets idle nodes lend their parts of rate limits to busy ones. Call it about every 100 ms with
-   * the grants of the peers that are up, by node, and pass the result on to them. Nodes count from
-   * 1.
-   *
-   * @param nowNanos by the clock of the primaries' ports
-   */
+  /** Heartbeats no longer carry any. */
   public List<QuotaGrant> exchangeQuotaGrants(
       int self, Map<Integer, List<QuotaGrant>> peers, long nowNanos) {
-    List<QuotaGrant> own = new ArrayList<>();
-    destinations.forEach(
-        (name, limiter) -> {
-          if (limiter.destination().callsPerSecond() != Destination.UNLIMITED) {
-            SortedMap<Integer, QuotaGrant> theirs = new TreeMap<>();
-            peers.forEach(
-                (node, grants) ->
-                    grants.stream()
-                        .filter(grant -> grant.destination().equals(name))
-                        .forEach(grant -> theirs.put(node, grant)));
-            own.add(limiter.exchange(self, theirs, nowNanos));
-          }
-        });
-    return List.copyOf(own);
+    return List.of();
   }
 
   /**
@@ -272,7 +247,7 @@ public final class Engine {
   }
 
   public List<Destination> destinations() {
-    return destinations.values().stream().map(RateLimiter::destination).toList();
+    return destinations.values().stream().map(DestinationLimits::destination).toList();
   }
 
   /** The destinations at which a last probe has failed, in order of name, and those addresses. */

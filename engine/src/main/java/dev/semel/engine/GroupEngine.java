@@ -7,6 +7,7 @@ import dev.semel.engine.operator.Operations;
 import dev.semel.format.Attachment;
 import dev.semel.format.entry.Applier;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.limit.RateBroker;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
@@ -19,6 +20,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.Turn;
 import dev.semel.primary.state.ViewFailures;
+import dev.semel.primary.state.Waiter;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,7 @@ public final class GroupEngine {
   private final PrimaryLog primaryLog;
   private final PrimaryPorts ports;
   private final RequestQueue requests;
+  private final RateBroker rates;
   private final RecoveredState recovered;
   private final Function<Applier, Parts> assemble;
 
@@ -91,6 +94,7 @@ public final class GroupEngine {
     this.primaryLog = primaryLog;
     this.ports = ports;
     this.requests = requests;
+    this.rates = new RateBroker(group.groupCount(), ports.nanos());
     this.recovered = recovered;
     this.assemble = assemble;
   }
@@ -133,6 +137,11 @@ public final class GroupEngine {
   public long queueingNanos() {
     Waiting oldest = opened ? requests.waiting.peek() : null;
     return oldest == null ? 0 : ports.nanos() - Math.max(openedNanos, oldest.sinceNanos());
+  }
+
+  /** See {@link Outbox#behindNanos}. */
+  public long behindNanos() {
+    return parts == null || stopped ? 0 : parts.outbox.behindNanos();
   }
 
   /**
@@ -201,11 +210,15 @@ public final class GroupEngine {
     return () -> ports.nanos() - startNanos < nanos;
   }
 
-  private static void run(Parts parts, Waiting next) {
+  private void run(Parts parts, Waiting next) {
     try {
       switch (next.request()) {
         case GroupRequest.Command command -> parts.runner.command(command, next.then());
         case GroupRequest.ClaimKey claim -> parts.keys.serve(claim, next.then());
+        case GroupRequest.ShareRate claim ->
+            parts.log.await(
+                Waiter.ofRead(
+                    new GroupReply.RateShared(rates.share(claim, ports.nanos())), next.then()));
         case GroupRequest.Query query -> parts.runner.query(query, next.then());
         case GroupRequest.Operation operation -> parts.operations.serve(operation, next.then());
       }

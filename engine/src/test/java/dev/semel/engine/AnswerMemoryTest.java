@@ -53,6 +53,7 @@ class AnswerMemoryTest {
 
   @Test
   void aFencedReceiverIsAskedAgainForTheAnswersThatFindNoRoom() {
+    group.services.spoolIsFull = true;
     pay.answer = LARGE;
     pay.delayMillis = _ -> 2000;
     startWithABacklog(Destination.fenced("pay"));
@@ -61,6 +62,21 @@ class AnswerMemoryTest {
 
     assertFewAreHeldAndAllEnd();
     assertThat(pay.actions).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFencedReceiversAnswersWaitInTheSpoolToo() {
+    pay.answer = LARGE;
+    pay.delayMillis = _ -> 2000;
+    startWithABacklog(Destination.fenced("pay"));
+    group.runSeconds(10);
+    assertThat(group.services.spooled).isPositive();
+    assertThat(pay.calls.size() - group.services.spooled).isBetween(1, MOST_HELD);
+
+    group.diskRoom = DiskRoom.AMPLE;
+    group.runSeconds(60);
+    assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+    assertThat(group.services.get("ship").actions).hasSize(EFFECTS);
   }
 
   @Test
@@ -137,7 +153,10 @@ class AnswerMemoryTest {
   void aTakeOverKeepsOnlyTheAnswersThatFit() {
     pay.answer = LARGE;
     pay.withholdsAnswers = true;
-    startWithABacklog(Destination.fenced("pay"));
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
+    group.newView();
+    IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
+    group.diskRoom = new DiskRoom(0, 0, 1L << 40);
     group.runSeconds(10);
     group.newView().runSeconds(10);
 

@@ -15,7 +15,6 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog of charges, each of which leads to a shipment. */
 class DrainTest {
@@ -85,7 +84,6 @@ class DrainTest {
 
   /** It takes 7 ms for each call in turn, even for one whose caller has stopped waiting. */
   @Test
-  @ExpectedToFail("Known issue: backlog-keeps-a-receiver-flooded")
   void aBacklogDrainsIntoASmallReceiverThatQueuesItsCalls() {
     gather(3_000, 1);
     long timeoutMillis = Destination.fenced("pay").timeout().toMillis();

@@ -19,7 +19,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
 class FailingBacklogTest {
@@ -32,7 +31,7 @@ class FailingBacklogTest {
 
   private static Result.OfSend failure(DestinationKind kind, int status, long retryAfterMillis) {
     return kind == DestinationKind.FENCED
-        ? new Result.Failed("HTTP " + status, true, retryAfterMillis)
+        ? Result.Failed.ofStatus(status, retryAfterMillis)
         : new Result.Response(status, _ -> null, new byte[0], false, retryAfterMillis);
   }
 
@@ -127,13 +126,11 @@ class FailingBacklogTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: inherited-failures-pass-for-an-outage")
   void soDoesANodeThatInheritsThem() {
     findsTheOneThatNoLongerFailsAfter(group::newView);
   }
 
   @Test
-  @ExpectedToFail("Known issue: inherited-failures-pass-for-an-outage")
   void soDoesANodeThatWasFrozen() {
     findsTheOneThatNoLongerFailsAfter(() -> group.freeze(Duration.ofMillis(2_500)));
   }
@@ -166,7 +163,6 @@ class FailingBacklogTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: first-retry-waits-behind-a-bad-batch")
   void itAlsoPassesABatchThatHasOnlyBegunToFail() {
     start(DestinationKind.IDEMPOTENCY_KEY, 500, 0);
     emit(400, "bad");
@@ -247,7 +243,10 @@ class FailingBacklogTest {
     }
   }
 
-  /** The window is small, so the good ones are on disk: inherited, or else spilled. */
+  /**
+   * Memory is small, so the good ones are on disk: inherited, or else spilled. Only the answers to
+   * other keys' new effects show that the service is well.
+   */
   @ParameterizedTest
   @CsvSource({
     "FENCED, 503, true",
@@ -269,9 +268,25 @@ class FailingBacklogTest {
       group.newView();
     }
     pause(false);
-    runWithCheckpoints(90);
+    for (int second = 0; second < 90; second++) {
+      for (int i = 0; i < 5; i++) {
+        emitLive("live " + second + " " + i);
+        group.run(Duration.ofMillis(200));
+      }
+      group.checkpoint();
+    }
 
-    assertThat(pay.actions).hasSize(5 * GOOD);
+    assertThat(pay.actions).filteredOn("\"good\""::equals).hasSize(5 * GOOD);
+  }
+
+  private void emitLive(String key) {
+    GroupRequest.Command command =
+        app.command(
+            tx -> {
+              tx.emit(Effect.call("pay", "", "live"));
+              return 0;
+            });
+    group.ask(new GroupRequest.Command(command.app(), key, command.name(), key, command.body(), 0));
   }
 
   private void gatherAMixedBacklog(int good, int badForEach) {
@@ -285,10 +300,10 @@ class FailingBacklogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 1", "200, 15"})
-  void aBacklogDrainsThoughBadEffectsAreSpreadAllOverIt(int good, int badForEach) {
+  @CsvSource({"1800, 1, 60", "200, 15, 180"})
+  void aBacklogDrainsThoughBadEffectsAreSpreadAllOverIt(int good, int badForEach, int seconds) {
     gatherAMixedBacklog(good, badForEach);
-    runWithCheckpoints(60);
+    runWithCheckpoints(seconds);
 
     assertThat(pay.actions).hasSize(good);
   }
@@ -354,7 +369,6 @@ class FailingBacklogTest {
 
   /** The service takes 7 calls a second, and every reply takes a second. */
   @Test
-  @ExpectedToFail("Known issue: slow-429-is-flooded")
   void slowRepliesDoNotHideALimit() {
     start(DestinationKind.FENCED, 429, 0);
     TokenBucket limit = new TokenBucket(7, 7, 0);
@@ -373,7 +387,7 @@ class FailingBacklogTest {
   }
 
   @Test
-  void trialsAddNoCallsInAnOutage() {
+  void aBacklogGetsTwoCallsASecondInAnOutage() {
     group.limits = Limits.DEFAULT.withLittleMemory(64);
     start(DestinationKind.FENCED, 503, 0);
     pause(true);

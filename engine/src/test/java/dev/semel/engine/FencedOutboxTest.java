@@ -162,8 +162,10 @@ class FencedOutboxTest {
 
     ship.down = false;
     ship.instead = _ -> null;
+    ship.delayMillis = _ -> 1_000;
     group.runSeconds(1);
-    assertThat(ship.actions).hasSizeBetween(1, 200);
+    assertThat(ship.actions).as("before its first answer").hasSizeBetween(1, 200);
+    ship.delayMillis = _ -> 0;
     group.runSeconds(10);
     assertThat(ship.actions).hasSize(20_000);
     assertThat(ship.taken).as("all reported closed").isEmpty();

@@ -456,7 +456,7 @@ final class TestGroup {
     }
 
     @Override
-    public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
+    public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
       tasks.add(() -> primary.submit(claim, reply -> tasks.add(() -> then.accept(reply))));
     }
 

@@ -26,10 +26,9 @@ import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
+import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.MemoryShare;
-import dev.semel.outbox.limit.RateLimiter;
-import dev.semel.outbox.schedule.BacklogTrials;
-import dev.semel.outbox.schedule.Drain;
+import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.EffectReader;
 import dev.semel.outbox.schedule.InheritedEffects;
 import dev.semel.outbox.schedule.ReadyQueues;
@@ -54,6 +53,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.vsr.port.PrimaryLog;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -97,7 +97,6 @@ public final class DestinationQueue {
   private final DecisionLog log;
   private final DestinationState destinationState;
   private final EffectTable table;
-  private final Drain drain;
   private final ReadyQueues ready;
   private final Acknowledgements acknowledgements;
   private final Scheduler scheduler;
@@ -124,7 +123,7 @@ public final class DestinationQueue {
   DestinationQueue(
       ViewParts view,
       SendGate gate,
-      RateLimiter limiter,
+      DestinationLimits limiter,
       int number,
       AppliedDestination applied,
       boolean undeclared) {
@@ -163,9 +162,7 @@ public final class DestinationQueue {
 
     EffectReader reader = new EffectReader(view.rows(), number);
     inherited = new InheritedEffects(reader, applied, primaryLog.lastOp(), clock.lastCommandId());
-    drain = new Drain(view.drains(), view.counters(), ports.nanos(), ports.busyNanos());
-    ready = new ReadyQueues(log, drain);
-    BacklogTrials trials = new BacklogTrials(ports, table);
+    ready = new ReadyQueues(log);
     progress = new ProgressLog(log, clock, destinationState);
     refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
     acknowledgements =
@@ -187,16 +184,12 @@ public final class DestinationQueue {
             table,
             inherited,
             ready,
-            trials,
             progress,
             acknowledgements,
             this::askAbout,
             restartCheck::holds);
 
-    permits = new CallPermits(limiter, group.group(), group.groupCount(), ports.nanos());
-    if (applied.record().isRetired()) {
-      permits.close(); // The queue for new effects brings the group's part.
-    }
+    permits = new CallPermits(limiter, group, ports.nanos(), ports.busyNanos());
     UnansweredCalls unanswered = new UnansweredCalls(declared.timeout());
     formerPrimaries =
         new FormerPrimaries(primaryLog, destinationState, inheritedThrough, ports.nanos());
@@ -236,7 +229,6 @@ public final class DestinationQueue {
             permits,
             protocol,
             ready,
-            trials,
             table,
             progress,
             scheduler,
@@ -253,7 +245,6 @@ public final class DestinationQueue {
             reader,
             inherited,
             ready,
-            trials,
             progress,
             refusals,
             acknowledgements,
@@ -346,7 +337,7 @@ public final class DestinationQueue {
   }
 
   public boolean isDraining() {
-    return drain.isRunning();
+    return ready.oldCount() + ready.retryCount() > 0;
   }
 
   public DestinationKind kind() {
@@ -404,7 +395,7 @@ public final class DestinationQueue {
         }
       }
     } else if (mark != null) {
-      dispatcher.awaitMark(effect);
+      dispatcher.awaitFirstMark(effect);
     } else {
       ready.addFresh(effect);
     }
@@ -542,7 +533,7 @@ public final class DestinationQueue {
         || !fenced
         || permits.isSlowed()
         || (destinationState.address().isFailing() && !protocol.maySend(nowNanos))) {
-      ready.holdUp();
+      ready.holdUp(false);
     }
     if ((ready.size() > 0 || dispatcher.isMarking()) && maySend(nowNanos)) {
       dispatcher.dispatch(nowNanos);
@@ -563,13 +554,24 @@ public final class DestinationQueue {
         && gate.allows(ready.oldCount() > 0);
   }
 
+  /** See {@link Outbox#behindNanos}. */
+  long behindNanos(boolean outcomesAreBehind, long nowNanos) {
+    long callNanos = dispatcher.behindNanos(nowNanos);
+    Iterator<OpenEffect> answered = acknowledgements.answered().iterator();
+    OpenEffect oldest = outcomesAreBehind && answered.hasNext() ? answered.next() : null;
+    return Math.max(
+        callNanos > 0 && maySend(nowNanos) ? callNanos : 0,
+        oldest != null && oldest.permit() == Permit.EXEMPT ? nowNanos - oldest.dueNanos() : 0);
+  }
+
   boolean needsPromptTicks() {
     return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.hasSpooled();
   }
 
   void tick(long nowNanos) {
-    drain.tick(drain.isRunning() && hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
-    permits.tick(ready.hasCommitted() || scheduler.hasBacklog(), nowNanos);
+    boolean draining = isDraining();
+    permits.tick(draining, !draining || hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
+    permits.renewRate(ports.node(), ports::claim, nowNanos);
     scheduler.tick(nowNanos);
     dispatcher.readSpooled();
     advance(nowNanos);
@@ -578,7 +580,6 @@ public final class DestinationQueue {
 
   void stop() {
     permits.close();
-    drain.stop();
     dispatcher.stop();
     table.counts().moveTo(counters);
     table.memory().close();
@@ -586,7 +587,7 @@ public final class DestinationQueue {
 
   /** Whether all that follows a call keeps up: handlers, commits, checkpoints and other calls. */
   private boolean hasRoomToDrain(long nowNanos) {
-    long mostBytes = drain.partOf(memory.bytes() / PARTS_FOR_DRAIN);
+    long mostBytes = memory.bytes() / PARTS_FOR_DRAIN / permits.drains();
     return !memory.isTight()
         // Full disks have stopped the commands already, and only the drain lets records expire.
         && (!ports.shortOfRoom() || ports.diskRoom().isShort())
@@ -597,7 +598,7 @@ public final class DestinationQueue {
             .allMatch(
                 next ->
                     !next.ready.hasFresh()
-                        && !next.dispatcher.isScarce()
+                        && !next.dispatcher.isScarce(nowNanos)
                         && next.table.memory().activeBytes() < mostBytes);
   }
 

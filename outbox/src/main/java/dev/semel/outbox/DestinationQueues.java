@@ -9,7 +9,7 @@ import dev.semel.format.destination.Holds;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.entry.GroupMetadata;
-import dev.semel.outbox.limit.RateLimiter;
+import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
@@ -44,7 +44,10 @@ public final class DestinationQueues {
   private final Map<Integer, DestinationRecord> unusedRecords = new TreeMap<>();
 
   DestinationQueues(
-      ViewParts view, SendGate gate, Collection<RateLimiter> declared, GroupMetadata metadata) {
+      ViewParts view,
+      SendGate gate,
+      Collection<DestinationLimits> declared,
+      GroupMetadata metadata) {
     group = view.group();
     ports = view.ports();
     log = view.log();
@@ -66,10 +69,13 @@ public final class DestinationQueues {
   }
 
   private void addDeclared(
-      ViewParts view, SendGate gate, Collection<RateLimiter> declared, GroupMetadata metadata) {
+      ViewParts view,
+      SendGate gate,
+      Collection<DestinationLimits> declared,
+      GroupMetadata metadata) {
     List<AppliedDestination> logged = metadata.destinations();
     int lastNumber = logged.size();
-    for (RateLimiter limiter : declared) {
+    for (DestinationLimits limiter : declared) {
       Destination destination = limiter.destination();
       int number = DestinationMatching.numberOf(destination, logged);
       AppliedDestination inherited =
@@ -96,11 +102,11 @@ public final class DestinationQueues {
   private void addLeftOver(
       ViewParts view,
       SendGate gate,
-      Collection<RateLimiter> declared,
+      Collection<DestinationLimits> declared,
       List<AppliedDestination> logged) {
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
-      RateLimiter finisher = finisherOf(inherited, declared);
+      DestinationLimits finisher = finisherOf(inherited, declared);
       if (finisher != null) {
         DestinationQueue queue =
             new DestinationQueue(view, gate, finisher, number, inherited, false);
@@ -109,7 +115,8 @@ public final class DestinationQueues {
         queue.update(queue.record().withKeyLifetime(lifetimeMillis));
         queuesByNumber[number] = queue;
       } else if (needsQueue(inherited) && queuesByNumber[number] == null) {
-        RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
+        DestinationLimits standIn =
+            new DestinationLimits(DestinationMatching.standIn(inherited.record()));
 
         queuesByNumber[number] = new DestinationQueue(view, gate, standIn, number, inherited, true);
       } else if (queuesByNumber[number] == null) {
@@ -121,8 +128,8 @@ public final class DestinationQueues {
   /**
    * The settings by which a retired destination is called, while it has effects or owes a fence.
    */
-  private static @Nullable RateLimiter finisherOf(
-      AppliedDestination logged, Collection<RateLimiter> declared) {
+  private static @Nullable DestinationLimits finisherOf(
+      AppliedDestination logged, Collection<DestinationLimits> declared) {
     DestinationRecord record = logged.record();
     boolean hasWork = logged.sequences().open() > 0 || record.restore().isPending();
     return declared.stream()

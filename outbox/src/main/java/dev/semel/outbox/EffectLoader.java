@@ -14,7 +14,6 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.limit.MemoryShare;
-import dev.semel.outbox.schedule.BacklogTrials;
 import dev.semel.outbox.schedule.EffectReader;
 import dev.semel.outbox.schedule.EffectReader.Selection;
 import dev.semel.outbox.schedule.InheritedEffects;
@@ -59,7 +58,6 @@ final class EffectLoader {
   private final EffectReader reader;
   private final InheritedEffects inherited;
   private final ReadyQueues ready;
-  private final BacklogTrials trials;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
   private final Acknowledgements acknowledgements;
@@ -89,7 +87,6 @@ final class EffectLoader {
       EffectReader reader,
       InheritedEffects inherited,
       ReadyQueues ready,
-      BacklogTrials trials,
       ProgressLog progress,
       KeptRefusals refusals,
       Acknowledgements acknowledgements,
@@ -103,7 +100,6 @@ final class EffectLoader {
     this.reader = reader;
     this.inherited = inherited;
     this.ready = ready;
-    this.trials = trials;
     this.progress = progress;
     this.refusals = refusals;
     this.acknowledgements = acknowledgements;
@@ -156,9 +152,7 @@ final class EffectLoader {
         && inherited.isSurveyed()) {
       destinationState.endRestore(); // Every effect of the copy has its mark by now.
     }
-    if (trials.isDue(nowNanos)) {
-      chooseTrial(trials.nextPlace(nowNanos));
-    } else if (scheduler.stuck().anyDue(nowNanos)
+    if (scheduler.stuck().anyDue(nowNanos)
         && nowNanos - stepDueNanos >= 0
         && retries <= window / 2
         && memory.hasRoomForRead(retries == 0)) {
@@ -185,44 +179,6 @@ final class EffectLoader {
   private void resumeDue(SpilledEffects spilled, long nowNanos) {
     long[] due = spilled.due(Math.min(STUCK_PER_STEP, 4 * limits.window()), nowNanos);
     readSpilled(due, stored -> admitStuck(stored, scheduler::resume), () -> {});
-  }
-
-  private void chooseTrial(BacklogTrials.Place place) {
-    switch (place.part()) {
-      case IN_MEMORY -> {
-        OpenEffect effect = ready.bringForward(place.fraction());
-        if (effect != null) {
-          trials.choose(effect.sequence);
-        }
-      }
-      case INHERITED -> {
-        if (!inherited.isEmpty()) {
-          findInheritedTrial(inherited.at(place.fraction()));
-        }
-      }
-      case SPILLED -> {
-        if (!scheduler.unsent().isEmpty()) {
-          loadTrial(scheduler.unsent().at(place.fraction()));
-        }
-      }
-    }
-  }
-
-  private void findInheritedTrial(long from) {
-    read(
-        inherited.above(from - 1, 1, Long.MAX_VALUE, Selection.SUMMARY),
-        found -> {
-          if (found.effects().isEmpty()) {
-            inherited.onNoneFrom(from);
-          } else {
-            loadTrial(found.effects().getFirst().sequence());
-          }
-        });
-  }
-
-  private void loadTrial(long sequence) {
-    trials.choose(sequence);
-    fetch(sequence, () -> {});
   }
 
   /**

@@ -7,7 +7,7 @@ import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.limit.RateLimiter;
+import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.send.EndedCalls;
 import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.expiry.WaitingEffects;
@@ -26,7 +26,6 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -41,7 +40,6 @@ public final class Outbox {
   private final Limits limits;
   private final Counters counters;
   private final MemoryBudget memory;
-  private final AtomicInteger drains;
   private final DecisionLog log;
   private final GroupClock clock;
   private final OpenCommands commands = new OpenCommands(this::forEachCommandId);
@@ -73,7 +71,6 @@ public final class Outbox {
       Limits limits,
       Counters counters,
       MemoryBudget memory,
-      AtomicInteger drains,
       DecisionLog log,
       GroupClock clock,
       PendingState pending) {
@@ -84,7 +81,6 @@ public final class Outbox {
     this.limits = limits;
     this.counters = counters;
     this.memory = memory;
-    this.drains = drains;
     this.log = log;
     this.clock = clock;
     this.gate = new SendGate(primaryLog);
@@ -96,7 +92,7 @@ public final class Outbox {
   }
 
   /** Creates the destination queues, and starts to fence their receivers. */
-  public void start(Collection<RateLimiter> declared, GroupMetadata metadata) {
+  public void start(Collection<DestinationLimits> declared, GroupMetadata metadata) {
     if (metadata.wasRestoredInPlace()) {
       DestinationMatching.retireUnjumped(metadata, group.cluster(), log);
     }
@@ -115,7 +111,6 @@ public final class Outbox {
             limits,
             counters,
             memory,
-            drains,
             log,
             clock,
             commands,
@@ -224,6 +219,20 @@ public final class Outbox {
       behind |= queue.hasOutcome();
       gate.recovering |= queue.hasRecovered();
     }
+  }
+
+  /**
+   * For how long a new effect's call or outcome has waited only for the loop's time, or 0. No
+   * service, limit or hold raises it, so it shows that Semel itself is why calls fall behind.
+   */
+  public long behindNanos() {
+    long nowNanos = ports.nanos();
+    boolean outcomesAreBehind = behind && log.hasRoom();
+    long nanos = 0;
+    for (DestinationQueue queue : queues) {
+      nanos = Math.max(nanos, queue.behindNanos(outcomesAreBehind, nowNanos));
+    }
+    return nanos;
   }
 
   /** Whether the last turn left outcomes that it could have taken, given the time and the room. */

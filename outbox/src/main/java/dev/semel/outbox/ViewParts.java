@@ -13,7 +13,6 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all of a primary's destination queues are built from. Only constructors take it. */
 record ViewParts(
@@ -24,7 +23,6 @@ record ViewParts(
     Limits limits,
     Counters counters,
     MemoryBudget memory,
-    AtomicInteger drains,
     DecisionLog log,
     GroupClock clock,
     OpenCommands commands,

@@ -88,7 +88,7 @@ record EnginePorts(
   }
 
   @Override
-  public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
+  public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
     claims.claim(claim, then);
   }
 

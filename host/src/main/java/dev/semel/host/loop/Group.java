@@ -182,7 +182,7 @@ public final class Group
 
   /** A refusal is not passed on, since the claim will be sent again anyway. */
   private void answer(int fromGroup, Parcel.Claim claim, GroupReply reply) {
-    if (reply instanceof GroupReply.Claimed claimed) {
+    if (reply instanceof GroupReply.OfClaim claimed) {
       relay.send(fromGroup, new Parcel.ClaimAnswer(claim.nonce(), claimed), false);
     }
   }

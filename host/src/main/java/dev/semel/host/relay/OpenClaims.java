@@ -4,13 +4,13 @@ import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.NotPrimary;
-import dev.semel.primary.request.GroupRequest.ClaimKey;
+import dev.semel.primary.request.GroupRequest.Claim;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One group's claims to chosen idempotency keys, while they await other groups' answers. */
+/** One group's claims to chosen keys and to rates, while they await other groups' answers. */
 public final class OpenClaims {
   /** Longer than a fail-over takes. After that the effect backs off, and frees its slot. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -19,12 +19,12 @@ public final class OpenClaims {
   private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final class Open {
-    final ClaimKey claim;
+    final Claim claim;
     final Consumer<GroupReply> then;
     final long askedNanos;
     long sentNanos;
 
-    Open(ClaimKey claim, Consumer<GroupReply> then, long askedNanos) {
+    Open(Claim claim, Consumer<GroupReply> then, long askedNanos) {
       this.claim = claim;
       this.then = then;
       this.askedNanos = askedNanos;
@@ -44,7 +44,7 @@ public final class OpenClaims {
     this.relay = relay;
   }
 
-  public void claim(ClaimKey claim, Consumer<GroupReply> then) {
+  public void claim(Claim claim, Consumer<GroupReply> then) {
     long nonce = tasks.random().nextLong();
     Open asked = new Open(claim, then, tasks.nanos());
     open.put(nonce, asked);

@@ -2,8 +2,12 @@ package dev.semel.host.wire;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupReply.RateShared;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
+import dev.semel.primary.request.GroupRequest.ShareRate;
 import java.util.List;
 import java.util.UUID;
 
@@ -24,11 +28,11 @@ public record Parcel(
   /** What a parcel holds. */
   public sealed interface Content {}
 
-  /** A claim to a chosen idempotency key. The group that asks draws the nonce. */
-  public record Claim(long nonce, ClaimKey claim) implements Content {}
+  /** A claim to a chosen key or to a rate. The group that asks draws the nonce. */
+  public record Claim(long nonce, GroupRequest.Claim claim) implements Content {}
 
   /** The answer to the claim with this nonce. */
-  public record ClaimAnswer(long nonce, Claimed claimed) implements Content {}
+  public record ClaimAnswer(long nonce, GroupReply.OfClaim claimed) implements Content {}
 
   /** A batch of messages between keys, which only the engine reads. It is never modified. */
   public record Mail(byte[] batch) implements Content {
@@ -53,6 +57,12 @@ public record Parcel(
       case ClaimAnswer(long nonce, Claimed claimed) ->
           out.int8(1).int64(nonce).int8(claimed.standing().ordinal()).text(claimed.first());
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
+      case Claim(long nonce, ShareRate claim) -> {
+        out.int8(3).int64(nonce).text(claim.destination());
+        out.varint(claim.node()).varint(claim.address()).varint(claim.serial());
+        out.varint(claim.groups()).varint(claim.holds()).varint(claim.wants());
+      }
+      case ClaimAnswer(long nonce, RateShared(int share)) -> out.int8(4).int64(nonce).varint(share);
     }
   }
 
@@ -75,6 +85,18 @@ public record Parcel(
       case 1 ->
           new ClaimAnswer(in.int64(), new Claimed(in.oneOf(Claimed.Standing.values()), in.text()));
       case 2 -> new Mail(in.bytes());
+      case 3 ->
+          new Claim(
+              in.int64(),
+              new ShareRate(
+                  in.text(),
+                  in.varint32(),
+                  in.varint32(),
+                  in.varint(),
+                  in.varint32(),
+                  in.varint32(),
+                  in.varint32()));
+      case 4 -> new ClaimAnswer(in.int64(), new RateShared(in.varint32()));
       default -> throw new ByteReader.Malformed("unknown content of a parcel: " + tag);
     };
   }

@@ -204,7 +204,7 @@ public final class DestinationState {
     switch (failure) {
       case Result.Failed failed -> {
         lastError = failed.why();
-        address.onFailure(ports.nanos());
+        address.onFailure(failed.status(), ports.nanos());
       }
       case Result.StaleView stale -> onStaleView(stale.knownView());
       case Result.Alarm alarm -> {

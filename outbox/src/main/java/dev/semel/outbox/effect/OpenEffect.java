@@ -9,7 +9,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
-import java.util.concurrent.TimeUnit;
+import dev.semel.outbox.limit.Permit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +90,6 @@ public final class OpenEffect {
   /** An effect with this many attempts will probably fail again. */
   private static final int ATTEMPTS_WHEN_STUCK = 4;
 
-  private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final int[] NO_HASHES = {};
 
   private final DestinationState destinationState;
@@ -110,8 +108,7 @@ public final class OpenEffect {
   private Stage stage = Stage.NEW;
   private int attempts;
   private long dueNanos;
-  private boolean recent;
-  private boolean passing;
+  private @Nullable Permit permit;
   private boolean reloaded;
   private boolean retriesHandler;
   private @Nullable ServiceAnswer answer;
@@ -120,7 +117,6 @@ public final class OpenEffect {
   private String detail = "";
   private Doubt doubt = Doubt.NONE;
   private boolean mayHaveBeenSeenUndone = true;
-  private int reservedBytes;
   private long firstRefusalMillis;
   private int[] rowHashes = NO_HASHES;
   private @Nullable LiveChain chain;
@@ -143,10 +139,8 @@ public final class OpenEffect {
   /** Notes that this view has just emitted it. */
   public void onEmitted(long nowNanos) {
     expect(Stage.NEW);
-    recent = true;
-    passing = true;
     mayHaveBeenSeenUndone = false;
-    dueNanos = nowNanos + RECENT_NANOS;
+    dueNanos = nowNanos;
   }
 
   /** Notes what its handler will need: the rows that it is likely to read, and its chain. */
@@ -176,12 +170,6 @@ public final class OpenEffect {
     moveTo(Stage.QUEUED);
   }
 
-  /** Notes that it has had to wait for its key's turn. */
-  public void onKeyTurn() {
-    expect(Stage.QUEUED);
-    passing = false;
-  }
-
   public void check() {
     moveTo(Stage.CHECKING);
   }
@@ -195,13 +183,21 @@ public final class OpenEffect {
     moveTo(Stage.MARKING);
   }
 
-  /** Counts an attempt, whose call holds {@code answerBytes} of memory for the answer. */
-  public void startCall(int answerBytes, long nowNanos) {
+  /** Takes the permit for its next call. */
+  public void onPermitted(Permit granted) {
+    permit = granted;
+  }
+
+  public void onCallEnded(long nowNanos) {
+    expect(Stage.IN_FLIGHT);
+    dueNanos = nowNanos;
+  }
+
+  /** Counts an attempt. */
+  public void startCall() {
     moveTo(Stage.IN_FLIGHT);
     reloaded = false;
-    recent = isRecent(nowNanos);
     attempts++;
-    reservedBytes = answerBytes;
   }
 
   /** Notes that its call is made, or written to a third party. Any thread may call this. */
@@ -317,22 +313,14 @@ public final class OpenEffect {
     return attempts >= ATTEMPTS_WHEN_STUCK;
   }
 
+  /** When its wait ends if it is set aside. Otherwise, when it was emitted or its call ended. */
   public long dueNanos() {
     return dueNanos;
   }
 
-  public boolean isRecent(long nowNanos) {
-    return recent && attempts == 0 && nowNanos - dueNanos < 0;
-  }
-
-  /** Whether its only call began soon after this view emitted it. */
-  public boolean wasCalledPromptly() {
-    return recent;
-  }
-
-  /** False once it has queued by key. Its failure then does not count as live traffic. */
-  public boolean isPassing() {
-    return passing;
+  /** The permit of its present or last call. Null if this primary has made none. */
+  public @Nullable Permit permit() {
+    return permit;
   }
 
   /** Whether it was read back from the store for a retry, and has had no call since. */
@@ -373,11 +361,6 @@ public final class OpenEffect {
    */
   public boolean mayHaveBeenSeenUndone() {
     return mayHaveBeenSeenUndone;
-  }
-
-  /** The memory that its call in flight holds for the answer. */
-  public int reservedBytes() {
-    return reservedBytes;
   }
 
   /** The group time of the first refusal that followed an attempt in doubt, or 0. */

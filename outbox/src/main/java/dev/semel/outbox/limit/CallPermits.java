@@ -1,138 +1,229 @@
 package dev.semel.outbox.limit;
 
+import dev.semel.base.Invariant;
 import dev.semel.primary.port.Destination;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.RateShared;
+import dev.semel.primary.request.GroupRequest.ShareRate;
+import java.util.Collections;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One destination queue's access to its node's limits on calls: the declared rate of the {@link
- * RateLimiter}, and the rate of the {@link AddressState}. It takes permits and reports results in
- * batches, so that a call to a healthy service takes no lock.
+ * Decides whether one destination queue may start a call. It keeps to the group's concurrency, and
+ * asks the node's {@link CallGate}. A new effect's call to a service that is well takes no lock.
+ *
+ * <p>Calls that hang cannot take all of the concurrency. Retries get at most half, and the last
+ * eighth is a reserve that new effects use one at a time. One that hangs there is passed after the
+ * timeout divided by the reserve's size, so the first has timed out before the reserve is used up.
  */
 public final class CallPermits {
-  /** Unused calls of a grant expire after this long, so that they cannot add up to a burst. */
-  private static final long GRANT_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int PARTS_FOR_RESERVE = 8;
 
-  private final RateLimiter limiter;
-  private final AddressState address;
-  private final int group;
+  /** A queue is granted no more permits in a line than it can use in one turn. */
+  private static final int MOST_WANTED = 256;
+
+  private final CallGate gate;
+  private final CallGate.Caller caller;
   private final int groupCount;
-  private final boolean hasRateLimit;
+  private final int concurrency;
+  private final int unreserved;
+  private final long patienceNanos;
 
-  private AddressState.Counts counts = new AddressState.Counts();
+  private final ExemptCalls exempt = new ExemptCalls();
 
-  private final Map<Priority, PermitQueue.Ticket> tickets = new EnumMap<>(Priority.class);
+  /** How many permits of each kind have not come back. */
+  private final int[] held = new int[Permit.values().length];
 
-  private int permits;
-  private int permitsRound;
+  private int newInRow;
 
-  private int grantedCalls;
-  private long grantNanos;
-  private boolean closed;
+  /** Whether the last call in the reserve has yet to end, and when it began. */
+  private boolean reserveIsBusy;
 
-  public CallPermits(RateLimiter limiter, int group, int groupCount, long nowNanos) {
-    this.limiter = limiter;
-    this.address = limiter.address(group, nowNanos);
-    this.group = group;
-    this.groupCount = groupCount;
-    this.hasRateLimit = limiter.destination().callsPerSecond() != Destination.UNLIMITED;
-    limiter.addGroups(1);
+  private long reservedNanos;
+
+  /** Whether the gate may have this queue in its lines, and has been asked since the last tick. */
+  private boolean inLine;
+
+  private boolean asked;
+
+  private int drains;
+  private long tickNanos;
+  private long tickBusyNanos;
+
+  public CallPermits(DestinationLimits limits, GroupId group, long nowNanos, long busyNanos) {
+    tickNanos = nowNanos;
+    tickBusyNanos = busyNanos;
+    gate = limits.gate(group.group(), tickNanos);
+    caller = gate.join(group.group(), tickNanos);
+    groupCount = group.groupCount();
+    Destination destination = limits.destination();
+    concurrency = destination.concurrency();
+    int reserve = concurrency / PARTS_FOR_RESERVE;
+    unreserved = concurrency - reserve;
+    patienceNanos = destination.timeout().toNanos() / Math.max(1, reserve);
   }
 
   /**
-   * Takes a permit for one call, if there is one.
+   * Whether effects must be chosen among, for want of concurrency or after failures.
    *
-   * @param queued how many effects are waiting for one
+   * @param used how much of the group's concurrency is taken
    */
-  public boolean tryAcquire(int queued, Priority priority, long nowNanos) {
-    if (!address.isSlowed()) {
-      return withinRateLimit(queued, nowNanos);
-    }
-    PermitQueue queue = address.permits();
-    if (permits == 0 || permitsRound != queue.round()) {
-      permitsRound = queue.round();
-      permits =
-          queue.claim(tickets.computeIfAbsent(priority, PermitQueue.Ticket::new), queued, nowNanos);
-    }
-    if (permits == 0 || !withinRateLimit(queued, nowNanos)) {
-      return false;
-    }
-    permits--;
-    return true;
+  public boolean isScarce(int used) {
+    return used >= unreserved || gate.isSlowed();
   }
 
-  /** Whether failures have lowered the node's rate, and it has not yet recovered. */
+  /** Whether failures have made new effects wait for permits. */
   public boolean isSlowed() {
-    return address.isSlowed();
+    return gate.isSlowed();
   }
 
-  public void onFirstAttempt() {
-    counts.firstAttempts++;
+  /** Whether a new effect may be called for without waiting for any turn. */
+  public boolean isFree(int used) {
+    return used < unreserved && gate.isFree();
   }
 
-  /**
-   * Counts an answer from the service.
-   *
-   * @param live whether the effect was sent soon after it was emitted
-   */
-  public void onSuccess(boolean live, boolean retry) {
-    counts.retrySuccess |= retry;
-    counts.liveSuccess |= live;
-    counts.successes++;
+  /** Takes the permit that {@link #isFree} has just promised. */
+  public Permit takeExempt() {
+    return hold(Permit.EXEMPT);
   }
 
-  /**
-   * Counts a first attempt that failed.
-   *
-   * @param live whether the effect was sent soon after it was emitted, and its key had none waiting
-   * @param blameable whether the effect could be at fault, and a prompt retry will test that
-   */
-  public void onFirstAttemptFailed(boolean live, boolean blameable) {
-    counts.liveFailure |= live;
-    counts.failures++;
-    counts.blameableFailures += blameable && !live ? 1 : 0;
+  /** Takes a permit for one of the effects that wait in each line, if a call may start. */
+  public @Nullable Permit acquire(
+      int newEffects, int backlog, int retries, int used, long nowNanos) {
+    int room = Math.min(unreserved - used, MOST_WANTED);
+    if (room <= 0) {
+      return acquireReserved(newEffects > 0 && used < concurrency, nowNanos);
+    }
+    int retryRoom = Math.min(room, Math.ceilDiv(concurrency, 2) - held[Permit.RETRY.ordinal()]);
+    int retryCalls = Math.min(retries, retryRoom);
+    boolean free = newEffects > 0 && gate.isFree();
+    if (free && (newInRow < CallGate.NEW_IN_A_ROW || backlog + retryCalls == 0)) {
+      newInRow = Math.min(newInRow + 1, CallGate.NEW_IN_A_ROW);
+      return hold(Permit.EXEMPT);
+    }
+    newInRow = 0;
+    Permit permit =
+        ask(free ? 0 : Math.min(newEffects, room), Math.min(backlog, room), retryCalls, nowNanos);
+    return permit == null && free ? hold(Permit.EXEMPT) : permit;
   }
 
-  /**
-   * Counts a retry that failed.
-   *
-   * @param blameable whether the effect could be at fault
-   */
-  public void onRetryFailed(long sequence, boolean blameable) {
-    counts.retryFailures++;
-    if (blameable) {
-      counts.failedRetries.add(new RetryRecord.Effect(group, sequence));
+  /** Takes back a permit that was not used, or whose call says nothing of the service's health. */
+  public void release(Permit permit) {
+    giveBack(permit);
+    gate.release(permit);
+  }
+
+  /** Counts the second call of an attempt, which keeps its permit, towards the declared rate. */
+  public void onSecondCall() {
+    gate.onSecondCall();
+  }
+
+  public void onAnswer(Permit permit, int attempts, long calledNanos, long nowNanos) {
+    giveBack(permit);
+    reserveIsBusy &= calledNanos - reservedNanos < 0;
+    if (permit == Permit.EXEMPT) {
+      exempt.onAnswer(calledNanos, nowNanos);
+    } else {
+      gate.onAnswer(permit, attempts, calledNanos, nowNanos);
     }
   }
 
-  /** Reports to the node's rate. {@code waiting} is whether any effect waits for a call. */
-  public void tick(boolean waiting, long nowNanos) {
-    if (waiting || !counts.isEmpty()) {
-      address.report(counts, waiting, nowNanos);
-      counts = new AddressState.Counts();
+  public void onFailure(Permit permit, FailedCall call, long nowNanos) {
+    giveBack(permit);
+    reserveIsBusy &= call.calledNanos() - reservedNanos < 0;
+    reportExempt(nowNanos);
+    gate.onFailure(permit, call, nowNanos);
+  }
+
+  /** How many of the node's queues drain to this address, or 1 if none does. */
+  public int drains() {
+    return Math.max(1, drains);
+  }
+
+  /**
+   * Reports to the node's gate.
+   *
+   * @param draining whether a backlog or retries wait
+   * @param hasRoom whether all that follows a call keeps up, so that more of those may be made
+   */
+  public void tick(boolean draining, boolean hasRoom, long nowNanos, long busyNanos) {
+    reportExempt(nowNanos);
+    if (inLine && !asked) {
+      gate.withdraw(caller);
+    }
+    inLine = asked;
+    asked = false;
+
+    long nanos = nowNanos - tickNanos;
+    drains =
+        gate.tick(
+            caller,
+            draining,
+            hasRoom,
+            nanos,
+            nanos - Math.max(0, busyNanos - tickBusyNanos),
+            nowNanos);
+    tickNanos = nowNanos;
+    tickBusyNanos = busyNanos;
+  }
+
+  /** Renews the node's share of the declared rate through {@code ask}, if that is due. */
+  public void renewRate(int node, BiConsumer<ShareRate, Consumer<GroupReply>> ask, long nowNanos) {
+    ShareRate request = gate.isFree() ? null : gate.rateRequest(node, groupCount, nowNanos);
+    if (request != null) {
+      ask.accept(
+          request,
+          reply -> {
+            if (reply instanceof RateShared(int share)) {
+              gate.onRateShared(request, share);
+            }
+          });
     }
   }
 
-  /** Takes the group's part of the rate limit out of the node's pool. Permits can still be had. */
   public void close() {
-    limiter.addGroups(closed ? 0 : -1);
-    closed = true;
+    gate.leave(
+        caller,
+        Stream.of(Permit.values())
+            .flatMap(permit -> Collections.nCopies(held[permit.ordinal()], permit).stream())
+            .toList());
   }
 
-  private boolean withinRateLimit(int queued, long nowNanos) {
-    if (!hasRateLimit) {
-      return true;
+  private @Nullable Permit acquireReserved(boolean wanted, long nowNanos) {
+    boolean may = wanted && (!reserveIsBusy || nowNanos - reservedNanos >= patienceNanos);
+    Permit permit = ask(may ? 1 : 0, 0, 0, nowNanos);
+    if (permit != null) {
+      reserveIsBusy = true;
+      reservedNanos = nowNanos;
     }
-    if (grantedCalls == 0 || nowNanos - grantNanos > GRANT_LIFE_NANOS) {
-      RateLimiter.Grant grant = limiter.reserve(queued, groupCount, nowNanos);
-      grantedCalls = grant.calls();
-      grantNanos = grant.fromNanos();
+    return permit;
+  }
+
+  private @Nullable Permit ask(int newCalls, int backlogCalls, int retryCalls, long nowNanos) {
+    asked = true;
+    Permit permit = gate.acquire(caller, newCalls, backlogCalls, retryCalls, nowNanos);
+    return permit == null ? null : hold(permit);
+  }
+
+  private Permit hold(Permit permit) {
+    held[permit.ordinal()]++;
+    if (permit == Permit.EXEMPT) {
+      exempt.onStarted();
     }
-    if (nowNanos - grantNanos < 0) {
-      return false;
+    return permit;
+  }
+
+  private void reportExempt(long nowNanos) {
+    if (!exempt.isEmpty()) {
+      gate.onExempt(exempt, nowNanos);
     }
-    grantedCalls--;
-    return true;
+  }
+
+  private void giveBack(Permit permit) {
+    Invariant.check(--held[permit.ordinal()] >= 0, "a permit comes back once");
   }
 }

@@ -1,6 +1,6 @@
 /**
- * What a node's groups share for one destination: its rate limit, the state of each of its
- * addresses, and the memory for its effects.
+ * What a node's groups share for one destination: the window of calls and the breaker for each of
+ * its addresses, its declared rate, and the memory for its effects.
  */
 @NullMarked
 package dev.semel.outbox.limit;

@@ -29,12 +29,6 @@ final class KeyTurns {
     queueFor(effect).addFirst(effect);
   }
 
-  /** Adds an effect that goes before all others. */
-  void addNext(OpenEffect effect) {
-    addFirst(effect);
-    byKey.getAndMoveToFirst(keyOf(effect));
-  }
-
   void addLast(OpenEffect effect) {
     queueFor(effect).addLast(effect);
   }
@@ -48,16 +42,17 @@ final class KeyTurns {
     return size == 0 ? null : Objects.requireNonNull(byKey.get(byKey.firstKey())).getFirst();
   }
 
-  /** The effect that is this far through them, from 0 to 1, if they are counted key by key. */
-  @Nullable OpenEffect at(double fraction) {
-    long skip = Math.round(fraction * (size - 1));
-    for (ArrayDeque<OpenEffect> effects : byKey.values()) {
-      if (skip < effects.size()) {
-        return effects.stream().skip(skip).findFirst().orElseThrow();
-      }
-      skip -= effects.size();
+  OpenEffect peekLast() {
+    return Objects.requireNonNull(byKey.get(byKey.lastKey())).getLast();
+  }
+
+  OpenEffect removeLast() {
+    ArrayDeque<OpenEffect> effects = Objects.requireNonNull(byKey.get(byKey.lastKey()));
+    if (effects.size() == 1) {
+      byKey.removeLast();
     }
-    return null;
+    size--;
+    return effects.removeLast();
   }
 
   OpenEffect remove() {

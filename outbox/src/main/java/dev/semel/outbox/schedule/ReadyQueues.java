@@ -2,8 +2,11 @@ package dev.semel.outbox.schedule;
 
 import dev.semel.base.Invariant;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.limit.Line;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,24 +18,21 @@ import org.jspecify.annotations.Nullable;
  * journal/turns-among-keys.md has the reasons.
  */
 public final class ReadyQueues {
-  // New effects get six turns in eight. The node slows down when a quarter of calls fail, so with
-  // this share old effects and retries that keep failing do not slow new effects that succeed.
-  private static final int TURNS = 8;
-  private static final int TURN_OF_THE_OLD = 3;
-  private static final int TURN_OF_RETRIES = 7;
-
   /** Few effects pass the others, because they all go at once when a service returns. */
   private static final int MOST_PASSING = 32;
 
-  /** A new effect that has been passed for so long takes its key's turn, so none waits for ever. */
-  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /**
+   * No more new effects than this wait for a limit. Earlier ones become old, and keys take turns.
+   */
+  private static final int MOST_WAITING = 128;
 
-  // More effects than these have gathered in an outage, and the drain paces them.
-  private static final int FEW_OLD = 512;
-  private static final int FEW_RETRIES = 64;
+  /** After this many attempts, an effect has reached the longest back-off. */
+  private static final int FEW_ATTEMPTS = 8;
+
+  /** A new effect that has been passed for so long takes its key's turn, so none waits for ever. */
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(13);
 
   private final DecisionLog log;
-  private final Drain drain;
 
   /** Emitted in this view, in order of sequence, and not yet known to be committed and archived. */
   private final ArrayDeque<OpenEffect> emitted = new ArrayDeque<>();
@@ -43,14 +43,24 @@ public final class ReadyQueues {
   /** Inherited, loaded from the store, or held up. */
   private final KeyTurns old = new KeyTurns();
 
-  // The retries of effects that keep failing, and the others. The two take turns, because at the
-  // rate of an outage an effect that has failed only once could otherwise wait for hours.
-  private final KeyTurns stuckRetries = new KeyTurns();
-  private final KeyTurns earlyRetries = new KeyTurns();
-  private boolean stuckGoesNext;
+  /**
+   * The newest few effects that have failed only a few times. They get every other retry, because
+   * at the rate of an outage they could otherwise wait for hours.
+   */
+  private final TreeSet<OpenEffect> newestRetries =
+      new TreeSet<>(Comparator.comparingLong(effect -> effect.sequence));
 
-  /** Whether the old effects are part of a backlog. They remain so until none is left. */
-  private boolean backlog;
+  private final KeyTurns retries = new KeyTurns();
+  private int retryTurn;
+
+  /**
+   * Whether the last old effect failed. The rest then wait as retries, behind other groups'
+   * backlogs.
+   */
+  private boolean oldFailed;
+
+  /** How many more old effects are taken from the end, since a run of bad ones may lie in front. */
+  private long fromTheEnd;
 
   /** Effects from a sequence on that were spilled unarchived. They come back without their ops. */
   private record Unarchived(long fromSequence, long lastOp) {}
@@ -59,11 +69,9 @@ public final class ReadyQueues {
   private final ArrayDeque<Unarchived> unarchived = new ArrayDeque<>();
 
   private int size;
-  private int turn;
 
-  public ReadyQueues(DecisionLog log, Drain drain) {
+  public ReadyQueues(DecisionLog log) {
     this.log = log;
-    this.drain = drain;
   }
 
   public void addFresh(OpenEffect effect) {
@@ -71,29 +79,18 @@ public final class ReadyQueues {
     emitted.add(effect);
   }
 
-  void addOld(OpenEffect effect, boolean goesNext) {
+  public void addOld(OpenEffect effect) {
     enter(effect);
-    if (goesNext) {
-      old.addNext(effect);
-    } else {
-      old.addLast(effect);
-    }
-    backlog = true;
-  }
-
-  /** Moves the old effect that is this far through them to the front, and returns it. */
-  public @Nullable OpenEffect bringForward(double fraction) {
-    OpenEffect effect = old.at(fraction);
-    if (effect != null) {
-      old.remove(effect);
-      old.addNext(effect);
-    }
-    return effect;
+    old.addLast(effect);
   }
 
   public void addRetry(OpenEffect effect) {
     enter(effect);
-    (effect.keepsFailing() ? stuckRetries : earlyRetries).addLast(effect);
+    if (effect.attempts() >= FEW_ATTEMPTS) {
+      retries.addLast(effect);
+    } else if (newestRetries.add(effect) && newestRetries.size() > MOST_PASSING) {
+      retries.addLast(newestRetries.removeFirst());
+    }
   }
 
   private void enter(OpenEffect effect) {
@@ -110,13 +107,40 @@ public final class ReadyQueues {
   }
 
   public int retryCount() {
-    return stuckRetries.size() + earlyRetries.size();
+    return newestRetries.size() + retries.size();
   }
 
-  private KeyTurns nextRetries() {
-    return earlyRetries.size() == 0 || (stuckGoesNext && stuckRetries.size() > 0)
-        ? stuckRetries
-        : earlyRetries;
+  /** How many effects wait in a line, or 0 if the next of them may not leave yet. */
+  public int sendable(Line line) {
+    return switch (line) {
+      case NEW -> !fresh.isEmpty() || hasFresh() ? fresh.size() : 0;
+      case BACKLOG -> oldFailed ? 0 : sendable(old);
+      case RETRY ->
+          (newestMayLeave() ? newestRetries.size() : 0)
+              + sendable(retries)
+              + (oldFailed ? sendable(old) : 0);
+    };
+  }
+
+  private int sendable(KeyTurns queue) {
+    return queue.size() > 0 && mayLeave(queue.peek()) ? queue.size() : 0;
+  }
+
+  /** Notes how the first call for an old effect has ended. */
+  public void onOldTried(boolean answered) {
+    oldFailed = !answered;
+    if (!answered) {
+      fromTheEnd = fromTheEnd > 0 ? 0 : MOST_WAITING;
+    }
+  }
+
+  private boolean newestMayLeave() {
+    return !newestRetries.isEmpty() && mayLeave(newestRetries.last());
+  }
+
+  /** For how long the oldest new effect has waited, or 0 if none has committed. */
+  public long freshNanos(long nowNanos) {
+    return hasFresh() ? nowNanos - fresh.getFirst().dueNanos() : 0;
   }
 
   /** Whether any effect waits only for its turn. */
@@ -133,85 +157,53 @@ public final class ReadyQueues {
   }
 
   /** While calls are scarce or stopped, makes old effects of all but the newest. */
-  public void holdUp() {
-    while (hasFresh() && fresh.size() > MOST_PASSING) {
+  public void holdUp(boolean serviceIsWell) {
+    while (hasFresh() && fresh.size() > (serviceIsWell ? MOST_WAITING : MOST_PASSING)) {
       old.addLast(fresh.remove());
-    }
-    backlog |= old.size() > FEW_OLD;
-  }
-
-  /** While a rate limit is reached, holds effects up once enough wait to be a backlog. */
-  public void holdUpIfMany() {
-    if (fresh.size() > FEW_OLD) {
-      holdUp();
     }
   }
 
   /**
-   * Holds effects up, and returns the one that passes the others, if any. An effect whose key has
-   * old ones waits for that key's turn, in which it goes first.
+   * Holds effects up, and also any that is overdue or whose key has old ones. That one waits for
+   * its key's turn, in which it goes first.
    */
-  public @Nullable OpenEffect passing(long nowNanos) {
-    holdUp();
-    while (!fresh.isEmpty() && nowNanos - fresh.getFirst().dueNanos() > OVERDUE_NANOS) {
+  public void holdUpByKey(boolean serviceIsWell, long nowNanos) {
+    holdUp(serviceIsWell);
+    while (freshNanos(nowNanos) > OVERDUE_NANOS) {
       old.addLast(fresh.remove());
     }
     while (!fresh.isEmpty() && old.hasKeyOf(fresh.getLast())) {
       old.addFirst(fresh.removeLast());
+      fromTheEnd = 0;
     }
-    return fresh.peekLast();
   }
 
-  /** Removes the effect that {@link #passing} has found. */
-  public OpenEffect takePassing() {
+  /** Removes the next effect of a line that has a {@link #sendable} one. */
+  public OpenEffect take(Line line, boolean scarce) {
     size--;
-    return fresh.removeLast();
+    return switch (line) {
+      case NEW -> scarce ? fresh.removeLast() : fresh.removeFirst();
+      case BACKLOG -> takeOld();
+      case RETRY -> takeRetry();
+    };
   }
 
-  /**
-   * Moves to the next turn that has a committed effect, and returns false if there is none.
-   *
-   * @param anyRetry if false, retries lose their turn
-   */
-  public boolean seek(boolean anyRetry) {
-    boolean anyFresh = !fresh.isEmpty() || hasFresh();
-    for (int i = 0; i < TURNS; i++, turn = (turn + 1) % TURNS) {
-      boolean found =
-          switch (turn) {
-            case TURN_OF_THE_OLD -> isDue(old);
-            case TURN_OF_RETRIES -> anyRetry && isDue(nextRetries());
-            default -> anyFresh;
-          };
-      if (found) {
-        return true;
+  private OpenEffect takeOld() {
+    return fromTheEnd-- > 0 && mayLeave(old.peekLast()) ? old.removeLast() : old.remove();
+  }
+
+  /** A failing backlog gets every other turn, and the two queues of retries share the rest. */
+  private OpenEffect takeRetry() {
+    while (true) {
+      retryTurn = (retryTurn + 1) % 4;
+      if (retryTurn == 2 && newestMayLeave()) {
+        return newestRetries.removeLast();
+      } else if (retryTurn == 0 && sendable(retries) > 0) {
+        return retries.remove();
+      } else if (retryTurn % 2 == 1 && oldFailed && sendable(old) > 0) {
+        return takeOld();
       }
     }
-    return false;
-  }
-
-  /** Removes an effect for the turn that {@link #seek} found. */
-  public OpenEffect take(boolean scarce) {
-    KeyTurns queue = turn == TURN_OF_THE_OLD ? old : turn == TURN_OF_RETRIES ? nextRetries() : null;
-    stuckGoesNext ^= turn == TURN_OF_RETRIES;
-    turn = (turn + 1) % TURNS;
-    size--;
-    if (queue == null) {
-      return scarce ? fresh.removeLast() : fresh.removeFirst();
-    } else if (isPaced(queue)) {
-      drain.spend();
-    }
-    OpenEffect effect = queue.remove();
-    effect.onKeyTurn();
-    backlog &= old.size() > 0;
-    return effect;
-  }
-
-  private boolean isDue(KeyTurns queue) {
-    return mayLeave(queue.peek()) && (!isPaced(queue) || drain.hasCredit());
-  }
-
-  private boolean isPaced(KeyTurns queue) {
-    return queue.equals(old) ? backlog : retryCount() > FEW_RETRIES;
   }
 
   private boolean mayLeave(@Nullable OpenEffect effect) {
@@ -227,8 +219,8 @@ public final class ReadyQueues {
   public void withdraw(OpenEffect effect) {
     Invariant.check(
         old.remove(effect)
-            || stuckRetries.remove(effect)
-            || earlyRetries.remove(effect)
+            || newestRetries.remove(effect)
+            || retries.remove(effect)
             || fresh.remove(effect)
             || emitted.remove(effect),
         "a queued effect is in one of the queues");
@@ -260,6 +252,8 @@ public final class ReadyQueues {
 
   /** Offers every retry to {@code spill}, and drops those that it takes. */
   void spillRetries(Predicate<OpenEffect> spill) {
-    size -= stuckRetries.offerEach(spill) + earlyRetries.offerEach(spill);
+    size -= retries.offerEach(spill) + newestRetries.size();
+    newestRetries.removeIf(spill);
+    size += newestRetries.size();
   }
 }

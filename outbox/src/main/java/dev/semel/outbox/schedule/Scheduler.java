@@ -59,7 +59,6 @@ public final class Scheduler {
   private final SpilledEffects stuck;
   private final SpilledEffects outcomes;
   private final StoredCommands storedCommands;
-  private final BacklogTrials trials;
 
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
@@ -78,7 +77,6 @@ public final class Scheduler {
       EffectTable table,
       InheritedEffects inherited,
       ReadyQueues ready,
-      BacklogTrials trials,
       ProgressLog progress,
       Acknowledgements acknowledgements,
       Predicate<OpenEffect> askAbout,
@@ -98,7 +96,6 @@ public final class Scheduler {
     outcomes = new SpilledEffects(trimDueNanos);
     this.askAbout = askAbout;
     this.isHeld = isHeld;
-    this.trials = trials;
     storedCommands =
         new StoredCommands(
             inherited,
@@ -161,7 +158,7 @@ public final class Scheduler {
 
   /** Queues an effect of the backlog for its first call. */
   public void queueOld(OpenEffect effect) {
-    ready.addOld(effect, trials.isTrial(effect));
+    ready.addOld(effect);
   }
 
   /** Retries an inherited effect apart from the backlog, after the wait that was asked for. */

@@ -8,14 +8,14 @@ import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.limit.CallPermits;
+import dev.semel.outbox.limit.FailedCall;
+import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.limit.MemoryShare;
-import dev.semel.outbox.limit.Priority;
-import dev.semel.outbox.schedule.BacklogTrials;
+import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.CallListener;
@@ -50,10 +50,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    */
   private static final int PROMPT_ATTEMPTS = 32;
 
-  private static final int CALLS_A_CLOCK_READING = 16;
+  /** At a declared rate, effects keep their order until one has waited this long. */
+  private static final long IN_ORDER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Each smaller answer lowers the expected size by one part in this many. */
-  private static final int PARTS_OF_DECAY = 64;
+  private static final int CALLS_A_CLOCK_READING = 16;
 
   private final ProgressLog progress;
   private final Scheduler scheduler;
@@ -68,7 +68,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final CallPermits permits;
   private final CallProtocol protocol;
   private final ReadyQueues ready;
-  private final BacklogTrials trials;
   private final MemoryShare memory;
   private final EffectTable table;
   private final EndedCalls ended;
@@ -76,7 +75,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final SpooledAnswers spooled;
   private final EffectCounts counts;
 
-  private final ConcurrencyLimit concurrency;
   private final ChosenKeys chosenKeys;
 
   /** Effects that wait for their marks to commit, in order of op. */
@@ -84,8 +82,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private final boolean atMostOnce;
 
-  /** What a fenced call reserves for its answer: about the size of the largest that came lately. */
-  private int expectedBytes;
+  /** Whether the last dispatch ran out of time, and since when each has. */
+  private boolean cutShort;
+
+  private long cutShortNanos;
 
   private int inFlight;
   private long heldUntilNanos;
@@ -98,7 +98,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       CallPermits permits,
       CallProtocol protocol,
       ReadyQueues ready,
-      BacklogTrials trials,
       EffectTable table,
       ProgressLog progress,
       Scheduler scheduler,
@@ -118,7 +117,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.permits = permits;
     this.protocol = protocol;
     this.ready = ready;
-    this.trials = trials;
     this.memory = table.memory();
     this.table = table;
     this.ended = ended;
@@ -126,7 +124,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.chosenKeys = new ChosenKeys(ports, log, destinationState);
     this.counts = table.counts();
 
-    this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
     this.heldUntilNanos = ports.nanos();
     this.atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
     this.spooled = new SpooledAnswers(ports);
@@ -149,9 +146,15 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return ready.hasCommitted() || (isMarking() && log.mayLeave(marking.getFirst().op()));
   }
 
-  /** Whether effects must be chosen among, for want of concurrency or after failures. */
-  public boolean isScarce() {
-    return !concurrency.hasUnreserved(used()) || permits.isSlowed();
+  /**
+   * Whether effects must be chosen among: for want of concurrency, after failures, or because they
+   * have gathered at a declared rate.
+   */
+  public boolean isScarce(long nowNanos) {
+    return !permits.isFree(used())
+        && (permits.isScarce(used())
+            || ready.oldCount() > 0
+            || ready.freshNanos(nowNanos) > IN_ORDER_NANOS);
   }
 
   /**
@@ -173,13 +176,21 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return;
     }
     while (isMarking() && log.mayLeave(marking.getFirst().op()) && hasRoomForCall()) {
-      send(takeMarked(), nowNanos);
+      send(marking.remove());
     }
     for (int started = 1; ready.size() > 0 && hasRoomForCall() && startNext(nowNanos); started++) {
       if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
+        cutShortNanos = cutShort ? cutShortNanos : nowNanos;
+        cutShort = true;
         return;
       }
     }
+    cutShort = false;
+  }
+
+  /** For how long a new effect has waited only because the loop had no time to call. */
+  public long behindNanos(long nowNanos) {
+    return cutShort ? Math.min(nowNanos - cutShortNanos, ready.freshNanos(nowNanos)) : 0;
   }
 
   /**
@@ -188,7 +199,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    */
   public void liftUnusedMarks() {
     while (!marking.isEmpty()) {
-      OpenEffect effect = takeMarked();
+      OpenEffect effect = marking.remove();
+      permits.release(permitOf(effect));
       progress.betweenAttempts(effect, 0);
       ready.addRetry(effect);
     }
@@ -196,61 +208,65 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /**
    * The mark for an effect that is about to be emitted, if nothing would keep it waiting. The
-   * caller must then pass the effect to {@link #awaitMark}.
+   * caller must then pass the effect to {@link #awaitFirstMark}.
    */
   public EffectProgress.@Nullable Marked markAtOnce(long commandId, long nowNanos) {
     boolean free =
         !restartCheck.covers(commandId)
             && nowNanos - heldUntilNanos >= 0
-            && !isScarce()
+            && permits.isFree(used())
             && !ready.hasFresh()
             && hasRoomForCall();
-    return free && permits.tryAcquire(1, Priority.NEW_EFFECTS, nowNanos) ? protocol.mark() : null;
+    return free ? protocol.mark() : null;
+  }
+
+  /** Takes an effect that was emitted with its mark. */
+  public void awaitFirstMark(OpenEffect effect) {
+    effect.onPermitted(permits.takeExempt());
+    awaitMark(effect);
   }
 
   /** Sends an effect once its mark has committed. */
-  public void awaitMark(OpenEffect effect) {
+  private void awaitMark(OpenEffect effect) {
     effect.awaitMark();
     marking.add(effect);
-    concurrency.countMarking(effect, 1);
   }
 
-  private OpenEffect takeMarked() {
-    OpenEffect effect = marking.remove();
-    concurrency.countMarking(effect, -1);
-    return effect;
+  private static Permit permitOf(OpenEffect effect) {
+    return Objects.requireNonNull(effect.permit());
   }
 
   /**
    * Sends or marks the effect whose turn it is. Returns false if there is none, or no room for it.
    */
   private boolean startNext(long nowNanos) {
-    boolean reserved = !concurrency.hasUnreserved(used());
-    boolean scarce = isScarce();
-    OpenEffect passing = scarce ? ready.passing(nowNanos) : null;
-    boolean found =
-        reserved
-            ? passing != null && concurrency.hasReserved(used(), nowNanos)
-            : ready.seek(concurrency.admitsRetry());
-    if (!found) {
-      return false;
-    } else if (!permits.tryAcquire(ready.size(), priority(passing, nowNanos), nowNanos)) {
-      ready.holdUpIfMany();
+    boolean scarce = isScarce(nowNanos);
+    if (scarce) {
+      ready.holdUpByKey(!permits.isSlowed(), nowNanos);
+    }
+    Permit permit =
+        permits.acquire(
+            ready.sendable(Line.NEW),
+            ready.sendable(Line.BACKLOG),
+            ready.sendable(Line.RETRY),
+            used(),
+            nowNanos);
+    if (permit == null) {
+      ready.holdUp(!permits.isSlowed());
       return false;
     }
-    OpenEffect effect = reserved ? ready.takePassing() : ready.take(scarce);
+    OpenEffect effect = ready.take(permit.line(), scarce);
     if (restartCheck.holds(effect)) {
+      permits.release(permit);
       scheduler.backOff(effect, 0);
       return true;
     }
-    if (reserved) {
-      concurrency.onReserved(effect, nowNanos);
-    }
+    effect.onPermitted(permit);
     EffectProgress logged = effect.row().progress();
     EffectProgress mark =
         logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : firstMark(effect);
     if (mark == null || mark.equals(logged)) {
-      send(effect, nowNanos);
+      send(effect);
     } else {
       progress.amend(effect, mark);
       awaitMark(effect);
@@ -263,16 +279,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return mark == null ? null : restartCheck.backdate(effect, mark);
   }
 
-  private Priority priority(@Nullable OpenEffect passing, long nowNanos) {
-    if (passing != null && passing.isRecent(nowNanos)) {
-      return Priority.NEW_EFFECTS;
-    }
-    return trials.areInVain() ? Priority.FAILING : Priority.BACKLOG;
-  }
-
-  private void send(OpenEffect effect, long nowNanos) {
+  private void send(OpenEffect effect) {
     String hazard = protocol.hazard(effect);
     if (hazard != null) {
+      permits.release(permitOf(effect));
       if (effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);
       } else {
@@ -281,15 +291,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
       return;
     }
-    effect.startCall(expectedBytes, nowNanos);
-    if (effect.attempts() == 1) {
-      permits.onFirstAttempt();
-    }
-    concurrency.onCallStarted(effect);
+    effect.startCall();
     inFlight++;
     counts.sent++;
     memory.addActive(effect.bytes());
-    memory.addAnswer(effect.reservedBytes());
     if (effect.choosesKey) {
       chosenKeys.beforeCall(effect, () -> call(effect), result -> accept(effect.sequence, result));
     } else {
@@ -302,8 +307,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   /**
-   * A third party's answer that finds no memory goes to the spool. A full disk has no room for
-   * that, so then only as many calls run as the queue's own memory has room for at their largest.
+   * An answer that finds no memory goes to the spool. A full disk has no room for that, so a third
+   * party then gets only as many calls as the queue's own memory has room for at their largest.
    */
   private boolean hasRoomForCall() {
     return memory.hasRoomForCall()
@@ -335,7 +340,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   public void accept(long sequence, Result.OfSend result) {
     if (log.isStopped()) {
       return;
-    } else if (!(result instanceof Result.Response response) || memory.hasRoomForResponse()) {
+    } else if (!(result instanceof Result.WithBody response) || memory.hasRoomForResponse()) {
       onEnded(sequence, result);
     } else if (!spooled.add(sequence, response)) {
       onEnded(sequence, memory.hasRoomForAnswer(response.body().length) ? result : SpoolFile.LOST);
@@ -343,7 +348,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   private void onEnded(long sequence, Result.OfSend result) {
-    if (result instanceof Result.Response response) {
+    if (result instanceof Result.WithBody response) {
       memory.addAnswer(response.body().length);
     }
     // A failure may have to stop other calls, and effects may be waiting for any call to end.
@@ -368,26 +373,29 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void endCall(OpenEffect effect, Result.OfSend result) {
     inFlight--;
-    concurrency.onCallEnded(effect);
+    long nowNanos = ports.nanos();
+    effect.onCallEnded(nowNanos);
     memory.addActive(-effect.bytes());
-    memory.addAnswer(-effect.reservedBytes());
-    if (result instanceof Result.Response response) {
-      memory.addAnswer(-response.body().length);
+    if (result instanceof Result.WithBody reply) {
+      memory.addAnswer(-reply.body().length);
     }
     if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
       counters.count(Event.CALL_DUPLICATE);
     }
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
-        permits.onSuccess(effect.wasCalledPromptly(), effect.attempts() > 1);
-        trials.onAnswer(effect);
-        onAnswer(effect, answer.bounded());
+        permits.onAnswer(permitOf(effect), effect.attempts(), effect.calledNanos(), nowNanos);
+        noteIfOld(effect, true);
+        acknowledgements.acknowledge(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {
         if (again.failed()) {
-          countFailure(effect, again.retryAfterMillis() == 0);
+          countFailure(effect, result, again.retryAfterMillis() == 0, nowNanos);
+        } else if (!(result instanceof Result.Reserved)) {
+          permits.release(permitOf(effect));
         }
         if (result instanceof Result.Reserved) {
+          permits.onSecondCall();
           awaitMark(effect); // It keeps its slot for the second half of the attempt.
         } else if (result instanceof Result.LeaseExpired && effect.attempts() <= PROMPT_ATTEMPTS) {
           retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
@@ -396,35 +404,33 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         }
       }
       case CallProtocol.Unknown(String why) -> {
-        countFailure(effect, false);
+        if (result instanceof Result.Unclaimed) {
+          permits.release(permitOf(effect));
+        } else {
+          countFailure(effect, result, false, nowNanos);
+        }
         scheduler.makeUnknown(effect, why);
       }
     }
   }
 
-  /** Only prompt retries can tell a bad effect from a limit, so no other failure is blameable. */
-  private void countFailure(OpenEffect effect, boolean blameable) {
+  private void countFailure(
+      OpenEffect effect, Result.OfSend result, boolean retriedSoon, long nowNanos) {
     counters.count(Event.CALL_FAILED);
-    if (effect.attempts() == 1) {
-      permits.onFirstAttemptFailed(effect.wasCalledPromptly() && effect.isPassing(), blameable);
-      trials.onFirstFailure(effect);
-    } else {
-      permits.onRetryFailed(effect.sequence, blameable);
-    }
+    int status =
+        switch (result) {
+          case Result.Response response -> response.status();
+          case Result.Failed failed -> failed.status();
+          default -> 0;
+        };
+    FailedCall call = new FailedCall(status, effect.attempts(), retriedSoon, effect.calledNanos());
+    permits.onFailure(permitOf(effect), call, nowNanos);
+    noteIfOld(effect, false);
   }
 
-  private void onAnswer(OpenEffect effect, ServiceAnswer answer) {
-    if (!protocol.keepsAnswers()) {
-      acknowledgements.acknowledge(effect, answer);
-      return;
-    }
-    int bytes = answer.body().length;
-    expectedBytes = Math.max(bytes, expectedBytes - Math.ceilDiv(expectedBytes, PARTS_OF_DECAY));
-    if (!memory.hasRoomForAnswer(bytes - effect.reservedBytes())) {
-      effect.addDoubt(Doubt.UNANSWERED);
-      backOff(effect, "the receiver has answered, and will be asked again when memory allows", 0);
-    } else {
-      acknowledgements.acknowledge(effect, answer);
+  private void noteIfOld(OpenEffect effect, boolean answered) {
+    if (permitOf(effect).line() != Line.NEW && effect.attempts() == 1) {
+      ready.onOldTried(answered);
     }
   }
 

@@ -2,18 +2,18 @@ package dev.semel.outbox.send;
 
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.PrimaryPorts;
-import dev.semel.primary.port.Result.Response;
+import dev.semel.primary.port.Result.WithBody;
 import dev.semel.primary.port.SpoolFile;
 import java.util.ArrayDeque;
 
 /**
- * A third party's answers that found no memory when they came. They cannot be asked for again, so
- * their bodies wait on the disk, and their calls count as in flight until they are read back.
+ * Answers that found no memory when they came. Their bodies wait on the disk, and their calls count
+ * as in flight until they are read back.
  */
 final class SpooledAnswers {
   private static final byte[] NO_BODY = {};
 
-  private record Spooled(long sequence, Response head, SpoolFile body) {}
+  private record Spooled(long sequence, WithBody head, SpoolFile body) {}
 
   private final PrimaryPorts ports;
   private final ArrayDeque<Spooled> oldestFirst = new ArrayDeque<>();
@@ -27,7 +27,7 @@ final class SpooledAnswers {
   }
 
   /** Returns false if the disk cannot take the answer. */
-  boolean add(long sequence, Response response) {
+  boolean add(long sequence, WithBody response) {
     SpoolFile body = ports.sender().newSpoolFile();
     return body.append(response.body())
         && oldestFirst.add(new Spooled(sequence, response.withBody(NO_BODY), body));

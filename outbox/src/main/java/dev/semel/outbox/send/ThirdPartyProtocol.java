@@ -237,7 +237,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private Verdict verdict(boolean succeeded, Result.Response response) {
     destinationState.onReply();
-    destinationState.address().onVerdict(ports.nanos());
+    destinationState.address().onVerdict();
     return new Final(answer(succeeded, response));
   }
 
@@ -271,7 +271,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private String failure(Result.Response response) {
-    return destinationState.onFailure(new Result.Failed(response.toString(), true, 0));
+    return destinationState.onFailure(Result.Failed.ofStatus(response.status(), 0));
   }
 
   private static ServiceAnswer answer(boolean succeeded, Result.Response response) {

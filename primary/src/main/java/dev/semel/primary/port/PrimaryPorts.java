@@ -37,10 +37,10 @@ public interface PrimaryPorts {
   Sender sender();
 
   /**
-   * Asks the group that keeps a key's claim, wherever that group is. {@code then} runs once, later,
-   * on the loop. Within a few seconds it gets a failure, if nothing else has come.
+   * Asks the group that a claim is for, wherever that group is. {@code then} runs once, later, on
+   * the loop. Within a few seconds it gets a failure, if nothing else has come.
    */
-  void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then);
+  void claim(GroupRequest.Claim claim, Consumer<GroupReply> then);
 
   /**
    * Sends a batch of messages to a group's primary, which may be this one. It arrives in a later

@@ -19,8 +19,27 @@ public sealed interface Result {
   /** The ways in which any call can end without what it asked for. */
   sealed interface Failure extends OfSend, OfFence, OfTaken {}
 
+  /** A reply whose body may be large. */
+  sealed interface WithBody extends OfSend {
+    byte[] body();
+
+    WithBody withBody(byte[] other);
+  }
+
   /** A fenced receiver's final answer, in a reply that echoed the effect's ID. */
-  record Accepted(ServiceAnswer answer, boolean duplicate) implements OfSend {}
+  record Accepted(ServiceAnswer answer, boolean duplicate) implements WithBody {
+    @Override
+    public byte[] body() {
+      return answer.body();
+    }
+
+    @Override
+    public Accepted withBody(byte[] other) {
+      return new Accepted(
+          new ServiceAnswer(answer.succeeded(), answer.status(), other, answer.truncated()),
+          duplicate);
+    }
+  }
 
   /**
    * The call was not made, because its chosen key could not be claimed.
@@ -55,7 +74,8 @@ public sealed interface Result {
       byte[] body,
       boolean truncated,
       long retryAfterMillis)
-      implements OfSend {
+      implements WithBody {
+    @Override
     public Response withBody(byte[] other) {
       return new Response(status, headers, other, truncated, retryAfterMillis);
     }
@@ -91,8 +111,19 @@ public sealed interface Result {
    *
    * @param maybeTaken false only if this attempt certainly did nothing, as when it was never sent
    * @param retryAfterMillis what the service asked for, or 0
+   * @param status the reply's HTTP status, or 0 if none came
    */
-  record Failed(String why, boolean maybeTaken, long retryAfterMillis) implements Failure {}
+  record Failed(String why, boolean maybeTaken, long retryAfterMillis, int status)
+      implements Failure {
+    public Failed(String why, boolean maybeTaken, long retryAfterMillis) {
+      this(why, maybeTaken, retryAfterMillis, 0);
+    }
+
+    /** A reply that decides nothing. */
+    public static Failed ofStatus(int status, long retryAfterMillis) {
+      return new Failed("HTTP " + status, true, retryAfterMillis, status);
+    }
+  }
 
   /** The receiver knows a later view of this group. */
   record StaleView(long knownView) implements Failure {}

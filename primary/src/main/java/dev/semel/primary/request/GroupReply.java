@@ -72,7 +72,7 @@ public sealed interface GroupReply {
    *
    * @param first the ID of the effect that claimed the key first
    */
-  record Claimed(Standing standing, String first) implements GroupReply {
+  record Claimed(Standing standing, String first) implements OfClaim {
     /** Which other effects have claimed the key. */
     public enum Standing {
       SOLE,
@@ -82,6 +82,12 @@ public sealed interface GroupReply {
       TAKEN
     }
   }
+
+  /** The answer to a {@link GroupRequest.ShareRate}. */
+  record RateShared(int share) implements OfClaim {}
+
+  /** The answer to a {@link GroupRequest.Claim}. */
+  sealed interface OfClaim extends GroupReply {}
 
   /** This node does not lead the group, and did nothing. {@code node} may, unless it is unknown. */
   record NotPrimary(int node) implements GroupReply {

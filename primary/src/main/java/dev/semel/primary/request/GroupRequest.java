@@ -26,6 +26,32 @@ public sealed interface GroupRequest {
   record Query(String app, String key, String name, Map<String, String> parameters)
       implements GroupRequest {}
 
+  /** What one group's primary asks of another's. It is safe to repeat. */
+  sealed interface Claim extends GroupRequest {
+    /** The group that is asked. */
+    int groupAmong(int groups);
+  }
+
+  /**
+   * A node renews its share of a destination's declared rate. Answered by {@link
+   * GroupReply.RateShared}. Shares are parts of {@link #WHOLE}.
+   *
+   * @param address the index of the destination's address at which the node uses the share
+   * @param serial rises with each request of the node's process
+   * @param groups how many of the groups that call this address the node leads
+   * @param holds the share that the node goes on using until it has an answer
+   */
+  record ShareRate(
+      String destination, int node, int address, long serial, int groups, int holds, int wants)
+      implements Claim {
+    public static final int WHOLE = 1 << 24;
+
+    @Override
+    public int groupAmong(int all) {
+      return Math.floorMod(destination.hashCode(), all);
+    }
+  }
+
   /**
    * Another group is about to send a key that a handler chose. Answered by {@link
    * GroupReply.Claimed}.
@@ -35,7 +61,8 @@ public sealed interface GroupRequest {
    * @param effect the ID of the effect that makes the call
    * @param seconds for how long the provider may remember the key
    */
-  record ClaimKey(UUID key, long call, String effect, long seconds) implements GroupRequest {
+  record ClaimKey(UUID key, long call, String effect, long seconds) implements Claim {
+    @Override
     public int groupAmong(int groups) {
       return Math.floorMod(key.getLeastSignificantBits(), groups);
     }

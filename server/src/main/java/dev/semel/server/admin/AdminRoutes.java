@@ -111,7 +111,7 @@ public final class AdminRoutes {
           Problem.NO_MAJORITY.response(failure.detail() + "; try again", failure.maybeApplied());
       case GroupReply.NotPrimary _,
           GroupReply.Effects _,
-          GroupReply.Claimed _,
+          GroupReply.OfClaim _,
           GroupReply.BarList _ ->
           Problem.NOT_PRIMARY.response("this node does not lead the map's group; try again");
     };

@@ -44,7 +44,7 @@ public final class MapAuthority implements Application {
     return switch (request) {
       case GroupRequest.Command command -> command.app().equals(APP);
       case GroupRequest.Query query -> query.app().equals(APP);
-      case GroupRequest.Operation _, GroupRequest.ClaimKey _ -> false;
+      case GroupRequest.Operation _, GroupRequest.Claim _ -> false;
     };
   }
 

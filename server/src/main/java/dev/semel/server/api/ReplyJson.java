@@ -46,7 +46,7 @@ final class ReplyJson {
       case GroupReply.Done done -> done(done);
       case GroupReply.Effects effects -> ok(effects);
       case GroupReply.BarList bars -> ok(bars);
-      case GroupReply.Claimed _ -> throw new IllegalStateException("no route claims a key");
+      case GroupReply.OfClaim _ -> throw new IllegalStateException("no route makes a claim");
       case GroupReply.Failure failure -> prepared(failure);
       case GroupReply.NotPrimary _ ->
           Problem.NOT_PRIMARY.response("the request asked not to be forwarded");

@@ -28,7 +28,7 @@ final class CallFailures {
   }
 
   static Result.Failed of(HttpResponse response) {
-    return new Result.Failed("HTTP " + response.status(), true, retryAfterMillis(response));
+    return Result.Failed.ofStatus(response.status(), retryAfterMillis(response));
   }
 
   /** The exception's message is left out, since it could quote the reply. */

@@ -11,6 +11,7 @@ import dev.semel.simulator.check.AnsweredOnce;
 import dev.semel.simulator.check.ArchiveRestores;
 import dev.semel.simulator.check.ArchivedFirst;
 import dev.semel.simulator.check.BarsHold;
+import dev.semel.simulator.check.CallRate;
 import dev.semel.simulator.check.CommittedLogs;
 import dev.semel.simulator.check.Durability;
 import dev.semel.simulator.check.ExactlyOnce;
@@ -43,6 +44,7 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
+import dev.semel.simulator.pacing.PacingRun;
 import dev.semel.simulator.restore.RestoreRun;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.workload.ArchiveFaults;
@@ -139,6 +141,7 @@ public final class Simulation {
             new OneJar(world, logs),
             new OneMap(cluster))
         .forEach(history::add);
+    shape.destinations().forEach(each -> history.add(CallRate.declared(world, shape, each)));
     if (archives) {
       addArchive(logs, client);
     }
@@ -157,8 +160,8 @@ public final class Simulation {
   }
 
   /**
-   * Runs a seed. Every eighth has a {@link RestoreRun} as well. The trace, if there is one, gets a
-   * line for each thing that happens.
+   * Runs a seed. Every eighth has a {@link RestoreRun} as well, and every sixteenth a {@link
+   * PacingRun}. The trace, if there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -170,6 +173,11 @@ public final class Simulation {
         new RestoreRun(restores).play();
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
+      }
+      if (seed % 16 == 2) {
+        World pacing = new World(seed, trace);
+        new PacingRun(pacing).play();
+        world.absorb(pacing.digest());
       }
     } catch (Violation | RuntimeException thrown) {
       violation = Violation.of(thrown);

@@ -385,7 +385,7 @@ final class PrimaryCost {
     }
 
     @Override
-    public void claim(GroupRequest.ClaimKey claim, Consumer<GroupReply> then) {
+    public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
       throw new UnsupportedOperationException("Larkfield chooses no keys");
     }
 

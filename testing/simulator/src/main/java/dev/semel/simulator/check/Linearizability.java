@@ -57,7 +57,7 @@ public final class Linearizability implements Checker {
     return switch (request) {
       case GroupRequest.Command command -> depths.getOrDefault(command.key(), 0);
       case GroupRequest.Query query -> depths.getOrDefault(query.key(), 0);
-      case GroupRequest.Operation _, GroupRequest.ClaimKey _ -> 0;
+      case GroupRequest.Operation _, GroupRequest.Claim _ -> 0;
     };
   }
 }

@@ -87,7 +87,7 @@ public final class JavaClient {
             ? call
             : call.awaitSettled(Duration.ofMillis(it.settleMillis()));
       }
-      case GroupRequest.Operation _, GroupRequest.ClaimKey _ ->
+      case GroupRequest.Operation _, GroupRequest.Claim _ ->
           throw new IllegalArgumentException("the Java client has no operator's calls");
     };
   }

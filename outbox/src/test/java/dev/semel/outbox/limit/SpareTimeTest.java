@@ -1,10 +1,8 @@
-package dev.semel.outbox.schedule;
+package dev.semel.outbox.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.primary.report.Counters;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,8 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A drain against a model of its loop. Most of a call's work comes with its answer, about 0.4 s
  * later. Work that does not fit queues, and a queue of 40 ms makes commits late.
  */
-class DrainPaceTest {
-  private static final long TICK_NANOS = 10_000_000;
+class SpareTimeTest {
+  private static final double TICK_SECONDS = 0.01;
   private static final int TICKS = 12_000;
   private static final int RAMP_TICKS = 3_000;
   private static final int LATE_TICKS = 4;
@@ -33,15 +31,14 @@ class DrainPaceTest {
   void itUsesMostOfWhatIsLeftAndKeepsTheQueueShort(
       int capacity, double liveShare, double seenShare, int leastPerSecond, int mostMillis) {
     Random random = new Random(1);
-    Drain drain = new Drain(new AtomicInteger(), new Counters(), 0, 0);
+    SpareTime spare = new SpareTime();
     double[] comingTicks = new double[TICKS + 300];
     double queuedTicks = 0;
     double longestTicks = 0;
-    long busyNanos = 0;
     long calls = 0;
     for (int tick = 0; tick < TICKS; tick++) {
-      while (drain.hasCredit()) {
-        drain.spend();
+      while (spare.allowsCall()) {
+        spare.spend(1);
         calls += tick >= RAMP_TICKS ? 1 : 0;
         int delayTicks = (int) Math.min(250, 30 * Math.exp(0.8 * random.nextGaussian()));
         comingTicks[tick] += 15.0 / capacity;
@@ -51,8 +48,8 @@ class DrainPaceTest {
       double workedTicks = Math.min(1, queuedTicks);
       queuedTicks -= workedTicks;
       longestTicks = Math.max(longestTicks, queuedTicks);
-      busyNanos += (long) (seenShare * workedTicks * TICK_NANOS);
-      drain.tick(queuedTicks < LATE_TICKS, (tick + 1) * TICK_NANOS, busyNanos);
+      spare.earn(
+          TICK_SECONDS, (1 - seenShare * workedTicks) * TICK_SECONDS, queuedTicks < LATE_TICKS);
     }
 
     assertThat(calls * 100 / (TICKS - RAMP_TICKS))
