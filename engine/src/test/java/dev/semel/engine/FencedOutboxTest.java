@@ -107,8 +107,8 @@ class FencedOutboxTest {
         group.tasks().removeFirst().run();
       }
       if (group.primary.report().opened()) {
-        long handled = 200 - group.report("pay").open();
-        mostWaiting = Math.max(mostWaiting, counters.get(Event.EFFECT_RECOVERED) - handled);
+        long handled = 200 - group.report("pay").open() - group.primary.report().pendingOutcomes();
+        mostWaiting = Math.max(mostWaiting, counters.get(Event.ROW_FETCHED) - handled);
       }
     }
     assertThat(ship.actions).hasSize(200);

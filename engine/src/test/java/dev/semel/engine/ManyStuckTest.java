@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More effects are stuck than a queue keeps in memory. */
 class ManyStuckTest {
@@ -182,7 +181,6 @@ class ManyStuckTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: due-outcome-cannot-be-discarded")
   void thoseThatAreDueCanBeDiscarded() {
     gatherOutcomesThatFailSlowly(DestinationKind.FENCED);
     EffectId id = EffectId.parse("000000c0ffee-0-1-500");
@@ -207,7 +205,6 @@ class ManyStuckTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: planned-stop-drops-large-declines")
   void evenIfTheyAreMoreThanMayBeUncommitted() {
     group.limits = Limits.DEFAULT.withMemory(256 << 10, 1 << 30, 0);
     handOverKeepsRefusals("x".repeat(30_000));

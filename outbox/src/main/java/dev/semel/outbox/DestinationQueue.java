@@ -20,7 +20,6 @@ import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
-import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.RetryPolicy;
@@ -53,9 +52,9 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.vsr.port.PrimaryLog;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
@@ -70,15 +69,11 @@ public final class DestinationQueue {
   /** A handler's exception may quote a whole answer. Each effect keeps this many characters. */
   private static final int LONGEST_DETAIL = 500;
 
-  /**
-   * A take-over counts as finished when fewer inherited effects than this remain to be checked,
-   * since some may be in progress for good. The receiver has had to keep all their outcomes, so the
-   * next report of closed effects is then brought forward.
-   */
+  /** A take-over with fewer effects left to check counts as over, since they may never end. */
   private static final int STRAGGLERS = 1024;
 
-  /** The outcomes of new calls wait behind at most this many that a take-over has found. */
-  private static final int RECOVERED_AT_ONCE = 256;
+  /** A third party's answer is logged once it has waited this long for its handler. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A node's drains wait while one destination's open calls hold this part of its memory. */
   private static final int PARTS_FOR_DRAIN = 32;
@@ -119,6 +114,11 @@ public final class DestinationQueue {
 
   /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
   private boolean unfinished = true;
+
+  /**
+   * Whether a take-over has found more answers than handlers take at once, and some are unlogged.
+   */
+  private boolean recovering;
 
   DestinationQueue(
       ViewParts view,
@@ -214,7 +214,8 @@ public final class DestinationQueue {
             share,
             scheduler,
             timesUncertain,
-            () -> requireNonNull(fence).onInProgress());
+            () -> requireNonNull(fence).onInProgress(),
+            this::onRecovered);
     protocol =
         fence != null
             ? fence
@@ -422,8 +423,8 @@ public final class DestinationQueue {
   boolean close(OpenEffect effect) {
     if (effect.sequence <= inheritedThrough) {
       loader.onInheritedClosed();
-      if (fence != null && inherited.isEmpty() && inTakeOver() < STRAGGLERS) {
-        fence.reports().expedite();
+      if (fence != null && !effect.isAnswered()) {
+        expediteReport();
       }
     }
     return acknowledgements.close(effect);
@@ -444,27 +445,46 @@ public final class DestinationQueue {
     loader.fetch(sequence, then);
   }
 
-  /**
-   * If the destination is of this kind, logs the chosen answers among those that still wait for
-   * their handlers or for room.
-   */
-  void logAnswers(DestinationKind kind, Predicate<ServiceAnswer> chosen) {
-    if (declared.kind() != kind) {
-      return;
+  /** The receiver has had to keep all inherited outcomes, so it hears soon that they are logged. */
+  private void expediteReport() {
+    if (inherited.isEmpty() && takeOver.size() < STRAGGLERS) {
+      requireNonNull(fence).reports().expedite();
     }
-    for (OpenEffect effect :
-        table
-            .effects()
-            .filter(each -> each.stage() == Stage.HANDLING)
-            .filter(each -> chosen.test(each.answer()))
-            .toList()) {
-      if (!log.hasRoomForFreeing()) {
-        return;
-      } else if (effect.hasHandler) {
-        acknowledgements.postpone(effect);
-      } else {
-        close(effect);
-      }
+  }
+
+  private void onRecovered(OpenEffect effect, ServiceAnswer answer) {
+    counters.count(Event.EFFECT_RECOVERED);
+    acknowledgements.acknowledge(effect, answer);
+    recovering |= !acknowledgements.hasRoom();
+  }
+
+  /**
+   * Logs the answers whose handlers are late. A fenced receiver keeps its own, so those are logged
+   * only after a large take-over. A full disk keeps its room for the handlers' decisions.
+   */
+  private void logLateAnswers(long nowNanos) {
+    boolean full = table.memory().isFull();
+    if ((fence == null || recovering)
+        && acknowledgements.unlogged() > 0
+        && !ports.diskRoom().isShort()) {
+      acknowledgements.logAnswers(
+          effect -> recovering || full || nowNanos - effect.dueNanos() >= PATIENCE_NANOS,
+          log::hasRoom,
+          this::close);
+    }
+    if (recovering && acknowledgements.unlogged() == 0) {
+      recovering = false;
+      expediteReport();
+    }
+    if (full) {
+      acknowledgements.shed(effect -> scheduler.backOff(effect, 0));
+    }
+  }
+
+  /** Logs the chosen answers of a third party before the view ends, as far as there is room. */
+  void logAnswers(Predicate<OpenEffect> chosen) {
+    if (fence == null) {
+      acknowledgements.logAnswers(chosen, log::hasRoomForFreeing, this::close);
     }
   }
 
@@ -515,6 +535,7 @@ public final class DestinationQueue {
 
   /** Starts whatever loads, questions and calls are possible now. */
   private void advance(long nowNanos) {
+    logLateAnswers(nowNanos);
     loader.load(nowNanos);
     if (undeclared || destinationState.holds().stop(Scope.ALL)) {
       if (fence != null) {
@@ -541,6 +562,7 @@ public final class DestinationQueue {
     // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
     unfinished =
         !fenced
+            || recovering
             || takeOver.size() > 0
             || scheduler.hasBacklog()
             || scheduler.storedCommands().needsSearch();
@@ -551,14 +573,13 @@ public final class DestinationQueue {
         && !destinationState.holds().stop(Scope.EFFECTS)
         && acknowledgements.hasRoom()
         && protocol.maySend(nowNanos)
-        && gate.allows(ready.oldCount() > 0);
+        && gate.allows();
   }
 
   /** See {@link Outbox#behindNanos}. */
   long behindNanos(boolean outcomesAreBehind, long nowNanos) {
     long callNanos = dispatcher.behindNanos(nowNanos);
-    Iterator<OpenEffect> answered = acknowledgements.answered().iterator();
-    OpenEffect oldest = outcomesAreBehind && answered.hasNext() ? answered.next() : null;
+    OpenEffect oldest = outcomesAreBehind ? acknowledgements.oldest() : null;
     return Math.max(
         callNanos > 0 && maySend(nowNanos) ? callNanos : 0,
         oldest != null && oldest.permit() == Permit.EXEMPT ? nowNanos - oldest.dueNanos() : 0);
@@ -602,42 +623,16 @@ public final class DestinationQueue {
                         && next.table.memory().activeBytes() < mostBytes);
   }
 
-  /** How many inherited effects are being checked, or have outcomes that wait for their turn. */
-  private int inTakeOver() {
-    return unfinished ? takeOver.size() : 0;
-  }
-
-  boolean hasRecovered() {
-    return takeOver.hasRecovered();
-  }
-
-  /** Whether the primary could take an outcome here now. */
-  boolean hasOutcome() {
-    return acknowledgements.hasQueued() || (takeOver.hasRecovered() && acknowledgements.hasRoom());
-  }
-
-  /** Queues some of the outcomes that the take-over found, and returns whether there were any. */
-  boolean recover() {
-    int count = 0;
-    while (count < RECOVERED_AT_ONCE && acknowledgements.hasRoom() && takeOver.hasRecovered()) {
-      OpenEffect effect = takeOver.takeRecovered();
-      acknowledgements.acknowledge(effect, effect.answer());
-      count++;
-    }
-    if (count > 0) {
-      counters.add(Event.EFFECT_RECOVERED, count);
-      loader.load(ports.nanos());
-    }
-    return count > 0;
-  }
-
+  /** See {@link Outbox#finishCalls}. */
   boolean finishCalls() {
-    if (destinationState.record().kind() != DestinationKind.AT_MOST_ONCE) {
-      return true;
+    logAnswers(_ -> true);
+    boolean atMostOnce = kind() == DestinationKind.AT_MOST_ONCE;
+    boolean allLogged =
+        fence != null || (acknowledgements.unlogged() == 0 && !dispatcher.hasSpooled());
+    if (atMostOnce || !allLogged) {
+      dispatcher.holdBack();
     }
-    dispatcher.holdBack();
-    // An answer that waits for its handler is not in the log yet, so it would be lost too.
-    return dispatcher.inFlight() == 0 && acknowledgements.isIdle();
+    return allLogged && (!atMostOnce || dispatcher.inFlight() == 0);
   }
 
   void liftUnusedMarks() {

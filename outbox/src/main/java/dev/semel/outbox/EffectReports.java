@@ -75,7 +75,7 @@ final class EffectReports {
   EffectReport describe(OpenEffect effect, String whyWaiting) {
     State state =
         switch (effect.stage()) {
-          case IN_FLIGHT, MARKING, RECOVERED, HANDLING -> State.IN_FLIGHT;
+          case IN_FLIGHT, MARKING, HANDLING -> State.IN_FLIGHT;
           case BACKING_OFF -> State.BACKING_OFF;
           // An effect that waits only for its turn between two attempts is still failing.
           case QUEUED -> effect.attempts() > 0 ? State.BACKING_OFF : State.WAITING;

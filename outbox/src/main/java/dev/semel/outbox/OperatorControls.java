@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
-import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
@@ -154,9 +153,7 @@ public final class OperatorControls {
       }
       return state != discard.expected()
           ? "it was expected to be " + discard.expected().label()
-          : effect != null && effect.stage() == Stage.HANDLING
-              ? "its handler is about to run; try again"
-              : null;
+          : null;
     } else if (effect == null || (answered && !(change instanceof GroupRequest.RetryEffect))) {
       return "it has its answer, and can only be discarded";
     }
@@ -254,14 +251,18 @@ public final class OperatorControls {
 
   /** Ends a waiting effect without running its handler. The caller must then close it. */
   private void discard(OpenEffect effect) {
-    withdraw(effect, DISCARDED);
+    if (effect.stage() == Stage.HANDLING) {
+      acknowledgements.withdraw(effect);
+    } else {
+      withdraw(effect, DISCARDED);
+    }
   }
 
   /** Logs an operator's answer for a waiting effect. The caller must then run its handler. */
   private void resolve(OpenEffect effect, ServiceAnswer answer) {
     withdraw(effect, answer);
     // The answer is logged first, so that it commits even if the handler has to wait for the disk.
-    progress.amend(effect, new EffectProgress.Answered(answer));
+    acknowledgements.logAnswer(effect);
   }
 
   private void withdraw(OpenEffect effect, ServiceAnswer answer) {
@@ -269,7 +270,7 @@ public final class OperatorControls {
       case QUEUED -> ready.withdraw(effect);
       case BACKING_OFF, PARKED -> scheduler.release(effect);
       case CHECKING -> {} // The take-over passes over an effect that has left this stage.
-      case NEW, RECOVERED, MARKING, IN_FLIGHT, HANDLING, CLOSED ->
+      case NEW, MARKING, IN_FLIGHT, HANDLING, CLOSED ->
           throw new IllegalStateException("only a waiting effect is withdrawn");
     }
     if (fence != null && !effect.isAnswered()) {

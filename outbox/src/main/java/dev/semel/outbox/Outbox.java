@@ -1,7 +1,6 @@
 package dev.semel.outbox;
 
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
@@ -24,9 +23,9 @@ import dev.semel.primary.state.PendingState;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -178,16 +177,18 @@ public final class Outbox {
     ended.judgeAll();
   }
 
-  /** Shows the effects that {@link #takeOutcome} is about to return. */
-  public void forEachOutcome(Consumer<OpenEffect> action) {
+  /** Some of the effects with handlers that {@link #takeOutcome} is about to return. */
+  public List<OpenEffect> nextOutcomes(int most) {
+    List<OpenEffect> effects = new ArrayList<>();
     for (DestinationQueue queue : queues) {
-      queue.acknowledgements().answered().forEach(action);
+      queue.acknowledgements().addFreshTo(effects, most);
     }
+    return effects;
   }
 
   /**
    * An effect that has its answer, or null. The caller must close it, postpone it or queue it
-   * again. This view's answers go first, then those that a take-over has found, then retries.
+   * again. Handlers that have not run yet go before retries.
    */
   public @Nullable OpenEffect takeOutcome() {
     for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
@@ -196,11 +197,7 @@ public final class Outbox {
         return effect;
       }
     }
-    for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
-      if (queues[turn].hasRecovered() && queues[turn].recover()) {
-        return queues[turn].acknowledgements().take();
-      }
-    }
+
     for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
       OpenEffect effect = queues[turn].acknowledgements().takeRetry();
       if (effect != null) {
@@ -214,10 +211,9 @@ public final class Outbox {
   public void afterOutcomes() {
     turn = turn + 1 < queues.length ? turn + 1 : 0;
     behind = false;
-    gate.recovering = false;
+
     for (DestinationQueue queue : queues) {
-      behind |= queue.hasOutcome();
-      gate.recovering |= queue.hasRecovered();
+      behind |= queue.acknowledgements().hasQueued();
     }
   }
 
@@ -250,7 +246,12 @@ public final class Outbox {
 
   /** Queues an effect again whose outcome was taken, and cannot run now. */
   public void putBack(OpenEffect effect) {
-    queueOf(effect).acknowledgements().queue(effect);
+    queueOf(effect).acknowledgements().putBack(effect);
+  }
+
+  /** Notes that the handler of an effect that was taken waits for the disk. */
+  public void onFetching(OpenEffect effect) {
+    queueOf(effect).acknowledgements().onFetching(effect);
   }
 
   public void onProgress() {
@@ -285,8 +286,12 @@ public final class Outbox {
     watermark.onCheckpoint(op);
   }
 
-  /** Holds back at-most-once calls for a moment, and returns whether none is open. */
+  /**
+   * Logs third parties' answers, and returns whether all are logged and no at-most-once call is
+   * open. It holds back for a moment the calls that would put that off.
+   */
   public boolean finishCalls() {
+    ended.judgeAll();
     boolean finished = true;
     for (DestinationQueue queue : queues) {
       finished &= queue.finishCalls();
@@ -302,12 +307,11 @@ public final class Outbox {
     liftUnusedMarks();
     // The log may lack room for all. A new primary could not ask for an at-most-once answer again,
     // and would not believe a repeated keyed refusal, so those go first.
-    List.of(queues).forEach(queue -> queue.logAnswers(DestinationKind.AT_MOST_ONCE, _ -> true));
-    List.of(queues)
-        .forEach(queue -> queue.logAnswers(DestinationKind.IDEMPOTENCY_KEY, it -> !it.succeeded()));
-    List.of(queues)
-        .forEach(
-            queue -> queue.logAnswers(DestinationKind.IDEMPOTENCY_KEY, ServiceAnswer::succeeded));
+    for (DestinationQueue queue : queues) {
+      queue.logAnswers(_ -> queue.kind() == DestinationKind.AT_MOST_ONCE);
+    }
+    List.of(queues).forEach(queue -> queue.logAnswers(effect -> !effect.answer().succeeded()));
+    List.of(queues).forEach(queue -> queue.logAnswers(_ -> true));
   }
 
   /**

@@ -9,17 +9,11 @@ final class SendGate {
   /** See {@link Outbox#isOpened}. */
   boolean opened;
 
-  /**
-   * Whether the last turn left outcomes of a take-over waiting. New effects wait meanwhile, because
-   * those outcomes are owed already, and each call would bring another.
-   */
-  boolean recovering;
-
   SendGate(PrimaryLog primaryLog) {
     this.primaryLog = primaryLog;
   }
 
-  boolean allows(boolean hasBacklog) {
-    return opened && primaryLog.inContact() && (!recovering || hasBacklog);
+  boolean allows() {
+    return opened && primaryLog.inContact();
   }
 }

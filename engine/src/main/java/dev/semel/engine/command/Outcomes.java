@@ -12,7 +12,6 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -83,13 +82,7 @@ final class Outcomes {
    * about eight misses. A short loop here follows one link of every chain, so its misses overlap.
    */
   private void readAhead() {
-    List<OpenEffect> effects = new ArrayList<>();
-    outbox.forEachOutcome(
-        effect -> {
-          if (effect.hasHandler && effects.size() < MOST_READ_AHEAD) {
-            effects.add(effect);
-          }
-        });
+    List<OpenEffect> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
     long sum = 0;
     for (OpenEffect effect : effects) {
       sum += effect.row().commandId() + effect.rowHashes().length;
@@ -120,7 +113,7 @@ final class Outcomes {
     FollowOns followOns = runs.followOnsOf(row);
     List<RowRef> ledger = followOns == null ? List.of() : List.of(followOns.ledger());
     if (followOns != null && !followOns.ledger().isLoaded()) {
-      pending.whenLoaded(followOns.ledger(), ledger, () -> resume(effect, restarts), null);
+      await(followOns.ledger(), ledger, effect, restarts);
       return;
     }
     HandlerRun run =
@@ -128,8 +121,7 @@ final class Outcomes {
     run.follows(effect);
     switch (run.run(
         "outcome handler", row.intent().handler(), handler, cause -> fail(effect, cause))) {
-      case HandlerRun.NeedsRow(RowRef ref) ->
-          pending.whenLoaded(ref, run.rowsWith(ledger), () -> resume(effect, restarts), null);
+      case HandlerRun.NeedsRow(RowRef ref) -> await(ref, run.rowsWith(ledger), effect, restarts);
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, refusal);
       case HandlerRun.Returned(var decision) -> {
@@ -146,9 +138,16 @@ final class Outcomes {
     }
   }
 
+  private void await(RowRef row, List<RowRef> keep, OpenEffect effect, Restarts restarts) {
+    outbox.onFetching(effect);
+    pending.whenLoaded(row, keep, () -> resume(effect, restarts), null);
+  }
+
   /** Runs an outcome that has been taken, or queues it again if it cannot run now. */
   void resume(OpenEffect effect, Restarts restarts) {
-    if (log.hasRoom() && turn.isUnderWay()) {
+    if (effect.stage() == OpenEffect.Stage.CLOSED) {
+      return; // An operator has discarded it.
+    } else if (log.hasRoom() && turn.isUnderWay()) {
       run(effect, restarts);
     } else {
       outbox.putBack(effect);

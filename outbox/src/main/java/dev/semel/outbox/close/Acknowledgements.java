@@ -10,28 +10,34 @@ import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One destination's answered effects. Each waits here until the primary takes it for its outcome
- * handler, and is then closed in the log or postponed.
+ * One destination's answered effects, until their outcome handlers have run. As a rule that happens
+ * in the turn in which the answer comes, and only the handler's decision is logged. An answer that
+ * has to wait is logged by itself, so that it outlasts the view and can leave memory.
  */
 public final class Acknowledgements {
   /**
    * No more calls start while the answers that wait for their handlers fill one part in this many
-   * of the window. Handlers may have to wait for the disk, so a draining backlog could otherwise
-   * fill memory with answers.
+   * of the window, and no more handlers than that wait for the disk.
    */
   private static final int WINDOW_PARTS_FOR_HANDLING = 8;
 
   /** With more answers than this waiting, new requests' reads from the disk queue behind theirs. */
   private static final int FEW_HANDLING = 256;
 
-  /** A pending outcome that is due is passed over at most this many times in a row. */
+  /** A handler that has failed before is passed over at most this many times in a row. */
   private static final int MOST_PASSES = 64;
 
   private final DecisionLog log;
-
   private final Sequences sequences;
   private final EffectTable table;
   private final ProgressLog progress;
@@ -40,23 +46,30 @@ public final class Acknowledgements {
   private final int mostHandling;
 
   /** Whether the log is archived, so that a restore to an earlier time may need each answer. */
-  private final boolean logsAnswers;
+  private final boolean isArchived;
 
-  /** The effects that the primary has not taken yet. */
-  private final ArrayDeque<OpenEffect> answered = new ArrayDeque<>();
+  // The effects that wait for their handlers' first runs: those whose answers are logged, and then
+  // the newer ones.
+  private final ArrayDeque<OpenEffect> logged = new ArrayDeque<>();
+  private final ArrayDeque<OpenEffect> fresh = new ArrayDeque<>();
+
+  /** The effects whose handlers wait for the disk, and whose answers are not logged. */
+  private final Set<OpenEffect> fetching = new LinkedHashSet<>();
 
   /**
-   * The pending outcomes that are due. They wait apart, because a handler that fails slowly may
-   * never get through them, and no call or new answer may wait for that.
+   * The effects that the scheduler has given back. They wait apart, because a handler that fails
+   * slowly may never get through them, and no call or new answer may wait for that.
    */
   private final ArrayDeque<OpenEffect> retries = new ArrayDeque<>();
 
   private int passes;
 
-  /** How many new answers have been neither closed nor postponed, whether taken or not. */
+  // How many effects await the end of their handlers' first runs, and how many of their answers
+  // are only in memory.
   private int handling;
+  private int unlogged;
 
-  /** The memory of the pending outcomes in the handling stage, which cannot be spilled. */
+  /** The memory of the retries, which cannot be spilled from here. */
   private long retryBytes;
 
   public Acknowledgements(
@@ -67,10 +80,9 @@ public final class Acknowledgements {
       EffectTable table,
       ProgressLog progress,
       KeptRefusals refusals,
-      boolean logsAnswers) {
-    this.logsAnswers = logsAnswers;
+      boolean isArchived) {
+    this.isArchived = isArchived;
     this.log = log;
-
     this.number = number;
     this.sequences = sequences;
     this.table = table;
@@ -94,59 +106,139 @@ public final class Acknowledgements {
     return handling <= FEW_HANDLING;
   }
 
-  /** How many new answers have been neither closed nor postponed. */
-  public int handling() {
-    return handling;
-  }
-
-  public boolean isIdle() {
-    return handling == 0;
+  /** How many answers the end of the view would lose. */
+  public int unlogged() {
+    return unlogged;
   }
 
   /** Queues an answer for the effect's handler. */
   public void acknowledge(OpenEffect effect, ServiceAnswer answer) {
     begin(effect, answer);
-    queue(effect);
+    queue(effect, fresh);
   }
 
   /** Queues an answer that is in the log already for another run of its handler. */
   public void retry(OpenEffect effect, ServiceAnswer answer) {
     effect.handle(answer, /* again= */ true);
-    countHandling(effect, 1);
-    queue(effect);
+    count(effect, 1);
+    queue(effect, retries);
   }
 
   /** Moves an effect to the handling stage. The caller must then close or postpone it. */
   public void begin(OpenEffect effect, ServiceAnswer answer) {
     effect.handle(answer, /* again= */ false);
-    countHandling(effect, 1);
+    count(effect, 1);
   }
 
-  /** Lets the primary take an effect that is in the handling stage. */
-  public void queue(OpenEffect effect) {
-    (effect.retriesHandler() ? retries : answered).add(effect);
+  /** Notes that an effect's handler waits for the disk. */
+  public void onFetching(OpenEffect effect) {
+    if (!effect.isAnswered()) {
+      fetching.add(effect);
+    }
+  }
+
+  /** Queues an effect again that was taken, and whose handler cannot run now. */
+  public void putBack(OpenEffect effect) {
+    fetching.remove(effect);
+    queue(effect, effect.retriesHandler() ? retries : effect.isAnswered() ? logged : fresh);
+  }
+
+  private void queue(OpenEffect effect, ArrayDeque<OpenEffect> queue) {
+    queue.add(effect);
     log.requestWork(hasRoom() ? Urgency.LAZY : Urgency.PROMPT);
   }
 
-  /** The new answers that wait for the primary, in the order in which it will take them. */
-  public Iterable<OpenEffect> answered() {
-    return answered;
+  /** Adds the new answers that have handlers to a list, until it is this long. */
+  public void addFreshTo(List<OpenEffect> effects, int most) {
+    if (logged.isEmpty()) {
+      Iterator<OpenEffect> all = fresh.iterator();
+      for (int left = most - effects.size(); left > 0 && all.hasNext(); left--) {
+        OpenEffect effect = all.next();
+        if (effect.hasHandler) {
+          effects.add(effect);
+        }
+      }
+    }
   }
 
+  /** Whether {@link #take} or {@link #takeRetry} would find an effect. */
   public boolean hasQueued() {
-    return !answered.isEmpty() || !retries.isEmpty();
+    return !retries.isEmpty() || (logged.size() + fresh.size() > 0 && hasRoomForRun());
   }
 
-  /** Removes the next new answer, if any, or now and then a pending outcome. */
+  private boolean hasRoomForRun() {
+    return handling - logged.size() - fresh.size() < mostHandling;
+  }
+
+  /** Removes the oldest effect whose handler has not run, if any, or now and then a retry. */
   public @Nullable OpenEffect take() {
     passes += retries.isEmpty() ? 0 : 1;
-    return passes > MOST_PASSES ? takeRetry() : answered.poll();
+    if (passes > MOST_PASSES) {
+      return takeRetry();
+    }
+    return !hasRoomForRun() ? null : logged.isEmpty() ? fresh.poll() : logged.poll();
   }
 
-  /** Removes the next pending outcome that is due, if any. */
   public @Nullable OpenEffect takeRetry() {
     passes = 0;
     return retries.poll();
+  }
+
+  /** Removes an effect whose answer is logged from whichever queue holds it, if one does. */
+  public void withdraw(OpenEffect effect) {
+    (effect.retriesHandler() ? retries : logged).remove(effect);
+  }
+
+  /** The effect that has waited longest for its handler's first run, if any. */
+  public @Nullable OpenEffect oldest() {
+    return (logged.isEmpty() ? fresh : logged).peek();
+  }
+
+  /**
+   * Logs the chosen answers, for as long as there is room. An effect with no handler needs only to
+   * be closed, and goes to {@code close} instead.
+   */
+  public void logAnswers(
+      Predicate<OpenEffect> chosen, BooleanSupplier hasRoom, Consumer<OpenEffect> close) {
+    for (Iterator<OpenEffect> all = fetching.iterator();
+        all.hasNext() && hasRoom.getAsBoolean(); ) {
+      OpenEffect effect = all.next();
+      if (chosen.test(effect)) {
+        all.remove();
+        logAnswer(effect);
+      }
+    }
+    ArrayDeque<OpenEffect> passed = new ArrayDeque<>();
+    while (!fresh.isEmpty() && hasRoom.getAsBoolean()) {
+      OpenEffect effect = fresh.remove();
+      if (!chosen.test(effect)) {
+        passed.push(effect);
+      } else if (effect.hasHandler) {
+        logAnswer(effect);
+        logged.add(effect);
+      } else {
+        close.accept(effect);
+        log.sealIfFull();
+      }
+    }
+    passed.forEach(fresh::push);
+  }
+
+  /** Logs the answer of an effect in the handling stage, so that it is never sent again. */
+  public void logAnswer(OpenEffect effect) {
+    count(effect, -1);
+    progress.amend(effect, new EffectProgress.Answered(effect.answer()));
+    table.recount(effect);
+    count(effect, 1);
+    log.sealIfFull();
+  }
+
+  /** Gives up the effects whose answers are logged, so that they can leave memory. */
+  public void shed(Consumer<OpenEffect> setAside) {
+    for (OpenEffect effect; (effect = logged.poll()) != null; ) {
+      count(effect, -1);
+      setAside.accept(effect);
+    }
   }
 
   /**
@@ -155,11 +247,11 @@ public final class Acknowledgements {
    */
   public boolean close(OpenEffect effect) {
     ServiceAnswer answer = effect.answer();
-    countHandling(effect, -1);
+    end(effect);
     effect.close();
     table.counts().closed++;
     if (answer.succeeded() || effect.hasHandler) {
-      if (effect.hasHandler && logsAnswers && !effect.isAnswered()) {
+      if (effect.hasHandler && isArchived && !effect.isAnswered()) {
         log.entry().close(number, effect.sequence, answer);
       } else {
         log.entry().close(number, effect.sequence);
@@ -172,24 +264,32 @@ public final class Acknowledgements {
     return table.remove(effect);
   }
 
-  /** Logs the answer of an effect whose handler has failed, so that it is never sent again. */
+  /** Logs the answer of an effect whose handler has failed. The caller must then set it aside. */
   public void postpone(OpenEffect effect) {
-    countHandling(effect, -1);
     if (!effect.isAnswered()) {
-      progress.amend(effect, new EffectProgress.Answered(effect.answer()));
-      table.recount(effect);
+      logAnswer(effect);
     }
+    end(effect);
+  }
+
+  private void end(OpenEffect effect) {
+    if (!fetching.isEmpty()) {
+      fetching.remove(effect);
+    }
+    count(effect, -1);
   }
 
   /** Counts an effect and its answer in, with 1, or out, with -1. */
-  private void countHandling(OpenEffect effect, int sign) {
-    long answerBytes = effect.answer().body().length;
+  private void count(OpenEffect effect, int sign) {
     if (effect.retriesHandler()) {
-      retryBytes += sign * (answerBytes + effect.bytes());
+      retryBytes += (long) sign * effect.bytes();
     } else {
       handling += sign;
     }
-    table.memory().addAnswer(sign * answerBytes);
+    if (!effect.isAnswered()) { // A logged answer counts as a part of the row.
+      unlogged += sign;
+      table.memory().addAnswer((long) sign * effect.answer().body().length);
+    }
     table.memory().addActive((long) sign * effect.bytes());
   }
 }

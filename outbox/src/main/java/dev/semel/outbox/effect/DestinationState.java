@@ -36,6 +36,7 @@ public final class DestinationState {
   private final AddressState address;
   private DestinationRecord record;
   private long recordOp;
+  private long stuckOp;
 
   /** No call shows a lifted view until this op has committed, so later views are lifted too. */
   private long liftOp;
@@ -134,13 +135,25 @@ public final class DestinationState {
 
   /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
   void updateStuck(long unknown, long pendingOutcomes) {
-    note(record.withStuck(new Stuck(unknown, pendingOutcomes, record.stuck().refusals())));
+    noteStuck(new Stuck(unknown, pendingOutcomes, record.stuck().refusals()));
   }
 
   /** Does the same for the count of kept refusals. */
   public void updateRefusals(long kept) {
     Stuck stuck = record.stuck();
-    note(record.withStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept)));
+    noteStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept));
+  }
+
+  /** The counts may change thousands of times in one entry, which logs only the last. */
+  private void noteStuck(Stuck next) {
+    if (!next.equals(record.stuck())) {
+      record = record.withStuck(next);
+      log.entry();
+      if (stuckOp != log.tipOp()) {
+        stuckOp = log.tipOp();
+        log.addAtSeal(entry -> entry.destination(channel.number(), record));
+      }
+    }
   }
 
   /** Logs how much the receiver's store has shown. Calls do not wait for that either. */

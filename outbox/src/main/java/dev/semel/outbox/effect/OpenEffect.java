@@ -26,8 +26,7 @@ public final class OpenEffect {
     QUEUED,
     /** It is inherited, and the take-over is asking the receiver whether it has taken it. */
     CHECKING,
-    /** The take-over has found its answer, which waits its turn for the handler. */
-    RECOVERED,
+
     /**
      * Its {@link EffectProgress.Marked} progress, or the count of its reservation, is in the log
      * and must commit before the call.
@@ -36,7 +35,7 @@ public final class OpenEffect {
     IN_FLIGHT,
     /** It waits to retry the call, or the handler if it has an answer. It may be spilled. */
     BACKING_OFF,
-    /** It has an answer, which its handler is about to get. */
+    /** It has an answer, which may be logged, and waits for its handler to run. */
     HANDLING,
     /** Its outcome is unknown, and it waits for an operator. It may be spilled. */
     PARKED,
@@ -44,10 +43,10 @@ public final class OpenEffect {
 
     private boolean mayFollow(Stage before) {
       return switch (before) {
-        case NEW -> this != CLOSED && this != IN_FLIGHT && this != RECOVERED;
+        case NEW -> this != CLOSED && this != IN_FLIGHT;
         case QUEUED -> this == MARKING || this == IN_FLIGHT || isSetAside() || this == HANDLING;
-        case CHECKING -> this == QUEUED || this == RECOVERED || this == HANDLING || isSetAside();
-        case RECOVERED -> this == HANDLING;
+        case CHECKING -> this == QUEUED || this == HANDLING || isSetAside();
+
         case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
         case IN_FLIGHT -> this == HANDLING || this == MARKING || isSetAside();
         case BACKING_OFF, PARKED -> this == QUEUED || this == HANDLING || this == CHECKING;
@@ -103,6 +102,7 @@ public final class OpenEffect {
   public final byte[] body;
 
   private EffectRow row;
+  private boolean answered;
   private long op;
   private int bytes;
   private Stage stage = Stage.NEW;
@@ -126,6 +126,7 @@ public final class OpenEffect {
     this.sequence = sequence;
     this.row = row;
     this.op = op;
+    answered = row.progress() instanceof EffectProgress.Answered;
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
     choosesKey = row.intent().hasChosenKey();
@@ -172,11 +173,6 @@ public final class OpenEffect {
 
   public void check() {
     moveTo(Stage.CHECKING);
-  }
-
-  public void recover(ServiceAnswer found) {
-    moveTo(Stage.RECOVERED);
-    answer = found;
   }
 
   public void awaitMark() {
@@ -280,6 +276,7 @@ public final class OpenEffect {
         "a logged answer is never taken back");
     attempts = !isAnswered() && next.progress() instanceof EffectProgress.Answered ? 0 : attempts;
     row = next;
+    answered = next.progress() instanceof EffectProgress.Answered;
     op = nextOp;
   }
 
@@ -423,7 +420,7 @@ public final class OpenEffect {
   }
 
   public boolean isAnswered() {
-    return row.progress() instanceof EffectProgress.Answered;
+    return answered;
   }
 
   public EffectId id() {

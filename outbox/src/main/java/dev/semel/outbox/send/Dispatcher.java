@@ -162,7 +162,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * it keeps its slot till then. The next call's mark is logged later, and must commit first.
    */
   private int used() {
-    return inFlight + marking.size() + (atMostOnce ? acknowledgements.handling() : 0);
+    return inFlight + marking.size() + (atMostOnce ? acknowledgements.unlogged() : 0);
   }
 
   /** Starts no call for a moment, because the group is about to be handed over. */

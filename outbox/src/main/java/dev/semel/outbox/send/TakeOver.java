@@ -12,11 +12,11 @@ import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongToIntFunction;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -55,9 +55,9 @@ public final class TakeOver {
   private final Scheduler scheduler;
   private final LongToIntFunction timesUncertain;
   private final Runnable onInProgress;
+  private final BiConsumer<OpenEffect, ServiceAnswer> onFound;
 
   private final List<Question> questions = new ArrayList<>();
-  private final ArrayDeque<OpenEffect> recovered = new ArrayDeque<>();
 
   /**
    * The effects in progress that wait in the scheduler, where they can be spilled and keep no
@@ -80,7 +80,8 @@ public final class TakeOver {
       MemoryShare memory,
       Scheduler scheduler,
       LongToIntFunction timesUncertain,
-      Runnable onInProgress) {
+      Runnable onInProgress,
+      BiConsumer<OpenEffect, ServiceAnswer> onFound) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
@@ -88,6 +89,7 @@ public final class TakeOver {
     this.scheduler = scheduler;
     this.timesUncertain = timesUncertain;
     this.onInProgress = onInProgress;
+    this.onFound = onFound;
   }
 
   public void add(List<OpenEffect> effects) {
@@ -136,13 +138,9 @@ public final class TakeOver {
     return askedAgain;
   }
 
-  /** The number of other effects that are being checked, or whose outcomes wait to be delivered. */
+  /** The number of other effects that are being checked. */
   public int size() {
-    return unasked + recovered.size();
-  }
-
-  public boolean hasRecovered() {
-    return !recovered.isEmpty();
+    return unasked;
   }
 
   /** Sends the questions that are due. The fence must have been confirmed. */
@@ -173,13 +171,6 @@ public final class TakeOver {
                 result -> onReply(question, result));
       }
     }
-  }
-
-  /** Removes an effect whose answer has been found. There must be one. */
-  public OpenEffect takeRecovered() {
-    OpenEffect effect = recovered.remove();
-    memory.addAnswer(-effect.answer().body().length);
-    return effect;
   }
 
   private void onReply(Question question, Result.OfTaken result) {
@@ -233,9 +224,7 @@ public final class TakeOver {
         scheduler.makeUnknown(effect, ID_TAKEN);
       } else if (answer != null) {
         count(question.again(), -1);
-        effect.recover(answer.bounded());
-        memory.addAnswer(effect.answer().body().length);
-        recovered.add(effect);
+        onFound.accept(effect, answer.bounded());
       } else {
         effect.explain("in progress at the receiver");
         inProgress.add(effect);
