@@ -857,7 +857,7 @@ components:
     Backlog:
       type: object
       description: One group's effects for one destination.
-      required: [name, number, kind, open, inFlight, unknown, refused, inDoubt, oldestOpenSeconds, fencedView, paused, unreachable, undeclared, outdatedReceiver, lastError]
+      required: [name, number, kind, open, inFlight, unknown, refused, inDoubt, oldestOpenSeconds, fencedView, paused, unreachable, rateLimited, undeclared, outdatedReceiver, lastError]
       additionalProperties: false
       properties:
         name: { type: string }
@@ -872,6 +872,7 @@ components:
         fencedView: { type: integer, format: int64, description: "The view that the receiver has confirmed, or -1." }
         paused: { type: boolean }
         unreachable: { type: boolean }
+        rateLimited: { type: boolean }
         alarm: { type: string, description: Why the destination is halted. }
         hold: { type: string, description: Why its calls are held until an operator releases them. }
         breaker: { type: string, description: Why its breaker is open. }

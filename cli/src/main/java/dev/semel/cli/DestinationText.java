@@ -140,6 +140,9 @@ final class DestinationText {
         .filter(Objects::nonNull)
         .findFirst()
         .ifPresent(why -> troubles.add("the breaker is open: " + why));
+    if (!where(reports, DestinationReport::rateLimited).isEmpty()) {
+      troubles.add("rate-limited: its calls get HTTP 429");
+    }
     // All of a node's groups find an address unreachable, but only those that called have an error.
     where(reports, report -> report.unreachable() && !report.undeclared()).stream()
         .map(it -> it.report.lastError())

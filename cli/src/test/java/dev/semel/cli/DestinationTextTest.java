@@ -32,6 +32,7 @@ class DestinationTextTest {
             -1,
             false,
             true,
+            false,
             null,
             null,
             null,

@@ -21,7 +21,6 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
-import dev.semel.primary.port.QuotaGrant;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.DecisionLog;
@@ -229,12 +228,6 @@ public final class Engine {
         operations,
         new KeyRegistry(log, gate, clock, pending),
         turn);
-  }
-
-  /** Heartbeats no longer carry any. */
-  public List<QuotaGrant> exchangeQuotaGrants(
-      int self, Map<Integer, List<QuotaGrant>> peers, long nowNanos) {
-    return List.of();
   }
 
   /**

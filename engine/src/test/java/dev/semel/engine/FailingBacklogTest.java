@@ -19,6 +19,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
 class FailingBacklogTest {
@@ -106,7 +107,7 @@ class FailingBacklogTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 0", "IDEMPOTENCY_KEY, 1000"})
-  void itSlowsAllTheSameIfNoCallSucceeds(DestinationKind kind, long retryAfterMillis) {
+  void aNewPrimarySlowsIfNoCallSucceeds(DestinationKind kind, long retryAfterMillis) {
     start(kind, 503, retryAfterMillis);
     gatherBadOnes("bad");
     group.newView();
@@ -126,12 +127,12 @@ class FailingBacklogTest {
   }
 
   @Test
-  void soDoesANodeThatInheritsThem() {
+  void aNodeThatInheritsThemSoonFindsTheFewThatNoLongerFail() {
     findsTheOneThatNoLongerFailsAfter(group::newView);
   }
 
   @Test
-  void soDoesANodeThatWasFrozen() {
+  void aResumedNodeSoonFindsTheFewThatNoLongerFail() {
     findsTheOneThatNoLongerFailsAfter(() -> group.freeze(Duration.ofMillis(2_500)));
   }
 
@@ -163,7 +164,7 @@ class FailingBacklogTest {
   }
 
   @Test
-  void itAlsoPassesABatchThatHasOnlyBegunToFail() {
+  void aNewEffectsRetryPassesABatchThatHasOnlyBegunToFail() {
     start(DestinationKind.IDEMPOTENCY_KEY, 500, 0);
     emit(400, "bad");
     runWithCheckpoints(15);
@@ -257,6 +258,28 @@ class FailingBacklogTest {
   })
   void goodEffectsAreFoundBetweenTwoRunsOfBadOnes(
       DestinationKind kind, int status, boolean failOver) {
+    gatherGoodOnesBetweenBadOnes(kind, status, failOver);
+    for (int second = 0; second < 90; second++) {
+      for (int i = 0; i < 5; i++) {
+        emitLive("live " + second + " " + i);
+        group.run(Duration.ofMillis(200));
+      }
+      group.checkpoint();
+    }
+
+    assertThat(pay.actions).filteredOn("\"good\""::equals).hasSize(5 * GOOD);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: bad-run-slows-a-quiet-backlog")
+  void goodEffectsBetweenTwoRunsOfBadOnesAreFoundWithNoOtherTraffic() {
+    gatherGoodOnesBetweenBadOnes(DestinationKind.IDEMPOTENCY_KEY, 500, true);
+    runWithCheckpoints(90);
+
+    assertThat(pay.actions).hasSize(5 * GOOD);
+  }
+
+  private void gatherGoodOnesBetweenBadOnes(DestinationKind kind, int status, boolean failOver) {
     group.limits = Limits.DEFAULT.withLittleMemory(64);
     start(kind, status, 0);
     pause(true);
@@ -268,15 +291,6 @@ class FailingBacklogTest {
       group.newView();
     }
     pause(false);
-    for (int second = 0; second < 90; second++) {
-      for (int i = 0; i < 5; i++) {
-        emitLive("live " + second + " " + i);
-        group.run(Duration.ofMillis(200));
-      }
-      group.checkpoint();
-    }
-
-    assertThat(pay.actions).filteredOn("\"good\""::equals).hasSize(5 * GOOD);
   }
 
   private void emitLive(String key) {

@@ -165,6 +165,19 @@ class ThirdPartyTest {
   }
 
   @Test
+  void aServiceThatOnlyAnswers429IsRateLimitedAndNotUnreachable() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    pay.instead = _ -> FakeServices.response(429, "{}");
+    group.order("o");
+    group.runSeconds(5);
+    assertThat(group.report("pay")).matches(it -> it.rateLimited() && !it.unreachable());
+
+    pay.down = true;
+    group.runSeconds(6);
+    assertThat(group.report("pay")).matches(it -> it.unreachable() && !it.rateLimited());
+  }
+
+  @Test
   void retryAfterHoldsOnlyTheEffectsThatGotIt() {
     start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> new Result.Response(429, _ -> null, new byte[0], false, 7000);

@@ -14,7 +14,6 @@ import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.TransferTarget;
 import dev.semel.primary.port.DiskRoom;
-import dev.semel.primary.port.QuotaGrant;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
@@ -129,7 +128,6 @@ class DecoderFuzzTest {
             new NodeLoad(13, 5000, 75),
             List.of(new TransferTarget(7, 2, 900)),
             List.of("payment", "café"),
-            List.of(new QuotaGrant("sms", true, 3, 13)),
             new DiskRoom(0, 70_000, 5_000_000_000L));
 
     fuzz(

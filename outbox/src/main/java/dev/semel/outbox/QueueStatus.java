@@ -167,6 +167,8 @@ public final class QueueStatus {
     DestinationRecord record = destinationState.record();
     DestinationChannel channel = destinationState.channel();
     long open = sequences.open() - progress.pendingOutcomes() - refusals.size();
+    boolean failing = destinationState.isUnreachable();
+    boolean tooMany = destinationState.address().saysTooManyCalls();
     return new DestinationReport(
         record.name(),
         channel.number(),
@@ -179,7 +181,8 @@ public final class QueueStatus {
         sequences.open() == 0 ? 0 : Math.max(0, clock.seconds() - scheduler.oldestSeconds()),
         fence != null && fence.isConfirmed() ? channel.view() : -1,
         record.paused(),
-        undeclared ? open > 0 : destinationState.isUnreachable(),
+        undeclared ? open > 0 : failing && !tooMany,
+        failing && tooMany,
         record.halted() ? record.alarm() : null,
         record.holds().whyHeld(),
         destinationState.address().whyOpen(),

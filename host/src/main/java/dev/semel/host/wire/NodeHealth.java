@@ -4,7 +4,6 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.host.policy.Policy.Health;
 import dev.semel.primary.port.DiskRoom;
-import dev.semel.primary.port.QuotaGrant;
 import java.util.List;
 
 /**
@@ -24,7 +23,6 @@ import java.util.List;
  * @param transferTargets the hand-overs that it is about to make, or has just made
  * @param unreachable the destinations, or single addresses of them, whose probes fail. Those that
  *     fail for a peer and that this node does not declare follow, each with {@link #UNDECLARED}.
- * @param rates one for each destination that has a rate limit
  */
 public record NodeHealth(
     long diskNanos,
@@ -40,7 +38,6 @@ public record NodeHealth(
     NodeLoad load,
     List<TransferTarget> transferTargets,
     List<String> unreachable,
-    List<QuotaGrant> rates,
     DiskRoom disk) {
   public static final String UNDECLARED = " (undeclared)";
 
@@ -57,7 +54,6 @@ public record NodeHealth(
           false,
           0,
           NodeLoad.NONE,
-          List.of(),
           List.of(),
           List.of(),
           DiskRoom.AMPLE);
@@ -89,7 +85,6 @@ public record NodeHealth(
     load.writeTo(out);
     out.list(transferTargets, TransferTarget::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
-    out.list(rates, QuotaGrant::writeTo);
     disk.writeTo(out);
   }
 
@@ -108,7 +103,6 @@ public record NodeHealth(
         NodeLoad.readFrom(in),
         in.list(TransferTarget::readFrom),
         in.list(ByteReader::text),
-        in.list(QuotaGrant::readFrom),
         DiskRoom.readFrom(in));
   }
 }

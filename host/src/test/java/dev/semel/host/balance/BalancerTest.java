@@ -185,6 +185,7 @@ class BalancerTest {
             1,
             false,
             false,
+            false,
             null,
             null,
             null,
@@ -213,7 +214,6 @@ class BalancerTest {
             false,
             2,
             load,
-            List.of(),
             List.of(),
             List.of(),
             DiskRoom.AMPLE);

@@ -94,7 +94,6 @@ class TransferQueueTest {
             NodeLoad.NONE,
             targets,
             List.of(),
-            List.of(),
             DiskRoom.AMPLE);
     ClusterHealth.Node other = new ClusterHealth.Node(new Member(node, node), health);
     return new ClusterHealth(SELF, Map.of(node, other), 64, Room.ENOUGH, null);

@@ -91,7 +91,7 @@ final class Addresses {
   }
 
   private void onEnded(ClientConnection connection, boolean wasServed) {
-    InetSocketAddress address = inUse.get(connection);
+    InetSocketAddress address = listed.size() > 1 ? inUse.get(connection) : null;
     if (address != null) {
       served.merge(address, wasServed, Boolean::logicalOr);
     }

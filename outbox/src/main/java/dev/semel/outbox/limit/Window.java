@@ -69,8 +69,17 @@ final class Window {
   /** By how many calls the failures of exempt calls are ahead of {@link #CALLS_A_FAILURE}. */
   private long excessFailures;
 
+  /** Whether the last trouble showed a limit. */
   private boolean atLimit;
+
+  /**
+   * Whether each answer earns a whole slot, as in TCP, because there has been no trouble lately.
+   */
   private boolean slowStart = true;
+
+  /** How many errors may come before they count as trouble. Every service fails a few calls. */
+  private double strayErrors;
+
   private long answersInRow;
   private long answerNanos;
   private long troubleNanos;
@@ -168,6 +177,7 @@ final class Window {
     answerNanos = nowNanos;
     answeredCallNanos = calledNanos - answeredCallNanos > 0 ? calledNanos : answeredCallNanos;
     answersInRow += count;
+    strayErrors = Math.min(strayErrors + count * GAIN, SAMPLE * GAIN);
     slowStart |= afterOutage || (answersInRow >= SAMPLE && !isRecent(troubleNanos));
     latencyNanos +=
         (meanNanos - latencyNanos) * (afterOutage ? 1 : Math.min(1, count / (double) SAMPLE));
@@ -197,8 +207,7 @@ final class Window {
       excessFailures += CALLS_A_FAILURE;
     }
     if (!excused) {
-      atLimit = call.showsLimit();
-      onTrouble();
+      weighFailure(call);
     }
     if (excessFailures >= FIRST_SIZE) {
       excessFailures = 0;
@@ -259,6 +268,15 @@ final class Window {
     }
     boolean suspect = retry && (suspicion >= SUSPECT || call.attempts() > SUSPECT);
     return suspect && !call.showsOutage() && !limitsNew && size + resting <= SIZE_FOR_SUSPECTS;
+  }
+
+  private void weighFailure(FailedCall call) {
+    if (strayErrors >= 1 && !call.showsLimit()) {
+      strayErrors--;
+    } else {
+      atLimit = call.showsLimit();
+      onTrouble();
+    }
   }
 
   private void onTrouble() {

@@ -15,8 +15,6 @@ public final class Counters {
     EFFECT_EMITTED,
     EFFECT_CLOSED,
     CALL_SENT,
-    /** A call was for an effect of a backlog, and so could have waited. */
-    BACKLOG_CALL,
     CALL_FAILED,
     /** A receiver answered a call as a duplicate. */
     CALL_DUPLICATE,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param fencedView the view that the receiver has confirmed to this primary, or -1
  * @param inDoubt inherited effects that are still open
  * @param unreachable whether calls have only failed for a while; another node may do better
+ * @param rateLimited set in place of {@code unreachable} if the last failure was a 429
  * @param alarm why the destination is halted, if it is
  * @param hold why else its calls are held, if they are
  * @param breaker why the node's breaker for the destination is open, if it is
@@ -32,6 +33,7 @@ public record DestinationReport(
     long fencedView,
     boolean paused,
     boolean unreachable,
+    boolean rateLimited,
     @Nullable String alarm,
     @Nullable String hold,
     @Nullable String breaker,

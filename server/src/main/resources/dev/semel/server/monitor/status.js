@@ -3,7 +3,7 @@
 
 /**
  * @typedef {{name: string, kind: string, open: number, inFlight: number, unknown: number,
- *   refused: number, oldestOpenSeconds: number, paused: boolean, unreachable: boolean,
+ *   refused: number, oldestOpenSeconds: number, paused: boolean, unreachable: boolean, rateLimited: boolean,
  *   alarm?: string, hold?: string, breaker?: string, undeclared: boolean, outdatedReceiver: boolean,
  *   lastError: string}} Destination
  * @typedef {{group: number, primary?: number, view?: number, members: number[], sound: number[],
@@ -122,6 +122,7 @@ function hindrance(reports) {
     reports.some((report) => report.undeclared) && "this node declares no destination of this name and kind",
     breaker && `the breaker is open: ${breaker}`,
     reports.some((report) => report.unreachable && !report.undeclared) && "unreachable",
+    reports.some((report) => report.rateLimited) && "rate-limited",
     reports.some((report) => report.outdatedReceiver) && "its receiver lacks leases or acts on uncounted reservations",
     failing && `last error: ${failing.lastError}`,
   ];

@@ -11,12 +11,20 @@ final class RateLimited implements Scenario {
   /** The calls a second that the service got, and those that it let through. */
   private record Rates(double received, double allowed) {}
 
+  private final int throttleMillis;
+
+  /** Each 429 takes {@code throttleMillis}. */
+  RateLimited(int throttleMillis) {
+    this.throttleMillis = throttleMillis;
+  }
+
   @Override
   public void play(ScenarioContext context) throws Exception {
     int limit = Math.max(1, (int) (measure(context, context.sized(5, 1)).received() / 2));
     long turnedAway = context.services.counters(SERVICE).turnedAway();
 
     context.trial.mark("the payment service allows " + limit + " calls a second");
+    context.services.set(SERVICE, "throttleMillis", throttleMillis);
     context.services.set(SERVICE, "callsPerSecond", limit);
     Rates limited = measure(context, context.sized(60, 2));
     context.await(

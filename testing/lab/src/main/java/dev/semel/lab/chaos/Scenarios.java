@@ -20,7 +20,8 @@ public final class Scenarios {
     ALL.put("in-doubt", InDoubt::new);
     ALL.put("slow-disk", SlowDisk::new);
     ALL.put("outage", Outage::new);
-    ALL.put("rate-limited", RateLimited::new);
+    ALL.put("rate-limited", () -> new RateLimited(0));
+    ALL.put("slow-429s", () -> new RateLimited(1000));
     ALL.put("slow-providers", SlowProviders::new);
     ALL.put("long-outage", LongOutage::new);
     ALL.put("cold-drain", ColdDrain::new);

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param refusalRate orders whose card is declined, stock sold out, or courier or ticket refused
  * @param stuckRate effects that get 503 on every attempt
  * @param callsPerSecond effect calls beyond this rate get 429; 0 for no limit
+ * @param throttleMillis how long a 429 takes
  * @param holdReplies whether effects are accepted with their replies kept back until this is unset
  */
 public record Conditions(
@@ -27,6 +28,7 @@ public record Conditions(
     double stuckRate,
     Outage outage,
     int callsPerSecond,
+    int throttleMillis,
     boolean holdReplies) {
 
   /** The ways in which a service can be out of order. */
@@ -57,18 +59,21 @@ public record Conditions(
     if (callsPerSecond < 0) {
       throw new IllegalArgumentException("callsPerSecond must not be negative");
     }
+    if (throttleMillis < 0 || throttleMillis > MAX_DELAY_MILLIS) {
+      throw new IllegalArgumentException("throttleMillis is from 0 to " + MAX_DELAY_MILLIS);
+    }
     if (outage == null) {
       throw new IllegalArgumentException("needs an outage");
     }
   }
 
   static Conditions reference(double medianMillis, double p99Millis) {
-    return new Conditions(medianMillis, p99Millis, 0.001, 0.0002, 0, 0, Outage.NONE, 0, false);
+    return new Conditions(medianMillis, p99Millis, 0.001, 0.0002, 0, 0, Outage.NONE, 0, 0, false);
   }
 
   /** No delay and no faults. Cards are still declined. */
   public Conditions instant() {
-    return new Conditions(0, 0, 0, 0, refusalRate, 0, Outage.NONE, 0, false);
+    return new Conditions(0, 0, 0, 0, refusalRate, 0, Outage.NONE, 0, 0, false);
   }
 
   /** These conditions, with the fields of a JSON object put in place of their own. */

@@ -17,6 +17,7 @@ import io.netty.channel.EventLoop;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,12 @@ final class ServiceHandler implements HttpHandler {
         ledger.add(
             requested.line(
                 WallClock.micros(), 0, effect.group(), effect.view(), Answer.UNAVAILABLE));
-        journal.whenDurable(() -> responder.respond(fault));
+        int millis = fault.status() == THROTTLED.status() ? now.throttleMillis() : 0;
+        journal.whenDurable(
+            () ->
+                responder
+                    .loop()
+                    .schedule(() -> responder.respond(fault), millis, TimeUnit.MILLISECONDS));
       }
       return;
     }
