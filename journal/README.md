@@ -90,7 +90,9 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One lean HTTP layer](http.md). *Its HTTP/2 reader was replaced* by [one array](reading-http2.md).
 - [Stuck effects, one rate and bytes](stuck-effects-and-limits.md)
 - [Effects that became unknown for no reason](needless-unknowns.md). *Its probe of every service was replaced* by [one judge](one-judge.md).
-- [One judge of a destination](one-judge.md)
+- [One window in place of the controllers of rates](one-window.md)
+- [Sharing a declared rate in a cluster of any size](sharing-a-rate.md)
+- [One judge of a destination](one-judge.md). *Its states and rate were replaced* by one window.
 - [Calls from prepared headers](prepared-calls.md)
 - [Calls as slots](calls-as-slots.md). *Replaced* by [two objects](a-call-as-two-objects.md).
 - [A call as two objects](a-call-as-two-objects.md)

@@ -1,6 +1,6 @@
 # A backlog keeps a small receiver flooded
 
-Open.
+Fixed by [one window](one-window.md).
 
 **Found by** a model, testing from outside.
 
@@ -15,4 +15,6 @@ since any excess fills the queue in the end. And good effects between bad ones w
 
 What is left is a limit on calls in flight that follows their latency. It must tell a queue from a service that is always slow, let new effects pass calls that hang, and be shared by a node's groups. It was not tried.
 
-**Test.** `DrainTest.aBacklogDrainsIntoASmallReceiverThatQueuesItsCalls`, which is expected to fail. It passes with a `concurrency` of 16.
+**Fix.** A backlog starts with 64 calls in flight, and the window narrows once latency has risen a quarter of the way to the timeout.
+
+**Test.** `DrainTest.aBacklogDrainsIntoASmallReceiverThatQueuesItsCalls`.

@@ -1,6 +1,6 @@
 # A first retry waits behind a batch that has begun to fail
 
-Open.
+Fixed by [one window](one-window.md).
 
 **Found by** a model, testing from outside.
 
@@ -12,4 +12,6 @@ at which its effects take many minutes to fail four times each. Until then the n
 
 **Not tried,** since no time was left to test a change to the order of calls in an outage: letting a retry go first if its effect was emitted after the slow-down began.
 
-**Test.** `FailingBacklogTest.itAlsoPassesABatchThatHasOnlyBegunToFail`, which is expected to fail.
+**Fix.** The newest 32 effects among the early retries have turns of their own, the newest first.
+
+**Test.** `FailingBacklogTest.aNewEffectsRetryPassesABatchThatHasOnlyBegunToFail`.

@@ -1,6 +1,6 @@
 # Inherited effects that always fail pass for an outage
 
-Open.
+Fixed by [one window](one-window.md).
 
 **Found by** a model, reading the code.
 
@@ -14,4 +14,6 @@ Their first retries [pass effects that have failed four times](bug-first-retry-w
 **Tried and failed.** Without that rule a restart in an outage [sent up to 25 times the promised rate](bug-restart-in-an-outage-ends-the-slow-down.md). What is left is to log that an effect failed while others
 succeeded. That changes a format, and would not see an outage that began later, so it was not tried.
 
-**Test.** `FailingBacklogTest.soDoesANodeThatInheritsThem` and `soDoesANodeThatWasFrozen`, which are expected to fail.
+**Fix.** The reply tells the cases apart. An effect that keeps failing costs no slot if the service itself answers, with a status below 502. The price: a service that answers only 500 or 429 gets up to 128 such retries a second from a new primary, until other effects fail too.
+
+**Test.** `FailingBacklogTest.aNodeThatInheritsThemSoonFindsTheFewThatNoLongerFail` and `aResumedNodeSoonFindsTheFewThatNoLongerFail`.

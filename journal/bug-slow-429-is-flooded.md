@@ -1,6 +1,6 @@
 # A service whose 429s are slow is flooded
 
-Open.
+Fixed by [one window](one-window.md).
 
 **Found by** a model, testing from outside.
 
@@ -19,4 +19,6 @@ Counting failed retries while some retry has succeeded in the last 5 s held a bu
 Doing so only after 2 s without a first attempt passed those tests, but real processes still sent 3.9 times the limit, and steady traffic gained nothing.
 Retries of which one in ten succeeds look the same at a limit as among bad effects, until the rate is changed to see which it is.
 
-**Test.** `FailingBacklogTest.slowRepliesDoNotHideALimit`, which is expected to fail.
+**Fix.** Only replies widen the window, and every failure narrows it, so it cannot run ahead of a slow service.
+
+**Test.** `FailingBacklogTest.slowRepliesDoNotHideALimit`, `WindowTest`, and the scenario `slow-429s`.
