@@ -6,13 +6,17 @@ import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.entry.Applier;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.page.EffectPage;
+import dev.semel.format.page.PageCursor;
 import dev.semel.format.page.RecentEffects;
 import dev.semel.primary.port.Limits;
 import dev.semel.rows.Row;
 import dev.semel.vsr.log.Entry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +24,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A close takes three bytes of log, whatever else the closed effect's page holds. */
 class PageRewriteTest {
@@ -62,6 +68,51 @@ class PageRewriteTest {
     assertThat(openSequences()).hasSize(ORDERS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anAnswerReachesItsRowWhereverACheckpointFalls(int cut) {
+    ServiceAnswer answer = new ServiceAnswer(false, 402, new byte[] {7}, true);
+    EffectRow row = effect(10);
+    group.checkpoint();
+    List<Entry> log =
+        entries(
+            List.of(
+                writer -> writer.emit(PAY, row),
+                writer -> {
+                  writer.emit(PAY, row);
+                  writer.close(PAY, 2);
+                },
+                writer -> writer.answer(PAY, 1, answer, 300)));
+    Applier nextPrimary = new Applier(rows);
+
+    for (List<Entry> part : List.of(log.subList(0, cut), log.subList(cut, 3))) {
+      nextPrimary.add(part, _ -> true);
+      rows.apply(part);
+    }
+
+    assertThat(
+            List.of(
+                new PageCursor(rows, PAY).find(1),
+                nextPrimary.metadata().destinations().getFirst().stillOpen().getFirst().row()))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsOnly(row.with(new EffectProgress.Answered(answer)));
+  }
+
+  @Test
+  void smallAnswersToLargeEffectsAreStoredInSmallWrites() {
+    storeOrders(40_000);
+
+    rows.apply(
+        small,
+        entries(
+            LongStream.rangeClosed(1, ORDERS)
+                .<Consumer<EntryWriter>>mapToObj(
+                    order -> writer -> writer.answer(PAY, 3 * order - 1, FakeServices.OK, 40_000))
+                .toList()));
+
+    assertThat(rows.largestWriteBytes).isLessThan(MEMORY_BYTES / 16);
+  }
+
   /** Stores a small effect, a document and another small effect for each order. */
   private void storeOrders(int documentBytes) {
     group.checkpoint();
@@ -95,10 +146,24 @@ class PageRewriteTest {
   }
 
   private Entry entry(Consumer<EntryWriter> decide) {
+    return entries(List.of(decide)).getFirst();
+  }
+
+  private List<Entry> entries(List<Consumer<EntryWriter>> decisions) {
     GroupMetadata metadata = GroupMetadata.read(rows);
     EntryWriter writer = new EntryWriter(metadata, metadata.rowHash());
-    decide.accept(writer);
-    return new Entry(metadata.op() + 1, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
+    List<Entry> entries = new ArrayList<>();
+    for (Consumer<EntryWriter> decide : decisions) {
+      decide.accept(writer);
+      entries.add(
+          new Entry(
+              metadata.op() + 1 + entries.size(),
+              1,
+              1,
+              Entry.Kind.DECISIONS,
+              writer.seal(0, 0, 0)));
+    }
+    return entries;
   }
 
   private List<String> contents() {

@@ -6,7 +6,9 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.legacy.OldRows;
 import dev.semel.format.page.EffectPage;
@@ -32,6 +34,7 @@ public final class AppliedDestination {
   // These stand in place of a packed row's number.
   private static final int CLOSED = -1;
   private static final int UNPACKED = -2;
+  private static final int STORED = -3;
 
   /** The packed row with this number is the latest of an effect that is still open. */
   record Wanted(int number, AppliedDestination destination, long sequence) {}
@@ -53,6 +56,9 @@ public final class AppliedDestination {
   private final Long2IntMap amended = new Long2IntOpenHashMap();
 
   private final Long2ObjectMap<EffectRow> unpacked = new Long2ObjectOpenHashMap<>();
+
+  /** The answers that have yet to be put into rows that are packed or stored. */
+  private final Long2ObjectMap<ServiceAnswer> answers = new Long2ObjectOpenHashMap<>();
 
   /** No row is packed below this index of {@link #emitted}. */
   private int firstPacked;
@@ -93,7 +99,18 @@ public final class AppliedDestination {
   /** What a stored page's row has become by the end of the entries, or null if it was closed. */
   public @Nullable EffectRow update(EffectPage page, int index) {
     long sequence = page.sequences()[index];
-    return amended.containsKey(sequence) ? unpacked.get(sequence) : page.row(index);
+    return amended.getOrDefault(sequence, STORED) == STORED
+        ? with(page.row(index), answers.get(sequence))
+        : unpacked.get(sequence);
+  }
+
+  private static EffectRow with(EffectRow row, @Nullable ServiceAnswer answer) {
+    return answer == null ? row : row.with(new EffectProgress.Answered(answer));
+  }
+
+  /** Whether the packed row of an effect that the entries emitted lacks its answer. */
+  boolean hasAnswersBesideTails() {
+    return answers.keySet().longStream().anyMatch(sequence -> sequence > storedThrough);
   }
 
   /** The effects that the applied entries emitted and did not close. */
@@ -150,6 +167,19 @@ public final class AppliedDestination {
     }
   }
 
+  void answer(long sequence, ServiceAnswer answer) {
+    int number =
+        sequence > storedThrough && sequence <= sequences.issued()
+            ? emitted.getInt(indexOf(sequence))
+            : amended.getOrDefault(sequence, STORED);
+    if (number == UNPACKED) {
+      unpacked.put(sequence, with(unpacked.get(sequence), answer));
+    } else {
+      replace(sequence, number);
+      answers.put(sequence, answer);
+    }
+  }
+
   void close(long sequence) {
     replace(sequence, CLOSED);
     sequences.close(sequence);
@@ -176,7 +206,7 @@ public final class AppliedDestination {
   }
 
   void onUnpacked(long sequence, EffectRow row) {
-    unpacked.put(sequence, row);
+    unpacked.put(sequence, with(row, answers.remove(sequence)));
   }
 
   /** The stored effects that the entries have amended or closed, in order. */
@@ -219,6 +249,8 @@ public final class AppliedDestination {
       throw notOpen(sequence);
     } else if (before == UNPACKED) {
       unpacked.remove(sequence);
+    } else if (!answers.isEmpty()) {
+      answers.remove(sequence);
     }
   }
 

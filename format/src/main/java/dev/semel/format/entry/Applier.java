@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Applier {
   private static final Step[] STEPS = Step.values();
   private static final int ROWS_PER_SCAN = 1024;
+  private static final int ANSWER_OVERHEAD_BYTES = 96;
 
   private final Rows rows;
   private final GroupMetadata metadata;
@@ -53,6 +54,9 @@ public final class Applier {
   private final List<Block> blocks = new ArrayList<>();
   private final InheritedRows inherited = new InheritedRows(permanent, blocks);
   private long effectBytes;
+
+  /** The rows that have been given answers. Only a checkpoint has to unpack them. */
+  private long answeredBytes;
 
   /** Writes the entries of release 1.0.0 again. They all precede those of later releases. */
   private @Nullable EntryWriter translator;
@@ -91,7 +95,7 @@ public final class Applier {
    * bounded, and always fits; if it gets null, its pages need {@link #splitPages}.
    */
   public @Nullable GroupChanges checkpoint(List<Entry> entries, long mostBytes) {
-    LongPredicate fits = bytes -> bytes <= mostBytes || entries.size() == 1;
+    LongPredicate fits = bytes -> bytes + answeredBytes <= mostBytes || entries.size() == 1;
     PackedEffects effects = new PackedEffects();
     if (!follow(entries, effects, fits)) {
       return null;
@@ -188,6 +192,9 @@ public final class Applier {
   }
 
   private byte @Nullable [] recentEffects(PackedEffects effects) {
+    if (metadata.destinations.stream().anyMatch(AppliedDestination::hasAnswersBesideTails)) {
+      return null;
+    }
     List<long[]> open = new ArrayList<>();
     IntList numbers = new IntArrayList();
     metadata.destinations.forEach(destination -> open.add(destination.openSequences(numbers)));
@@ -344,7 +351,8 @@ public final class Applier {
           noteRow(number, sequence, false, effects, row);
         }
         case CLOSE -> close(number, sequence(number, in), null);
-        case CLOSE_WITH_ANSWER -> close(number, sequence(number, in), answer(in));
+        case CLOSE_WITH_ANSWER -> close(number, sequence(number, in), answerIfDescribed(in));
+        case ANSWER -> answer(number, sequence(number, in), in.varint(), readAnswer(in));
         case UNCERTAIN -> destination(number).sequences().markUncertainAbove(in.varint());
         case DESTINATION ->
             declare(
@@ -370,18 +378,33 @@ public final class Applier {
 
   private void close(int number, long sequence, @Nullable ServiceAnswer answer) {
     destination(number).close(sequence);
+    noteEnd(number, sequence, answer);
+  }
+
+  private void answer(int number, long sequence, long rowBytes, ServiceAnswer answer) {
+    destination(number).answer(sequence, answer);
+    effectBytes += ANSWER_OVERHEAD_BYTES + answer.body().length;
+    answeredBytes += rowBytes;
+    noteEnd(number, sequence, answer);
+  }
+
+  private void noteEnd(int number, long sequence, @Nullable ServiceAnswer answer) {
     if (described != null) {
       described.add(() -> new EffectStep(number, sequence, false, null, answer));
     }
   }
 
-  /** Passes over a logged answer, unless the entry is being described. */
-  private @Nullable ServiceAnswer answer(ByteReader in) {
-    int head = in.varint32();
-    if (described == null) {
-      in.skip(in.varint32());
-      return null;
+  private @Nullable ServiceAnswer answerIfDescribed(ByteReader in) {
+    if (described != null) {
+      return readAnswer(in);
     }
+    in.varint32();
+    in.skip(in.varint32());
+    return null;
+  }
+
+  private static ServiceAnswer readAnswer(ByteReader in) {
+    int head = in.varint32();
     return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0);
   }
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one step of an entry did to one effect.
  *
- * @param row the effect's new row; null if the step closed it
- * @param answer the answer that its handler was given, if the step closed it and logged that
+ * @param row the effect's new row; null if the step closed it, or only logged its answer
+ * @param answer its handler's answer, if the step logged that without a row
  */
 public record EffectStep(
     int destination,

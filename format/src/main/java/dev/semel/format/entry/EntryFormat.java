@@ -48,6 +48,8 @@ final class EntryFormat {
     UNCERTAIN,
     /** As {@link #PUT}, of a row that is absent. */
     INSERT,
+    /** Gives an effect its answer, and leaves the rest of its row as it is. */
+    ANSWER,
   }
 
   private EntryFormat() {}

@@ -53,6 +53,7 @@ public final class EntryWriter implements Version1.Target {
   private EntryTime time;
   private long loggedCommandId;
   private long lastCommandId;
+  private int answeredBytes;
   private byte[] lastPermanentKey = NO_KEY;
 
   /** For the entries after the open one. */
@@ -123,6 +124,20 @@ public final class EntryWriter implements Version1.Target {
   /** Also logs the answer, so that a restore to an earlier time can run the handler again. */
   public void close(int destination, long sequence, ServiceAnswer answer) {
     begin(Step.CLOSE_WITH_ANSWER, destination).varint(distanceTo(destination, sequence));
+    write(answer);
+  }
+
+  /**
+   * Logs the answer of an effect whose handler has yet to run. A checkpoint rewrites the effect's
+   * whole row, so the entry counts as that much larger.
+   */
+  public void answer(int destination, long sequence, ServiceAnswer answer, int rowBytes) {
+    begin(Step.ANSWER, destination).varint(distanceTo(destination, sequence)).varint(rowBytes);
+    write(answer);
+    answeredBytes += rowBytes;
+  }
+
+  private void write(ServiceAnswer answer) {
     steps.varint(
         answer.status() << 2 | (answer.truncated() ? 2 : 0) | (answer.succeeded() ? 1 : 0));
     steps.bytes(answer.body());
@@ -189,7 +204,7 @@ public final class EntryWriter implements Version1.Target {
 
   /** The size of the entry before compression. */
   public int size() {
-    return steps.size() + blocks.plainBytes();
+    return steps.size() + blocks.plainBytes() + answeredBytes;
   }
 
   /** Returns the entry's body, and starts the next. */
@@ -215,6 +230,7 @@ public final class EntryWriter implements Version1.Target {
     }
     blocks.seal(body, nextCompressor);
     steps.truncate(0);
+    answeredBytes = 0;
     lastPermanentKey = NO_KEY;
     return body.toArray();
   }

@@ -1,7 +1,6 @@
 package dev.semel.outbox.close;
 
 import dev.semel.format.destination.Sequences;
-import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -34,7 +33,7 @@ public final class Acknowledgements {
   /** With more answers than this waiting, new requests' reads from the disk queue behind theirs. */
   private static final int FEW_HANDLING = 256;
 
-  /** A handler that has failed before is passed over at most this many times in a row. */
+  /** While retries fail, they are passed over this many times in a row. */
   private static final int MOST_PASSES = 64;
 
   private final DecisionLog log;
@@ -63,6 +62,7 @@ public final class Acknowledgements {
   private final ArrayDeque<OpenEffect> retries = new ArrayDeque<>();
 
   private int passes;
+  private boolean lastRetryFailed;
 
   // How many effects await the end of their handlers' first runs, and how many of their answers
   // are only in memory.
@@ -173,7 +173,7 @@ public final class Acknowledgements {
   /** Removes the oldest effect whose handler has not run, if any, or now and then a retry. */
   public @Nullable OpenEffect take() {
     passes += retries.isEmpty() ? 0 : 1;
-    if (passes > MOST_PASSES) {
+    if (passes > (lastRetryFailed ? MOST_PASSES : 1)) {
       return takeRetry();
     }
     return !hasRoomForRun() ? null : logged.isEmpty() ? fresh.poll() : logged.poll();
@@ -206,6 +206,7 @@ public final class Acknowledgements {
       if (chosen.test(effect)) {
         all.remove();
         logAnswer(effect);
+        table.counts().answersLogged++;
       }
     }
     ArrayDeque<OpenEffect> passed = new ArrayDeque<>();
@@ -215,6 +216,7 @@ public final class Acknowledgements {
         passed.push(effect);
       } else if (effect.hasHandler) {
         logAnswer(effect);
+        table.counts().answersLogged++;
         logged.add(effect);
       } else {
         close.accept(effect);
@@ -227,7 +229,7 @@ public final class Acknowledgements {
   /** Logs the answer of an effect in the handling stage, so that it is never sent again. */
   public void logAnswer(OpenEffect effect) {
     count(effect, -1);
-    progress.amend(effect, new EffectProgress.Answered(effect.answer()));
+    progress.answer(effect, effect.answer());
     table.recount(effect);
     count(effect, 1);
     log.sealIfFull();
@@ -247,6 +249,7 @@ public final class Acknowledgements {
    */
   public boolean close(OpenEffect effect) {
     ServiceAnswer answer = effect.answer();
+    lastRetryFailed &= !effect.retriesHandler();
     end(effect);
     effect.close();
     table.counts().closed++;
@@ -269,6 +272,7 @@ public final class Acknowledgements {
     if (!effect.isAnswered()) {
       logAnswer(effect);
     }
+    lastRetryFailed = true;
     end(effect);
   }
 

@@ -11,12 +11,15 @@ public final class EffectCounts {
   public int emitted;
   public int sent;
   public int closed;
+  public int answersLogged;
 
   public void moveTo(Counters counters) {
-    if ((emitted | sent | closed) != 0) {
+    if ((emitted | sent | closed | answersLogged) != 0) {
       counters.add(Event.EFFECT_EMITTED, emitted);
       counters.add(Event.CALL_SENT, sent);
       counters.add(Event.EFFECT_CLOSED, closed);
+      counters.add(Event.ANSWER_LOGGED, answersLogged);
+      answersLogged = 0;
       emitted = 0;
       sent = 0;
       closed = 0;

@@ -2,6 +2,7 @@ package dev.semel.outbox.effect;
 
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,16 @@ public final class ProgressLog {
   public void amend(OpenEffect effect, EffectRow row) {
     log.sealIfFull();
     amendWithinDecision(effect, row);
+  }
+
+  /** Logs an effect's answer. That takes a tenth of the bytes that its row would. */
+  public void answer(OpenEffect effect, ServiceAnswer answer) {
+    EffectRow row = effect.row().with(new EffectProgress.Answered(answer));
+    count(effect.row(), -1);
+    count(row, 1);
+    log.entry()
+        .answer(effect.destination(), effect.sequence, answer, (int) effect.row().heapBytes());
+    effect.amend(row, log.tipOp());
   }
 
   /** Never ends the open entry, so the change commits with what has just been decided. */

@@ -209,6 +209,7 @@ public final class Simulation {
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     }
+    count(Rare.ANSWER_LOGGED_BEFORE_ITS_HANDLER, Counters.Event.ANSWER_LOGGED);
     count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
     count(Rare.EFFECT_RECOVERED_FROM_RECEIVER, Counters.Event.EFFECT_RECOVERED);
   }

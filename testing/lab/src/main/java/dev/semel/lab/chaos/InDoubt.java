@@ -23,7 +23,9 @@ import java.util.concurrent.TimeoutException;
  */
 final class InDoubt implements Scenario {
   private static final int GROUP = 0;
-  private static final int LIMIT_MILLIS = 3000;
+  private static final int CLOSED_MILLIS = 2000;
+  private static final int UNSENT_MILLIS = 6000;
+  private static final int FOLLOW_ON_MILLIS = 10_000;
   private static final int ATTEMPTS = 5;
   private static final List<Service> FIRST_CALLED = List.of(Service.PAYMENT, Service.STOCK);
 
@@ -116,13 +118,32 @@ final class InDoubt implements Scenario {
     ScenarioContext.until(
         "the services see them closed", () -> haveClosed(context, held.toClose()));
     context.claims.timed(
-        "they close quickly", ScenarioContext.millisSince(killedNanos), LIMIT_MILLIS, "ms");
+        "they close quickly", ScenarioContext.millisSince(killedNanos), CLOSED_MILLIS, "ms");
     awaitClosed(context, "they all close");
     context.claims.timed(
         "so do those never sent, which wait for their service",
         ScenarioContext.millisSince(killedNanos),
-        2 * LIMIT_MILLIS,
+        UNSENT_MILLIS,
         "ms");
+    context.await("their follow-ons are sent", this::haveFollowOnsLeft);
+    context.claims.timed(
+        "their follow-ons are sent",
+        ScenarioContext.millisSince(killedNanos),
+        FOLLOW_ON_MILLIS,
+        "ms");
+  }
+
+  /** Whether every handler has run, and no more calls wait than a tenth of a second brings. */
+  private boolean haveFollowOnsLeft(ClusterStatus clusterStatus) {
+    long pending =
+        clusterStatus.answers().values().stream()
+            .flatMap(node -> node.groups().stream())
+            .mapToLong(group -> group.report() == null ? 0 : group.report().pendingOutcomes())
+            .sum();
+    return clusterStatus.serving()
+        && pending == 0
+        && Primaries.sum(clusterStatus, _ -> true, it -> it.open() - it.inFlight())
+            < usualRate() * 6 / 10;
   }
 
   private static boolean haveClosed(ScenarioContext context, Map<Service, Long> toClose)
