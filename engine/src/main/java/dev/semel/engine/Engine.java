@@ -199,7 +199,18 @@ public final class Engine {
             rows, ports, limits, counters, memory, log, clock, turn, applier.records());
     DueIndex dueIndex = new DueIndex(rows, ports, limits, memory, log, applier);
     Outbox outbox =
-        new Outbox(group, primaryLog, rows, ports, limits, counters, memory, log, clock, pending);
+        new Outbox(
+            group,
+            primaryLog,
+            rows,
+            ports,
+            limits,
+            counters,
+            memory,
+            log,
+            clock,
+            dueIndex,
+            pending);
     Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
     HandlerRunner runner =
         new HandlerRunner(

@@ -196,12 +196,13 @@ class FailingBacklogTest {
   }
 
   @Test
-  void largeOnesThatKeptFailingPassThroughANewPrimarysMemory() {
+  void largeEffectsThatKeptFailingDoNotFillANewPrimarysMemory() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, 2 << 20, 0);
     start(DestinationKind.FENCED, 503, 0);
     gatherBadOnes("bad" + "x".repeat(10_000));
-    failOverWithGoodOnesBehind();
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(BAD * 2 / 3);
+    failOverWithGoodOnesBehind();
+    assertThat(group.engine.memoryBytes()).isLessThan(BAD / 3 * 10_000);
     group.runSeconds(5);
 
     assertThat(pay.actions).hasSize(GOOD);

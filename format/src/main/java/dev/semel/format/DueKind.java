@@ -4,6 +4,12 @@ package dev.semel.format;
 public enum DueKind {
   /** Timers, by the wall clock. */
   TIMER(1),
+  /** Pending outcomes that have left memory. This kind and the next two go by the group's clock. */
+  OUTCOME(2),
+  /** Effects that have left memory after their first few failed calls. */
+  EARLY_RETRY(3),
+  /** Effects that have left memory, and keep failing. */
+  LATE_RETRY(4),
   ;
 
   private final int id;

@@ -29,9 +29,11 @@ import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.EffectReader;
-import dev.semel.outbox.schedule.InheritedEffects;
 import dev.semel.outbox.schedule.ReadyQueues;
+import dev.semel.outbox.schedule.RetryQueue;
 import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.schedule.StoredCommands;
+import dev.semel.outbox.schedule.StoredEffects;
 import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
@@ -102,7 +104,9 @@ public final class DestinationQueue {
   private final CallProtocol protocol;
   private final Dispatcher dispatcher;
   private final SendGate gate;
-  private final InheritedEffects inherited;
+  private final EffectReader reader;
+  private final StoredEffects stored;
+  private final StoredCommands storedCommands;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
   private final QueueStatus status;
@@ -160,8 +164,9 @@ public final class DestinationQueue {
     MemoryShare share = new MemoryShare(memory, view.queueCount());
     table = new EffectTable(view.commands(), share);
 
-    EffectReader reader = new EffectReader(view.rows(), number);
-    inherited = new InheritedEffects(reader, applied, primaryLog.lastOp(), clock.lastCommandId());
+    reader = new EffectReader(view.rows(), number, applied, primaryLog.lastOp());
+    stored = new StoredEffects(reader, applied.storedThrough(), clock.lastCommandId());
+    storedCommands = new StoredCommands(reader, stored);
     ready = new ReadyQueues(log);
     progress = new ProgressLog(log, clock, destinationState);
     refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
@@ -180,9 +185,14 @@ public final class DestinationQueue {
             ports,
             limits,
             counters,
+            log,
             destinationState,
             table,
-            inherited,
+            stored,
+            storedCommands,
+            kind ->
+                new RetryQueue(
+                    view.dueIndex().queue(kind, number), stored, log, clock, primaryLog.lastOp()),
             ready,
             progress,
             acknowledgements,
@@ -244,11 +254,11 @@ public final class DestinationQueue {
             destinationState,
             table,
             reader,
-            inherited,
+            stored,
+            storedCommands,
             ready,
             progress,
             refusals,
-            acknowledgements,
             scheduler,
             takeOver);
     EffectReports reports =
@@ -268,10 +278,9 @@ public final class DestinationQueue {
             destinationState,
             table,
             reader,
-            inherited,
+            stored,
             progress,
             refusals,
-            scheduler,
             fence,
             dispatcher,
             reports);
@@ -416,7 +425,9 @@ public final class DestinationQueue {
    * The group time that the expiry watermark must not pass, because a handler may need its rows.
    */
   long watermarkLimitSeconds() {
-    return scheduler.oldestWithHandlerSeconds(sequences.lastWithHandler());
+    return Math.min(
+        table.oldestWithHandlerSeconds(),
+        stored.oldestWithHandlerSeconds(sequences.lastWithHandler()));
   }
 
   /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
@@ -447,7 +458,7 @@ public final class DestinationQueue {
 
   /** The receiver has had to keep all inherited outcomes, so it hears soon that they are logged. */
   private void expediteReport() {
-    if (inherited.isEmpty() && takeOver.size() < STRAGGLERS) {
+    if (!scheduler.hasBacklog() && takeOver.size() < STRAGGLERS) {
       requireNonNull(fence).reports().expedite();
     }
   }
@@ -490,6 +501,7 @@ public final class DestinationQueue {
 
   void onCheckpoint(long op) {
     refusals.onCheckpoint(op);
+    reader.onCheckpoint(op);
     scheduler.onCheckpoint(op);
   }
 
@@ -511,7 +523,7 @@ public final class DestinationQueue {
 
   /** Whether an effect that is only in the store may belong to this command. */
   boolean mayStoreCommand(long commandId, long nowNanos) {
-    return scheduler.mayHoldCommand(commandId, nowNanos);
+    return storedCommands.mayHold(commandId, nowNanos);
   }
 
   void forEachCommandId(LongConsumer action) {
@@ -536,6 +548,7 @@ public final class DestinationQueue {
   /** Starts whatever loads, questions and calls are possible now. */
   private void advance(long nowNanos) {
     logLateAnswers(nowNanos);
+    scheduler.resumeDue(nowNanos);
     loader.load(nowNanos);
     if (undeclared || destinationState.holds().stop(Scope.ALL)) {
       if (fence != null) {
@@ -565,7 +578,8 @@ public final class DestinationQueue {
             || recovering
             || takeOver.size() > 0
             || scheduler.hasBacklog()
-            || scheduler.storedCommands().needsSearch();
+            || scheduler.hasDueOutcomes(nowNanos)
+            || storedCommands.needsSearch();
   }
 
   private boolean maySend(long nowNanos) {

@@ -1,12 +1,14 @@
 package dev.semel.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.base.Invariant;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.entry.AppliedDestination;
-import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
@@ -15,18 +17,23 @@ import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.EffectReader;
+import dev.semel.outbox.schedule.EffectReader.Scanned;
 import dev.semel.outbox.schedule.EffectReader.Selection;
-import dev.semel.outbox.schedule.InheritedEffects;
 import dev.semel.outbox.schedule.ReadyQueues;
+import dev.semel.outbox.schedule.RetryQueue;
+import dev.semel.outbox.schedule.RetryQueue.Retry;
 import dev.semel.outbox.schedule.Scheduler;
-import dev.semel.outbox.schedule.SpilledEffects;
+import dev.semel.outbox.schedule.StoredCommands;
+import dev.semel.outbox.schedule.StoredEffects;
+import dev.semel.outbox.schedule.StoredEffects.Place;
 import dev.semel.outbox.send.TakeOver;
-import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,35 +48,41 @@ final class EffectLoader {
   /** A take-over keeps at most this many windows of inherited effects in memory. */
   private static final int WINDOWS_IN_TAKE_OVER = 8;
 
-  /** Stuck effects are loaded at this pace, so that a great many do not flood their service. */
-  private static final int STUCK_PER_STEP = 1024;
-
-  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /**
+   * While a backlog waits, the survey takes this long over each effect. It is then unlikely to find
+   * an urgent one, and a node that has just taken over has no time to spare.
+   */
+  private static final long SURVEY_NANOS_PER_EFFECT = TimeUnit.MICROSECONDS.toNanos(25);
 
   /** An operator's request for one effect. */
   private record Fetch(long sequence, Runnable then) {}
 
   private final PrimaryPorts ports;
-  private final Limits limits;
+  private final int window;
   private final DecisionLog log;
-
+  private final Sequences sequences;
   private final DestinationState destinationState;
   private final EffectTable table;
+  private final MemoryShare memory;
   private final EffectReader reader;
-  private final InheritedEffects inherited;
+  private final StoredEffects stored;
+  private final StoredCommands storedCommands;
   private final ReadyQueues ready;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
-  private final Acknowledgements acknowledgements;
   private final Scheduler scheduler;
   private final TakeOver takeOver;
   private final InheritedMarks marks;
   private final DestinationKind kind;
+  private final long inheritedThrough;
+
+  private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
+
+  /** The effects of the present read that the receiver must be asked about. */
+  private final List<OpenEffect> toCheck = new ArrayList<>();
 
   private long inheritedOpen;
-  private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
-  private long stepDueNanos;
-  private long outcomesDueNanos;
+  private long surveyDueNanos;
 
   /** The op of the last change to an inherited row as it was loaded. */
   private long amendedOp;
@@ -85,24 +98,26 @@ final class EffectLoader {
       DestinationState destinationState,
       EffectTable table,
       EffectReader reader,
-      InheritedEffects inherited,
+      StoredEffects stored,
+      StoredCommands storedCommands,
       ReadyQueues ready,
       ProgressLog progress,
       KeptRefusals refusals,
-      Acknowledgements acknowledgements,
       Scheduler scheduler,
       TakeOver takeOver) {
     this.ports = view.ports();
-    this.limits = view.limits();
+    this.window = view.limits().window();
     this.log = view.log();
+    this.sequences = sequences;
     this.destinationState = destinationState;
     this.table = table;
+    this.memory = table.memory();
     this.reader = reader;
-    this.inherited = inherited;
+    this.stored = stored;
+    this.storedCommands = storedCommands;
     this.ready = ready;
     this.progress = progress;
     this.refusals = refusals;
-    this.acknowledgements = acknowledgements;
     this.scheduler = scheduler;
     this.takeOver = takeOver;
     this.marks =
@@ -114,9 +129,9 @@ final class EffectLoader {
             progress,
             sequences::timesUncertain);
     this.kind = destinationState.record().kind();
+    this.inheritedThrough = sequences.issued();
     this.inheritedOpen = sequences.open();
-    this.stepDueNanos = ports.nanos();
-    this.outcomesDueNanos = stepDueNanos;
+    this.surveyDueNanos = ports.nanos();
   }
 
   /** How many effects of earlier views are still open, in memory or on disk. */
@@ -130,7 +145,8 @@ final class EffectLoader {
 
   /** Admits the open effects that earlier views emitted after the last checkpoint. */
   void admitUnstored(AppliedDestination applied) {
-    admitInherited(applied.stillOpen());
+    applied.stillOpen().forEach(each -> inherit(add(each, 0)));
+    askAboutInherited();
   }
 
   /** Runs {@code then} once the effect is in memory, if it is open. */
@@ -139,46 +155,32 @@ final class EffectLoader {
     serveFetches();
   }
 
-  /** Starts to read the next page of effects that are due, unless too many wait in memory. */
+  /** Starts the most urgent read that there is room for, if any. */
   void load(long nowNanos) {
-    if (reading) {
-      return;
-    }
-    int window = limits.window();
-    MemoryShare memory = table.memory();
-    int retries = ready.retryCount() + takeOver.askedAgain();
     if (kind != DestinationKind.FENCED
         && destinationState.record().restore().isPending()
-        && inherited.isSurveyed()) {
+        && stored.isSurveyed()) {
       destinationState.endRestore(); // Every effect of the copy has its mark by now.
     }
-    if (scheduler.stuck().anyDue(nowNanos)
-        && nowNanos - stepDueNanos >= 0
-        && retries <= window / 2
-        && memory.hasRoomForRead(retries == 0)) {
-      stepDueNanos = nowNanos + STEP_NANOS;
-      resumeDue(scheduler.stuck(), nowNanos);
-    } else if (scheduler.outcomes().anyDue(nowNanos)
-        && nowNanos - outcomesDueNanos >= 0
-        && acknowledgements.hasRoomForRetry()
-        && memory.hasRoomForCall()) {
-      outcomesDueNanos = nowNanos + STEP_NANOS;
-      resumeDue(scheduler.outcomes(), nowNanos);
-    } else if (scheduler.hasBacklog()
-        && hasRoomForBacklog(window)
-        && (inherited.isEmpty() || hasRoomToAmend())
-        && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
-      loadBacklog(window, nowNanos);
-    } else if (!inherited.isSurveyed() && hasRoomToAmend()) {
-      survey(window);
-    } else if (scheduler.storedCommands().needsSearch()) {
-      read(scheduler.storedCommands().search(), scheduler.storedCommands()::onSearched);
+    // An effect that fails can leave memory again only if its row of the index can be logged.
+    if (reading || scheduler.awaitsIndex() || (memory.isFull() && !log.hasRoomForFreeing())) {
+      return;
     }
-  }
-
-  private void resumeDue(SpilledEffects spilled, long nowNanos) {
-    long[] due = spilled.due(Math.min(STUCK_PER_STEP, 4 * limits.window()), nowNanos);
-    readSpilled(due, stored -> admitStuck(stored, scheduler::resume), () -> {});
+    RetryQueue retries =
+        hasRoomToAmend() ? scheduler.queueToLoad(takeOver.askedAgain() + takeOver.size()) : null;
+    if (retries != null) {
+      loadDue(retries);
+    } else if (stored.hasBacklog() && hasRoomForBacklog(stored.firstOfBacklog())) {
+      long[] next = stored.above(Place.BACKLOG, 0, window);
+      read(get(next), found -> admitBacklog(next[0], found.effects()));
+    } else if (!stored.isSurveyed()
+        && hasRoomToAmend()
+        && (!stored.hasBacklog() || nowNanos - surveyDueNanos >= 0)) {
+      read(
+          stored.survey(window, Math.min(memory.readBytes(), EffectReader.PASS_BYTES)), this::sort);
+    } else if (storedCommands.needsSearch()) {
+      read(storedCommands.search(), storedCommands::onSearched);
+    }
   }
 
   /**
@@ -186,89 +188,107 @@ final class EffectLoader {
    * in no queue that would slow the reads, and cannot be spilled until a checkpoint.
    */
   private boolean hasRoomToAmend() {
-    return scheduler.isCheckpointed(amendedOp)
-        || (!table.memory().isFull() && !log.isAheadOfBackups());
-  }
-
-  /**
-   * Loads the inherited effects that must not wait for the backlog to reach them: those in doubt,
-   * whose keys may run out, and those that wait for a handler or an operator.
-   */
-  private void survey(int limit) {
-    long restoredThrough =
-        kind == DestinationKind.FENCED ? 0 : destinationState.record().restore().through();
-    Selection selection =
-        (sequence, row) ->
-            row.progress() instanceof EffectProgress.Plain && sequence > restoredThrough
-                ? null
-                : row;
-    read(
-        inherited.survey(limit, table.memory().readBytes(), selection),
-        part -> {
-          inherited.onSurveyed(part);
-          admitInherited(part.effects());
-        });
+    return scheduler.isCheckpointed(amendedOp) || (!memory.isFull() && !log.isAheadOfBackups());
   }
 
   /** Effects that a receiver may have taken are closed with no call, so they wait for no others. */
-  private boolean hasRoomForBacklog(int window) {
-    return (kind == DestinationKind.FENCED && !inherited.isEmpty())
-        ? ready.oldCount() + takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window
-        : ready.oldCount() < Scheduler.backlogInMemory(window);
+  private boolean hasRoomForBacklog(long fromSequence) {
+    int waiting = ready.oldCount() + takeOver.size();
+    return memory.hasRoomForRead(waiting == 0)
+        && ((kind == DestinationKind.FENCED && fromSequence <= inheritedThrough)
+            ? waiting < (long) WINDOWS_IN_TAKE_OVER * window
+            : ready.oldCount() < Scheduler.backlogInMemory(window));
   }
 
-  private void loadBacklog(int limit, long nowNanos) {
-    if (inherited.isEmpty()) {
-      readSpilled(scheduler.unsent().due(limit, nowNanos), this::admitUnsent, () -> {});
-      return;
-    }
+  private void loadDue(RetryQueue queue) {
+    SequencedMap<Long, Retry> due = queue.takeStored(Scheduler.backlogInMemory(window));
     read(
-        inherited.next(limit, table.memory().readBytes()),
-        page -> {
-          inherited.remove(page);
-          admitInherited(page.effects());
+        get(due.keySet().stream().mapToLong(Long::longValue).toArray()),
+        found -> {
+          for (StoredEffect each : found.effects()) {
+            Retry retry = requireNonNull(due.remove(each.sequence()));
+            queue.onRead(retry);
+            admit(each, Math.max(1, retry.attempts()), /* isDue= */ true);
+          }
+          for (long closed : found.closed()) {
+            Retry retry = requireNonNull(due.remove(closed));
+            queue.onRead(retry);
+            Invariant.check(
+                stored.remove(closed, retry.commandId(), retry.hasHandler())
+                    == Place.INDEXED_EARLIER,
+                "the store has the row of each spilled effect");
+          }
+          due.values().forEach(queue::putBack);
         });
+  }
+
+  private void admitBacklog(long first, List<StoredEffect> effects) {
+    Invariant.check(
+        !effects.isEmpty() && effects.getFirst().sequence() == first,
+        "the store has the row of each effect of the backlog");
+    effects.forEach(each -> admit(each, 0, /* isDue= */ true));
+  }
+
+  /**
+   * Leaves the surveyed effects that need only their turn in the store. The others are loaded:
+   * those in doubt, whose keys may run out, and those that wait for a handler or an operator.
+   */
+  private void sort(Scanned part) {
+    boolean fenced = kind == DestinationKind.FENCED;
+    long restoredThrough = fenced ? 0 : destinationState.record().restore().through();
+    boolean loadsAll = (fenced || !stored.hasBacklog()) && hasRoomForBacklog(part.range().first());
+    for (StoredEffect each : part.effects()) {
+      long sequence = each.sequence();
+      EffectRow row = each.row();
+      if (!stored.isUnread(sequence)) {
+        continue;
+      }
+      // A fenced effect cannot leave memory until its receiver has been asked, even if it has
+      // failed.
+      boolean needsOnlyItsTurn =
+          row.progress() instanceof EffectProgress.Plain plain
+              && (fenced || plain.dueMillis() == 0);
+      if (loadsAll
+          || !needsOnlyItsTurn
+          || sequence <= restoredThrough
+          || sequences.timesUncertain(sequence) > 0) {
+        admit(each, 0, /* isDue= */ true);
+      } else {
+        stored.add(Place.BACKLOG, sequence, row.commandId(), row.intent().hasHandler());
+      }
+    }
+    stored.onSurveyed(part);
+    surveyDueNanos = ports.nanos() + part.effects().size() * SURVEY_NANOS_PER_EFFECT;
   }
 
   private void serveFetches() {
     while (!reading && !fetches.isEmpty()) {
       Fetch fetch = fetches.remove();
       long sequence = fetch.sequence();
-      if (inherited.mayHold(sequence)) {
-        read(
-            inherited.only(sequence),
-            page -> {
-              inherited.remove(sequence);
-              admitInherited(page.effects());
-              fetches.addFirst(fetch);
-            });
-      } else if (scheduler.unsent().contains(sequence)) {
-        readSpilled(new long[] {sequence}, this::admitUnsent, fetch.then());
-      } else if (scheduler.stuck().contains(sequence) || scheduler.outcomes().contains(sequence)) {
-        // It waits for the next tick, so that the operator finds it as it was listed.
-        Consumer<OpenEffect> wait = effect -> scheduler.backOff(effect, progress.waitNanos(effect));
-        readSpilled(new long[] {sequence}, stored -> admitStuck(stored, wait), fetch.then());
-      } else if (refusals.isOnlyStored(sequence)) {
-        readSpilled(
-            new long[] {sequence},
-            stored -> refusals.hold(sequence, stored.row(), 0),
-            fetch.then());
-      } else {
+      boolean isRefusal = refusals.isOnlyStored(sequence);
+      if (!isRefusal && stored.placeOf(sequence) == null) {
         fetch.then().run();
+        continue;
       }
+      read(
+          get(new long[] {sequence}),
+          found -> {
+            for (StoredEffect each : found.effects()) {
+              if (isRefusal) {
+                refusals.hold(sequence, each.row(), 0);
+              } else {
+                // It waits for the next tick, so that the operator finds it as it was listed.
+                admit(each, 0, /* isDue= */ false);
+              }
+            }
+            askAboutInherited();
+            fetch.then().run();
+          });
     }
   }
 
-  private void readSpilled(long[] sequences, Consumer<StoredEffect> admit, Runnable then) {
-    read(
-        reader.get(sequences, table.memory().readBytes(), Selection.WHOLE),
-        effects -> {
-          Invariant.check(
-              !effects.isEmpty() && effects.getFirst().sequence() == sequences[0],
-              "the store has the row of each spilled effect");
-          effects.forEach(admit);
-          then.run();
-        });
+  private Supplier<EffectReader.Found> get(long[] wanted) {
+    return reader.get(wanted, memory.readBytes(), Selection.WHOLE);
   }
 
   private <T> void read(Supplier<T> task, Consumer<T> admit) {
@@ -278,69 +298,78 @@ final class EffectLoader {
         found -> {
           if (!log.isStopped()) {
             admit.accept(found);
+            askAboutInherited();
             reading = false;
             serveFetches();
             scheduler.trim();
-            log.requestFlush(); // Calls start after a flush.
+            log.requestFlush(); // Calls and the next read start after a flush.
           }
         });
   }
 
-  private OpenEffect add(StoredEffect stored, long op) {
-    OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), op);
+  /** Puts a stored effect in memory, and passes it to the part that is to hold it. */
+  private void admit(StoredEffect found, int attempts, boolean isDue) {
+    EffectRow row = found.row();
+    Place place = stored.remove(found.sequence(), row.commandId(), row.intent().hasHandler());
+    OpenEffect effect = add(found, place == Place.SET_ASIDE ? Math.max(1, attempts) : attempts);
+    if (place == Place.SET_ASIDE) {
+      effect.addDoubt(Doubt.ofStored(kind, row));
+      effect.onReloaded(Scheduler.WHY_SPILLED);
+      if (row.progress() instanceof EffectProgress.Unknown) {
+        scheduler.park(effect);
+      } else if (isDue && progress.waitNanos(effect) == 0) {
+        scheduler.resume(effect);
+      } else {
+        scheduler.awaitRetry(effect);
+      }
+    } else if (effect.sequence <= inheritedThrough) {
+      inherit(effect);
+    } else {
+      ready.addOld(effect);
+    }
+  }
+
+  private OpenEffect add(StoredEffect found, int attempts) {
+    long sequence = found.sequence();
+    OpenEffect effect =
+        new OpenEffect(destinationState, sequence, found.row(), reader.opOf(sequence));
+    effect.onLoaded(attempts);
     table.add(effect);
-    scheduler.storedCommands().onLoaded(effect);
+    storedCommands.onLoaded(effect);
     return effect;
   }
 
-  private void admitUnsent(StoredEffect stored) {
-    scheduler.unsent().remove(stored.sequence());
-    scheduler.queueOld(add(stored, 0));
-  }
-
-  private void admitStuck(StoredEffect stored, Consumer<OpenEffect> unlessUnknown) {
-    OpenEffect effect = add(stored, 0);
-    (effect.isAnswered() ? scheduler.outcomes() : scheduler.stuck()).remove(stored.sequence());
-    effect.addDoubt(Doubt.ofStored(kind, stored.row()));
-    effect.onFailedBefore(Scheduler.WHY_SPILLED, /* inThisView= */ true);
-    if (stored.row().progress() instanceof EffectProgress.Unknown) {
-      scheduler.park(effect);
-    } else {
-      unlessUnknown.accept(effect);
+  /** Passes an earlier view's effect to the part that its logged progress calls for. */
+  private void inherit(OpenEffect effect) {
+    EffectRow found = effect.row();
+    if (found.isKeptRefusal()) {
+      inheritedOpen--;
+      table.remove(effect);
+      refusals.addInherited(effect.sequence, found, effect.op());
+      return;
+    }
+    progress.onInherited(found);
+    effect.addDoubt(Doubt.ofStored(kind, found));
+    if (effect.keepsFailing()) {
+      effect.explain("it failed under an earlier primary");
+    }
+    marks.update(effect);
+    switch (effect.row().progress()) {
+      case EffectProgress.Plain _ when kind == DestinationKind.FENCED -> toCheck.add(effect);
+      case EffectProgress.Plain _ -> scheduler.queueInherited(effect);
+      case EffectProgress.Marked _ when kind == DestinationKind.AT_MOST_ONCE ->
+          scheduler.makeUnknown(effect, "an earlier primary may have made the call");
+      case EffectProgress.Marked _ -> scheduler.awaitRetry(effect);
+      case EffectProgress.Unknown _ -> scheduler.park(effect);
+      case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
+    }
+    if (!effect.row().progress().equals(found.progress())) {
+      amendedOp = effect.op();
     }
   }
 
-  /** Puts effects in memory, and passes each to the part that its logged progress calls for. */
-  private void admitInherited(List<StoredEffect> effects) {
-    List<OpenEffect> toCheck = new ArrayList<>();
-    for (StoredEffect stored : effects) {
-      if (stored.row().isKeptRefusal()) {
-        inheritedOpen--;
-        refusals.addInherited(stored.sequence(), stored.row(), inherited.opOf(stored.sequence()));
-        continue;
-      }
-      OpenEffect effect = add(stored, inherited.opOf(stored.sequence()));
-      progress.onInherited(effect.row());
-      effect.addDoubt(Doubt.ofStored(kind, stored.row()));
-      if (EffectProgress.dueMillisOf(stored.row().progress()) != 0) {
-        effect.onFailedBefore("its calls failed under an earlier primary", /* inThisView= */ false);
-      } else if (stored.row().progress() instanceof EffectProgress.Marked) {
-        effect.onMarkedBefore();
-      }
-      marks.update(effect);
-      switch (effect.row().progress()) {
-        case EffectProgress.Plain _ when kind == DestinationKind.FENCED -> toCheck.add(effect);
-        case EffectProgress.Plain _ -> scheduler.queueInherited(effect);
-        case EffectProgress.Marked _ when kind == DestinationKind.AT_MOST_ONCE ->
-            scheduler.makeUnknown(effect, "an earlier primary may have made the call");
-        case EffectProgress.Marked _ -> scheduler.awaitRetry(effect);
-        case EffectProgress.Unknown _ -> scheduler.park(effect);
-        case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
-      }
-      if (!effect.row().progress().equals(stored.row().progress())) {
-        amendedOp = effect.op();
-      }
-    }
-    takeOver.add(toCheck);
+  private void askAboutInherited() {
+    takeOver.add(toCheck.stream().sorted(Comparator.comparingLong(each -> each.sequence)).toList());
+    toCheck.clear();
   }
 }

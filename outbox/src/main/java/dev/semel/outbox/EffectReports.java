@@ -158,7 +158,7 @@ final class EffectReports {
             .map(
                 stored -> {
                   boolean mayHaveActed =
-                      mayBeTried
+                      (mayBeTried || stored.sequence() <= inheritedThrough)
                           && (Doubt.ofStored(channel.destination().kind(), stored.row())
                                   != Doubt.NONE
                               || stored.sequence() <= restoredThrough);

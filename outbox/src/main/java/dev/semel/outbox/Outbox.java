@@ -8,6 +8,7 @@ import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.send.EndedCalls;
+import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.expiry.WaitingEffects;
 import dev.semel.primary.port.Destination;
@@ -41,6 +42,7 @@ public final class Outbox {
   private final MemoryBudget memory;
   private final DecisionLog log;
   private final GroupClock clock;
+  private final DueIndex dueIndex;
   private final OpenCommands commands = new OpenCommands(this::forEachCommandId);
   private final SendGate gate;
   private final EndedCalls ended;
@@ -72,6 +74,7 @@ public final class Outbox {
       MemoryBudget memory,
       DecisionLog log,
       GroupClock clock,
+      DueIndex dueIndex,
       PendingState pending) {
     this.group = group;
     this.primaryLog = primaryLog;
@@ -82,6 +85,7 @@ public final class Outbox {
     this.memory = memory;
     this.log = log;
     this.clock = clock;
+    this.dueIndex = dueIndex;
     this.gate = new SendGate(primaryLog);
     this.ended = new EndedCalls(log);
 
@@ -112,6 +116,7 @@ public final class Outbox {
             memory,
             log,
             clock,
+            dueIndex,
             commands,
             ended,
             FullRestart.of(metadata),

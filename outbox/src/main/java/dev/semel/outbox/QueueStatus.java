@@ -14,11 +14,10 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.schedule.EffectReader;
-import dev.semel.outbox.schedule.EffectReader.Scanned;
 import dev.semel.outbox.schedule.EffectReader.Selection;
-import dev.semel.outbox.schedule.InheritedEffects;
 import dev.semel.outbox.schedule.Scheduler;
-import dev.semel.outbox.schedule.SpilledEffects;
+import dev.semel.outbox.schedule.StoredEffects;
+import dev.semel.outbox.schedule.StoredEffects.Place;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.primary.port.DestinationChannel;
@@ -43,10 +42,10 @@ public final class QueueStatus {
   private final DestinationState destinationState;
   private final EffectTable table;
   private final EffectReader reader;
-  private final InheritedEffects inherited;
+  private final StoredEffects stored;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
-  private final Scheduler scheduler;
+
   private final @Nullable FencedProtocol fence;
   private final Dispatcher dispatcher;
   private final EffectReports reports;
@@ -58,10 +57,9 @@ public final class QueueStatus {
       DestinationState destinationState,
       EffectTable table,
       EffectReader reader,
-      InheritedEffects inherited,
+      StoredEffects stored,
       ProgressLog progress,
       KeptRefusals refusals,
-      Scheduler scheduler,
       @Nullable FencedProtocol fence,
       Dispatcher dispatcher,
       EffectReports reports) {
@@ -72,10 +70,10 @@ public final class QueueStatus {
     this.destinationState = destinationState;
     this.table = table;
     this.reader = reader;
-    this.inherited = inherited;
+    this.stored = stored;
     this.progress = progress;
     this.refusals = refusals;
-    this.scheduler = scheduler;
+
     this.fence = fence;
     this.dispatcher = dispatcher;
     this.reports = reports;
@@ -105,21 +103,19 @@ public final class QueueStatus {
     }
     List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
     reads.add(reports.describing(summaries(storedRefusals.toLongArray()), true, State.REFUSED, ""));
-    for (SpilledEffects spilled : List.of(scheduler.stuck(), scheduler.outcomes())) {
-      Supplier<List<StoredEffect>> stuck = summaries(spilled.above(above, limit));
+    for (Place place : List.of(Place.SET_ASIDE, Place.INDEXED_EARLIER)) {
+      Supplier<List<StoredEffect>> stuck = summaries(stored.above(place, above, limit));
       reads.add(reports.describing(stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
     }
     if (all) {
       reads.add(
           reports.describing(
-              summaries(scheduler.unsent().above(above, limit)), false, State.WAITING, why));
+              summaries(stored.above(Place.BACKLOG, above, limit)), false, State.WAITING, why));
     }
-    if (all || !inherited.isSurveyed()) {
-      Selection selection =
-          (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
-      Supplier<Scanned> scan = inherited.above(above, limit, Long.MAX_VALUE, selection);
-      reads.add(reports.describing(() -> scan.get().effects(), true, State.WAITING, why));
-    }
+    Selection selection =
+        (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
+    reads.add(
+        reports.describing(stored.unreadAbove(above, limit, selection), true, State.WAITING, why));
     return () -> {
       reads.forEach(read -> found.addAll(read.get()));
       return found;
@@ -127,7 +123,8 @@ public final class QueueStatus {
   }
 
   private Supplier<List<StoredEffect>> summaries(long[] sequences) {
-    return reader.get(sequences, Long.MAX_VALUE, Selection.SUMMARY);
+    Supplier<EffectReader.Found> read = reader.get(sequences, Long.MAX_VALUE, Selection.SUMMARY);
+    return () -> read.get().effects();
   }
 
   private static boolean isStuck(EffectRow row) {
@@ -178,7 +175,10 @@ public final class QueueStatus {
         progress.unknown(),
         refusals.size(),
         Math.min(open, inheritedOpen),
-        sequences.open() == 0 ? 0 : Math.max(0, clock.seconds() - scheduler.oldestSeconds()),
+        sequences.open() == 0
+            ? 0
+            : Math.max(
+                0, clock.seconds() - Math.min(table.oldestSeconds(), stored.oldestSeconds())),
         fence != null && fence.isConfirmed() ? channel.view() : -1,
         record.paused(),
         undeclared ? open > 0 : failing && !tooMany,

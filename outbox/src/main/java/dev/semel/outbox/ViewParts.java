@@ -4,6 +4,7 @@ import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.send.EndedCalls;
+import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
@@ -25,6 +26,7 @@ record ViewParts(
     MemoryBudget memory,
     DecisionLog log,
     GroupClock clock,
+    DueIndex dueIndex,
     OpenCommands commands,
     EndedCalls ended,
     FullRestart restart,

@@ -5,6 +5,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.Range;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
@@ -32,10 +33,24 @@ public final class SequenceSet {
     SequenceSet rest = new SequenceSet();
     ranges.forEach(rest::add);
     within(ranges).forEach(rest::remove);
-    return List.copyOf(rest.byFirst.values());
+    return rest.ranges();
   }
 
-  void add(Range range) {
+  public boolean isEmpty() {
+    return byFirst.isEmpty();
+  }
+
+  public boolean contains(long sequence) {
+    Map.Entry<Long, Range> below = byFirst.floorEntry(sequence);
+    return below != null && sequence <= below.getValue().last();
+  }
+
+  /** In ascending order. */
+  public List<Range> ranges() {
+    return List.copyOf(byFirst.values());
+  }
+
+  public void add(Range range) {
     long first = range.first();
     long last = range.last();
     for (Range held : overlapping(new Range(first - 1, last + 1))) {
@@ -46,7 +61,7 @@ public final class SequenceSet {
     put(first, last);
   }
 
-  void remove(Range range) {
+  public void remove(Range range) {
     for (Range held : overlapping(range)) {
       byFirst.remove(held.first());
       put(held.first(), range.first() - 1);

@@ -153,18 +153,25 @@ public final class OpenEffect {
     }
   }
 
-  /** Notes that it failed before it was loaded, so its next call is no first attempt. */
-  public void onFailedBefore(String why, boolean inThisView) {
+  /**
+   * Notes that it comes from the store or the log, after this many attempts. Its row may show more:
+   * a mark that there was one, and a due time that it keeps failing.
+   */
+  public void onLoaded(int knownAttempts) {
     expect(Stage.NEW);
-    attempts = ATTEMPTS_WHEN_STUCK;
-    detail = why;
-    reloaded = inThisView;
+    long dueMillis = EffectProgress.dueMillisOf(row.progress());
+    boolean failing =
+        dueMillis == EffectProgress.DUE_AT_ONCE || (dueMillis != 0 && knownAttempts == 0);
+    int shown =
+        failing ? ATTEMPTS_WHEN_STUCK : row.progress() instanceof EffectProgress.Marked ? 1 : 0;
+    attempts = Math.max(knownAttempts, shown);
   }
 
-  /** Notes that an earlier primary may have called, so that a failure shows no outage. */
-  public void onMarkedBefore() {
+  /** Notes that this primary had set it aside in the store. */
+  public void onReloaded(String why) {
     expect(Stage.NEW);
-    attempts = 1;
+    detail = why;
+    reloaded = true;
   }
 
   public void queue() {
@@ -222,14 +229,13 @@ public final class OpenEffect {
     dueNanos = untilNanos;
   }
 
-  public void park(long untilNanos) {
+  public void park() {
     moveTo(Stage.PARKED);
-    dueNanos = untilNanos;
   }
 
-  /** Leaves it backing off or parked for longer. */
+  /** Leaves it backing off for longer. */
   public void waitOn(long untilNanos) {
-    Invariant.check(stage.isSetAside(), "only an effect that is set aside waits on");
+    expect(Stage.BACKING_OFF);
     dueNanos = untilNanos;
   }
 

@@ -11,7 +11,10 @@ import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.rows.Rows;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** Makes the background tasks that read one destination's effects from the store. */
 public final class EffectReader {
 
-  /** The effects that one scan found, which are all that lie up to the sequence {@code through}. */
-  public record Scanned(List<StoredEffect> effects, long through) {}
+  /** A pass over many effects reads about this much at a time, so that loads can come between. */
+  public static final long PASS_BYTES = 2 << 20;
+
+  /** The effects that one scan found, which are all that it wanted in a range. */
+  public record Scanned(List<StoredEffect> effects, Range range) {}
+
+  /** The effects that one read found, and the sequences that it looked for in vain. */
+  public record Found(List<StoredEffect> effects, LongList closed) {}
 
   /** Gives what to keep of a row, or null to leave it out. It runs in the background. */
   public interface Selection {
@@ -35,29 +44,50 @@ public final class EffectReader {
   private final Rows rows;
   private final int number;
 
-  public EffectReader(Rows rows, int number) {
+  private final long inheritedOp;
+
+  /** What earlier views' entries did to effects. It is null once a checkpoint has stored them. */
+  private @Nullable AppliedDestination inherited;
+
+  public EffectReader(Rows rows, int number, AppliedDestination inherited, long inheritedOp) {
     this.rows = rows;
     this.number = number;
+    this.inherited = inherited;
+    this.inheritedOp = inheritedOp;
+  }
+
+  public void onCheckpoint(long op) {
+    inherited = op >= inheritedOp ? null : inherited;
   }
 
   /**
-   * Reads effects in the order given, until they fill {@code bytes}. It leaves out any that has
-   * been closed by then.
+   * An op from whose checkpoint on the store has the current row of an effect that is not in
+   * memory.
    */
-  public Supplier<List<StoredEffect>> get(long[] sequences, long bytes, Selection selection) {
+  public long opOf(long sequence) {
+    return inherited != null && inherited.touches(sequence) ? inheritedOp : 0;
+  }
+
+  /** Reads effects in the order given, until they fill {@code bytes}. */
+  public Supplier<Found> get(long[] sequences, long bytes, Selection selection) {
+    AppliedDestination changes = inherited;
     return () -> {
       PageCursor pages = new PageCursor(rows, number);
-      List<StoredEffect> effects = new ArrayList<>();
+      Found found = new Found(new ArrayList<>(), new LongArrayList());
       long bytesLeft = bytes;
       for (int i = 0; i < sequences.length && bytesLeft > 0; i++) {
-        EffectRow row = pages.find(sequences[i]);
+        EffectPage page = pages.seek(sequences[i]);
+        int index = page == null ? -1 : Arrays.binarySearch(page.sequences(), sequences[i]);
+        EffectRow row = page == null || index < 0 ? null : rowOf(page, index, changes);
         EffectRow effect = row == null ? null : selection.select(sequences[i], row);
         if (effect != null) {
-          effects.add(new StoredEffect(sequences[i], effect));
+          found.effects.add(new StoredEffect(sequences[i], effect));
           bytesLeft -= OpenEffect.bytesOf(effect);
+        } else if (row == null) {
+          found.closed.add(sequences[i]);
         }
       }
-      return effects;
+      return found;
     };
   }
 
@@ -65,15 +95,10 @@ public final class EffectReader {
    * Reads the first {@code limit} effects of a range, until they fill {@code bytes}.
    *
    * @param passedBytes it also ends once it has passed over effects of this size
-   * @param changes what entries that the store may still lack did to these effects
    */
   Supplier<Scanned> scan(
-      Range range,
-      int limit,
-      long bytes,
-      long passedBytes,
-      @Nullable AppliedDestination changes,
-      Selection selection) {
+      Range range, int limit, long bytes, long passedBytes, Selection selection) {
+    AppliedDestination changes = inherited;
     return () -> {
       List<StoredEffect> effects = new ArrayList<>();
       long bytesLeft = bytes;
@@ -89,7 +114,7 @@ public final class EffectReader {
           if (sequence < from || sequence > range.last()) {
             continue;
           }
-          EffectRow current = changes == null ? page.row(i) : changes.update(page, i);
+          EffectRow current = rowOf(page, i, changes);
           EffectRow effect = current == null ? null : selection.select(sequence, current);
           if (effect != null) {
             effects.add(new StoredEffect(sequence, effect));
@@ -98,13 +123,18 @@ public final class EffectReader {
             passedLeft -= OpenEffect.bytesOf(current);
           }
           if (bytesLeft <= 0 || passedLeft <= 0 || effects.size() == limit) {
-            return new Scanned(effects, sequence);
+            return new Scanned(effects, new Range(range.first(), sequence));
           }
         }
         from = page.through() + 1;
       }
-      return new Scanned(effects, range.last());
+      return new Scanned(effects, range);
     };
+  }
+
+  private static @Nullable EffectRow rowOf(
+      EffectPage page, int index, @Nullable AppliedDestination changes) {
+    return changes == null ? page.row(index) : changes.update(page, index);
   }
 
   private static EffectRow withoutBodies(EffectRow row) {

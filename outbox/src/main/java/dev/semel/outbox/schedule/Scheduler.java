@@ -1,6 +1,7 @@
 package dev.semel.outbox.schedule;
 
 import dev.semel.base.Invariant;
+import dev.semel.format.DueKind;
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
@@ -12,53 +13,67 @@ import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RangeList;
+import dev.semel.outbox.limit.MemoryShare;
+import dev.semel.outbox.schedule.StoredEffects.Place;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.state.DecisionLog;
+import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Orders one destination's waiting effects by the time at which they are due. Those that are due
- * move to the {@link ReadyQueues}. When memory is short, those that are due last are spilled. A
- * checkpoint has stored their rows by then, so spilling writes nothing and keeps only a sequence.
+ * Holds one destination's effects that wait for a time or an operator, and passes on those that are
+ * due. It also decides which effects leave memory. A checkpoint has stored their rows by then.
  */
 public final class Scheduler {
   /** The reason that operators see for a spilled retry, whose last error was only in memory. */
   public static final String WHY_SPILLED =
       "it failed, and was set aside with many others to be tried in turn";
 
-  /** An unknown effect is looked at this often, so that the age of the oldest stays current. */
-  private static final long PARKED_NANOS = TimeUnit.MINUTES.toNanos(1);
+  /**
+   * An effect that goes back to the store rests this long for each one there. So however many keep
+   * failing, a queue moves at most 4,000 rows of the index a second.
+   */
+  private static final long REST_NANOS_PER_ROW = TimeUnit.MICROSECONDS.toNanos(250);
 
-  /** A stuck effect loses its count when it is spilled, so it rests for the longest back-off. */
-  private static final long LEAST_STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /**
+   * A longer wait is served in parts. An operator can end it without finding the effect's row in
+   * the index, and a later primary would go by that row.
+   */
+  private static final long LONGEST_INDEXED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PrimaryPorts ports;
-  private final Limits limits;
+  private final int window;
   private final Counters counters;
+  private final DecisionLog log;
   private final DestinationState destinationState;
   private final EffectTable table;
+  private final StoredEffects stored;
+  private final StoredCommands storedCommands;
   private final ReadyQueues ready;
   private final ProgressLog progress;
   private final Acknowledgements acknowledgements;
 
-  /** The effects in memory that are backing off or parked. */
-  private final TreeSet<OpenEffect> byDueTime = new TreeSet<>(Scheduler::compare);
+  // Pending outcomes need no call, and a first retry must not wait behind effects that keep
+  // failing, so each of the three has its own order.
+  private final RetryQueue outcomes;
+  private final RetryQueue earlyRetries;
+  private final RetryQueue lateRetries;
+  private final List<RetryQueue> queues;
 
-  private final InheritedEffects inherited;
-  private final SpilledEffects unsent;
-  private final SpilledEffects stuck;
-  private final SpilledEffects outcomes;
-  private final StoredCommands storedCommands;
+  private final Set<OpenEffect> parked = new LinkedHashSet<>();
 
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
@@ -73,33 +88,39 @@ public final class Scheduler {
       PrimaryPorts ports,
       Limits limits,
       Counters counters,
+      DecisionLog log,
       DestinationState destinationState,
       EffectTable table,
-      InheritedEffects inherited,
+      StoredEffects stored,
+      StoredCommands storedCommands,
+      Function<DueKind, RetryQueue> newQueue,
       ReadyQueues ready,
       ProgressLog progress,
       Acknowledgements acknowledgements,
       Predicate<OpenEffect> askAbout,
       Predicate<OpenEffect> isHeld) {
     this.ports = ports;
-    this.limits = limits;
+    this.window = limits.window();
     this.counters = counters;
+    this.log = log;
     this.destinationState = destinationState;
     this.table = table;
-    this.inherited = inherited;
+    this.stored = stored;
+    this.storedCommands = storedCommands;
     this.ready = ready;
     this.progress = progress;
     this.acknowledgements = acknowledgements;
-    trimDueNanos = ports.nanos();
-    unsent = new SpilledEffects(trimDueNanos);
-    stuck = new SpilledEffects(trimDueNanos);
-    outcomes = new SpilledEffects(trimDueNanos);
     this.askAbout = askAbout;
     this.isHeld = isHeld;
-    storedCommands =
-        new StoredCommands(
-            inherited,
-            each -> inherited.mayHold(each) || spilled().anyMatch(set -> set.contains(each)));
+    trimDueNanos = ports.nanos();
+    outcomes = newQueue.apply(DueKind.OUTCOME);
+    earlyRetries = newQueue.apply(DueKind.EARLY_RETRY);
+    lateRetries = newQueue.apply(DueKind.LATE_RETRY);
+    queues = List.of(outcomes, earlyRetries, lateRetries);
+    // A restore may have changed any effect, and each must be marked, so the survey loads them all.
+    if (!destinationState.record().restore().isPending()) {
+      queues.forEach(RetryQueue::inherit);
+    }
   }
 
   /** How much of a backlog is enough in memory, so that its calls never wait for a read. */
@@ -107,61 +128,41 @@ public final class Scheduler {
     return Math.ceilDiv(window, 8);
   }
 
-  /** The spilled effects of this view that have had no call. They are all due. */
-  public SpilledEffects unsent() {
-    return unsent;
-  }
-
-  /** The spilled effects that have failed or are unknown. */
-  public SpilledEffects stuck() {
-    return stuck;
-  }
-
-  /** The spilled pending outcomes. They need no call, so they do not queue behind retries. */
-  public SpilledEffects outcomes() {
-    return outcomes;
-  }
-
-  private Stream<SpilledEffects> spilled() {
-    return Stream.of(unsent, stuck, outcomes);
-  }
-
-  public StoredCommands storedCommands() {
-    return storedCommands;
-  }
-
   public boolean isCheckpointed(long op) {
     return op <= checkpointOp;
   }
 
-  /** Whether effects that need only their turn are waiting in the store. */
+  /** Whether effects that need only their turn may be waiting in the store. */
   public boolean hasBacklog() {
-    return !inherited.isEmpty() || !unsent.isEmpty();
+    return !stored.isSurveyed() || stored.hasBacklog();
+  }
+
+  /** Whether the first rows that earlier views have left in the index are still being read. */
+  public boolean awaitsIndex() {
+    return outcomes.awaitsFirstPage()
+        || earlyRetries.awaitsFirstPage()
+        || lateRetries.awaitsFirstPage();
+  }
+
+  public boolean hasDueOutcomes(long nowNanos) {
+    return outcomes.hasDue(nowNanos);
   }
 
   public void backOff(OpenEffect effect, long nanos) {
     effect.backOff(ports.nanos() + nanos);
-    byDueTime.add(effect);
+    queueOf(effect).add(effect);
   }
 
   /** Queues an effect of an earlier view, once the wait that its service asked for is over. */
   public void queueInherited(OpenEffect effect) {
-    if (progress.waitNanos(effect) > 0) {
+    if (effect.attempts() > 0) {
       awaitRetry(effect);
-    } else if (effect.keepsFailing()) {
-      // The backlog is read on past it. While it rests, it is spilled if memory is short.
-      backOff(effect, SECOND_NANOS);
     } else {
-      queueOld(effect);
+      ready.addOld(effect);
     }
   }
 
-  /** Queues an effect of the backlog for its first call. */
-  public void queueOld(OpenEffect effect) {
-    ready.addOld(effect);
-  }
-
-  /** Retries an inherited effect apart from the backlog, after the wait that was asked for. */
+  /** Retries a loaded effect apart from the backlog, after the wait that was asked for. */
   public void awaitRetry(OpenEffect effect) {
     long waitNanos = progress.waitNanos(effect);
     if (waitNanos > 0) {
@@ -191,28 +192,56 @@ public final class Scheduler {
   }
 
   public void park(OpenEffect effect) {
-    effect.park(ports.nanos() + PARKED_NANOS);
-    byDueTime.add(effect);
+    effect.park();
+    parked.add(effect);
   }
 
   /** Removes an effect that is backing off or parked, because an operator is acting on it. */
   public void release(OpenEffect effect) {
-    Invariant.check(byDueTime.remove(effect), "an effect that is set aside has a due time");
+    Invariant.check(
+        parked.remove(effect) || queueOf(effect).remove(effect),
+        "the scheduler holds each effect that is set aside");
+  }
+
+  /** Passes on the effects in memory that are due, as far as there is room for them. */
+  public void resumeDue(long nowNanos) {
+    for (RetryQueue queue : queues) {
+      for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
+        if (isHeld.test(effect)) {
+          effect.waitOn(nowNanos + SECOND_NANOS);
+          queue.add(effect);
+        } else {
+          resume(effect);
+        }
+      }
+    }
+  }
+
+  /**
+   * A queue whose stored effects are due and would find room, or null.
+   *
+   * @param beingAsked how many effects are waiting for a receiver to say what it has taken
+   */
+  public @Nullable RetryQueue queueToLoad(int beingAsked) {
+    MemoryShare memory = table.memory();
+    for (RetryQueue queue : queues) {
+      if (queue.hasStoredDue(0)
+          && hasRoomAfter(queue, beingAsked)
+          && memory.hasRoomForRead(
+              queue.equals(outcomes) || ready.retryCount() + beingAsked == 0)) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  private boolean hasRoomAfter(RetryQueue queue, int beingAsked) {
+    return queue.equals(outcomes)
+        ? acknowledgements.hasRoomForRetry()
+        : ready.retryCount() + beingAsked <= (queue.equals(lateRetries) ? window / 4 : window);
   }
 
   public void tick(long nowNanos) {
-    while (!byDueTime.isEmpty() && nowNanos - byDueTime.first().dueNanos() >= 0) {
-      OpenEffect effect = byDueTime.removeFirst();
-      if (effect.stage() == Stage.PARKED) {
-        schedule(effect, PARKED_NANOS);
-      } else if (isHeld.test(effect)) {
-        schedule(effect, SECOND_NANOS);
-      } else if (!waitsBehindStored(effect, nowNanos)) {
-        resume(effect);
-      } else if (!spill(effect, effect.isAnswered() ? outcomes : stuck, nowNanos)) {
-        schedule(effect, TRIM_PERIOD_NANOS); // A checkpoint has yet to store its row.
-      }
-    }
     if (nowNanos - trimDueNanos >= 0) {
       trimDueNanos = nowNanos + TRIM_PERIOD_NANOS;
       trim();
@@ -220,118 +249,73 @@ public final class Scheduler {
     }
   }
 
-  /**
-   * Whether a retry that is due must queue in the store. Those in memory would otherwise go round
-   * and round, and leave no room for the stored ones that were due before them.
-   */
-  private boolean waitsBehindStored(OpenEffect effect, long nowNanos) {
-    if (effect.isAnswered()) {
-      return !acknowledgements.hasRoomForRetry()
-          || (outcomes.anyOverdue(nowNanos) && isCheckpointed(effect.op()));
-    }
-    return stuck.anyOverdue(nowNanos)
-        ? effect.keepsFailing() || ready.retryCount() > limits.window() / 4
-        : ready.retryCount() >= limits.window() && isCheckpointed(effect.op());
-  }
-
   /** Spills what the store now has, if too many or too large effects wait. */
   public void onCheckpoint(long op) {
     checkpointOp = op;
-    inherited.onCheckpoint(op);
     trim();
-    int window = limits.window();
-    long nowNanos = ports.nanos();
-    ready.spillFresh(table.memory().isFull() ? 0 : window, each -> spill(each, unsent, nowNanos));
-    if (ready.oldCount() > backlogInMemory(window) || table.memory().isFull()) {
+    MemoryShare memory = table.memory();
+    ready.spillFresh(memory.isFull() ? 0 : window, each -> spill(each, Place.BACKLOG));
+    if (ready.oldCount() > backlogInMemory(window) || memory.isFull()) {
       // One that was read from the store has no op. It stays, since it would soon be read again.
-      ready.spillOld(each -> each.op() > 0 && !each.isInDoubt() && spill(each, unsent, nowNanos));
+      ready.spillOld(each -> each.op() > 0 && spill(each, Place.BACKLOG));
     }
-    if (table.memory().isFull()) {
-      ready.spillOld(each -> each.op() > 0 && each.isInDoubt() && spill(each, stuck, nowNanos));
-    }
-    if (ready.retryCount() > window || table.memory().isFull()) {
+    if (memory.isFull()) {
       // One that has waited its turn in the store keeps it, or it might never be tried.
-      ready.spillRetries(each -> !each.isReloaded() && spill(each, stuck, nowNanos));
+      ready.spillRetries(each -> !each.isReloaded() && spillToIndex(each));
     }
   }
 
-  /** Spills the stored effects that are due last, until the rest fit in the window. */
+  /** Spills parked effects, and those that are due last, until the rest fit in memory. */
   public void trim() {
-    for (Iterator<OpenEffect> effects = byDueTime.descendingIterator();
-        effects.hasNext()
-            && (byDueTime.size() > limits.window() / 2 || table.memory().isFull()); ) {
-      OpenEffect effect = effects.next();
-      long nowNanos = ports.nanos();
-      long leastNanos = effect.keepsFailing() ? LEAST_STUCK_NANOS : 0;
-      // The added second makes up for the rounding, so that a Retry-After is never cut short.
-      long waitNanos = Math.max(effect.dueNanos() - nowNanos + SECOND_NANOS, leastNanos);
-      if (spill(effect, effect.isAnswered() ? outcomes : stuck, nowNanos + waitNanos)) {
+    trim(parked, each -> spill(each, Place.SET_ASIDE));
+    queues.forEach(queue -> trim(queue.latestFirst(), this::spillToIndex));
+  }
+
+  private void trim(Collection<OpenEffect> waiting, Predicate<OpenEffect> spill) {
+    for (Iterator<OpenEffect> effects = waiting.iterator();
+        effects.hasNext() && (waiting.size() > window / 2 || table.memory().isFull()); ) {
+      if (spill.test(effects.next())) {
         effects.remove();
       }
     }
-  }
-
-  /** Whether an effect that is only in the store may belong to this command. */
-  public boolean mayHoldCommand(long commandId, long nowNanos) {
-    if (!hasBacklog() && stuck.isEmpty() && outcomes.isEmpty()) {
-      return false;
-    }
-    boolean possible =
-        inherited.mayHoldCommand(commandId)
-            || unsent.mayHoldCommand(commandId)
-            || stuck.mayHoldCommand(commandId)
-            || outcomes.mayHoldCommand(commandId);
-    return storedCommands.mayHold(commandId, possible, nowNanos);
-  }
-
-  /** About the group time of the oldest command with an open effect that has been loaded. */
-  public long oldestSeconds() {
-    return spilled()
-        .mapToLong(SpilledEffects::oldestSeconds)
-        .reduce(table.oldestSeconds(), Math::min);
-  }
-
-  /**
-   * A lower bound on the group time of the commands whose open effects have handlers. It is 0 while
-   * such an effect may be inherited and not loaded, since its age is unknown.
-   */
-  public long oldestWithHandlerSeconds(long lastWithHandler) {
-    return inherited.mayHoldThrough(lastWithHandler)
-        ? 0
-        : spilled()
-            .mapToLong(SpilledEffects::oldestWithHandlerSeconds)
-            .reduce(table.oldestWithHandlerSeconds(), Math::min);
   }
 
   /** The sequences up to {@code issued} whose acknowledgements are certainly decided. */
   public List<Range> closedRanges(long issued) {
     RangeList open = new RangeList();
     destinationState.record().restore().gaps().forEach(gap -> open.add(gap.first(), gap.last()));
-    inherited.addTo(open);
-    spilled().forEach(set -> set.addTo(open));
+    stored.addTo(open);
     table.addUnanswered(open, progress.pendingOutcomes() > 0);
     return open.gapsThrough(issued);
   }
 
-  private void schedule(OpenEffect effect, long nanos) {
-    effect.waitOn(ports.nanos() + nanos);
-    byDueTime.add(effect);
+  private RetryQueue queueOf(OpenEffect effect) {
+    return effect.isAnswered() ? outcomes : effect.keepsFailing() ? lateRetries : earlyRetries;
+  }
+
+  private boolean spillToIndex(OpenEffect effect) {
+    if (!log.hasRoomForFreeing() || !spill(effect, Place.SET_ASIDE)) {
+      return false;
+    }
+    RetryQueue queue = queueOf(effect);
+    long waitNanos = effect.stage() == Stage.BACKING_OFF ? effect.dueNanos() - ports.nanos() : 0;
+    waitNanos = Math.min(waitNanos, LONGEST_INDEXED_NANOS);
+    if (effect.keepsFailing() || effect.isReloaded()) {
+      waitNanos = Math.max(waitNanos, queue.storedCount() * REST_NANOS_PER_ROW);
+    }
+    queue.store(effect, waitNanos);
+    return true;
   }
 
   /** Drops an effect from the table, unless the store still lacks its current row. */
-  private boolean spill(OpenEffect effect, SpilledEffects to, long dueNanos) {
+  private boolean spill(OpenEffect effect, Place place) {
     if (!isCheckpointed(effect.op())) {
       return false;
     }
     table.remove(effect);
-    to.add(effect, dueNanos);
+    stored.add(place, effect.sequence, effect.commandId, effect.hasHandler);
     storedCommands.onSpilled(effect);
     counters.count(Event.EFFECT_SPILLED);
     return true;
-  }
-
-  private static int compare(OpenEffect one, OpenEffect other) {
-    int byTime = Long.signum(one.dueNanos() - other.dueNanos());
-    return byTime != 0 ? byTime : Long.compare(one.sequence, other.sequence);
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.outbox.schedule;
 
+import dev.semel.format.Range;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
@@ -9,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -36,8 +36,8 @@ public final class StoredCommands {
     long askedNanos;
   }
 
-  private final InheritedEffects inherited;
-  private final LongPredicate isStored;
+  private final EffectReader reader;
+  private final StoredEffects stored;
   private final Long2ObjectMap<Command> commands = new Long2ObjectOpenHashMap<>();
 
   /** The commands of the next pass, and of the one under way. That set is never modified. */
@@ -46,18 +46,17 @@ public final class StoredCommands {
   private LongSet searching = LongSet.of();
   private long searchedThrough;
 
-  /** {@code isStored} tells whether the effect with a sequence is only in the store. */
-  StoredCommands(InheritedEffects inherited, LongPredicate isStored) {
-    this.inherited = inherited;
-    this.isStored = isStored;
+  public StoredCommands(EffectReader reader, StoredEffects stored) {
+    this.reader = reader;
+    this.stored = stored;
   }
 
-  /**
-   * Whether the store has an effect of this command, or that is not known yet.
-   *
-   * @param possible false if the store certainly has none
-   */
-  boolean mayHold(long commandId, boolean possible, long nowNanos) {
+  /** Whether the store has an effect of this command, or that is not known yet. */
+  public boolean mayHold(long commandId, long nowNanos) {
+    if (stored.isEmpty()) {
+      return false;
+    }
+    boolean possible = stored.mayHoldCommand(commandId);
     Command command = commands.get(commandId);
     if (command == null) {
       command = new Command();
@@ -112,8 +111,11 @@ public final class StoredCommands {
       searchedThrough = 0;
     }
     LongSet wanted = searching;
-    return inherited.searchAbove(
-        searchedThrough,
+    return reader.scan(
+        new Range(searchedThrough + 1, Long.MAX_VALUE),
+        Integer.MAX_VALUE,
+        EffectReader.PASS_BYTES,
+        EffectReader.PASS_BYTES,
         (sequence, row) ->
             wanted.contains(row.commandId()) && !row.isKeptRefusal()
                 ? Selection.SUMMARY.select(sequence, row)
@@ -122,11 +124,11 @@ public final class StoredCommands {
 
   public void onSearched(Scanned part) {
     for (StoredEffect effect : part.effects()) {
-      if (isStored.test(effect.sequence())) {
+      if (stored.placeOf(effect.sequence()) != null) {
         commands.get(effect.row().commandId()).sequences.add(effect.sequence());
       }
     }
-    searchedThrough = part.through();
+    searchedThrough = part.range().last();
     if (searchedThrough == Long.MAX_VALUE) {
       searching.forEach((long commandId) -> commands.get(commandId).complete = true);
       searching = LongSet.of();
