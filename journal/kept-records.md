@@ -22,6 +22,11 @@ So as a rule nothing is copied. Only when the watermark has lagged for an hour d
 The names are bounded at 1 KiB, since a chain that polls could gather them without end, and 64 effects would each hold them. Beyond that the field is left out, which means the whole key.
 Effects of older data have no field either, so they need no code of their own.
 
+## The price
+
+In `testing/primary-cost/run` with the plain jar, an order logs 751 bytes in place of 727, and allocates about 2 KB more. Building the names is 1.3% of the primary's profile.
+Its time was 0.92 of the old, on a busy machine where equal builds differ by several percent. That run ends before anything expires.
+
 ## What nearly went wrong
 
 - A chain's branches share the rows that count its calls, and a branch that waits cannot name what its sibling writes later. A lost count would give a new call an old key. So a renewal also searches each key for those rows.

@@ -28,7 +28,6 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.Turn;
-import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
@@ -40,7 +39,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** What a node's groups share: applications, destinations, limits and counters. Thread-safe. */
 public final class Engine {
@@ -62,10 +60,6 @@ public final class Engine {
   private final Counters counters = new Counters();
   private final Hangs hangs = new Hangs();
   private final MemoryBudget memory;
-
-  /** Has the node's newest dictionary. */
-  private final AtomicReference<BlockCompressor> compressor =
-      new AtomicReference<>(BlockCompressor.PLAIN);
 
   /**
    * Registers the built-in applications' handlers.
@@ -190,8 +184,7 @@ public final class Engine {
       GroupId group, PrimaryLog primaryLog, Rows rows, PrimaryPorts ports, Applier applier) {
     GroupMetadata metadata = applier.metadata();
     GroupClock clock = new GroupClock(ports, metadata);
-    DecisionLog log =
-        new DecisionLog(primaryLog, ports, limits, counters, memory, compressor, clock, metadata);
+    DecisionLog log = new DecisionLog(primaryLog, ports, limits, counters, memory, clock, metadata);
     ArchiveGate gate = new ArchiveGate(group.cluster(), ports, log, metadata);
     Turn turn = new Turn();
     PendingState pending =

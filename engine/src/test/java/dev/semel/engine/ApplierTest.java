@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -240,48 +239,6 @@ class ApplierTest {
   }
 
   @Test
-  void aDictionaryShortensEntriesAndOutlastsViewsAndCheckpoints() {
-    TestGroup group = new TestGroup(1).newView();
-    int[] bytes = new int[3];
-    for (int round = 0; round < bytes.length; round++) {
-      int before = group.log.size();
-      for (int i = 0; i < 1000; i++) {
-        group.order(orderId(round, i));
-        if (i == 10) {
-          bytes[round] =
-              group.log.subList(before, group.commit).stream()
-                  .mapToInt(entry -> entry.body().length)
-                  .sum();
-        }
-      }
-      group.checkpoint(group.commit - 100 * round);
-      assertThat(group.newView().read(orderId(round, 999))).isEqualTo("\"paid\"");
-    }
-    assertThat(bytes[1]).isLessThan(bytes[0]);
-    assertThat(bytes[2]).isLessThan(bytes[0]);
-  }
-
-  @Test
-  void aGroupTakesUpTheDictionaryThatAnotherOnItsNodeTrained() {
-    TestGroup busy = new TestGroup(1).newView();
-    TestGroup quiet = new TestGroup(2);
-    quiet.sharedEngine = busy.engine;
-    quiet.newView();
-    for (int i = 0; i < 1000; i++) {
-      busy.order("from-the-spring-catalogue-" + i);
-    }
-    quiet.order("first");
-    quiet.order("second");
-    busy.checkpoint();
-    quiet.checkpoint();
-
-    assertThat(GroupMetadata.read(quiet.rows).dictionary())
-        .isNotEmpty()
-        .isEqualTo(GroupMetadata.read(busy.rows).dictionary());
-    assertThat(quiet.newView().read("second")).isEqualTo("\"paid\"");
-  }
-
-  @Test
   void aNewerFormatIsRefusedByName() {
     Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, new byte[] {99, 0, 0});
     assertThatThrownBy(() -> store(List.of(List.of(entry))))
@@ -356,9 +313,5 @@ class ApplierTest {
           (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(8));
     }
     return damaged;
-  }
-
-  private static String orderId(int round, int number) {
-    return UUID.nameUUIDFromBytes(new ByteWriter().int32(round).int32(number).toArray()).toString();
   }
 }

@@ -8,14 +8,12 @@ import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.vsr.log.Entry;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A dictionary outlives the records that it was trained on, and all of a node's groups log it. */
+/** A dictionary outlives the records that it was trained on. */
 class DictionaryTest {
   private static final String STREET = "Marigold Lane";
 
@@ -27,45 +25,15 @@ class DictionaryTest {
 
   private static String storedText(TestGroup group) {
     group.checkpoint();
-    assertThat(GroupMetadata.read(group.rows).dictionary()).isNotEmpty();
+    assertThat(GroupMetadata.read(group.rows).dictionary()).isEmpty();
     return group.rows.rows.values().stream()
         .map(row -> new String(row.value(), ISO_8859_1))
         .collect(Collectors.joining());
   }
 
-  private void writeNotesAndDeleteThem() {
-    for (int i = 0; i < 1500; i++) {
-      group.ask(group.command("replace-with-note", "[\"draft\",\"" + note(i) + "\"]"));
-    }
-    group.ask(group.command("forget", "\"note\""));
-    group.runSeconds(10);
-  }
-
-  @BeforeEach
-  void start() {
-    // A command's reply repeats the note, and is kept for this long.
-    group.limits = group.limits.withIdempotencyRetention(Duration.ofSeconds(1));
-    group.newView();
-  }
-
-  @Test
-  void aDeletedRecordLeavesNoTextInItsGroup() {
-    writeNotesAndDeleteThem();
-    assertThat(storedText(group)).doesNotContain(STREET);
-  }
-
-  @Test
-  void aRecordLeavesNoTextInAnotherGroup() {
-    writeNotesAndDeleteThem();
-    TestGroup other = new TestGroup(2);
-    other.sharedEngine = group.engine;
-    other.newView().order("o");
-    assertThat(storedText(other)).doesNotContain(STREET);
-  }
-
   @Test
   void anIdleGroupDropsTheTextOfAnEarlierReleasesDictionary() {
-    group.checkpoint();
+    group.newView().checkpoint();
     byte[][] samples =
         IntStream.range(0, 1500).mapToObj(i -> note(i).getBytes(ISO_8859_1)).toArray(byte[][]::new);
     byte[] trained = new byte[2048];

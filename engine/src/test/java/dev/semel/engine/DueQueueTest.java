@@ -14,7 +14,6 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
-import dev.semel.rows.BlockCompressor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -217,7 +215,6 @@ class DueQueueTest {
             group.limits,
             new Counters(),
             memory,
-            new AtomicReference<>(BlockCompressor.PLAIN),
             new GroupClock(seat, applier.metadata()),
             applier.metadata());
     index = new DueIndex(group.rows, seat, group.limits, memory, log, applier);

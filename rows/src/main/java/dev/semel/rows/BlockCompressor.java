@@ -1,35 +1,24 @@
 package dev.semel.rows;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.github.luben.zstd.EndDirective;
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.semel.base.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Compresses blocks. A block and its tail are one zstd frame that is flushed between the two, so
- * the tail can refer to the block's rows, and the block can be read without the tail. It is
- * immutable, so that all of a node's groups can share one dictionary.
+ * the tail can refer to the block's rows, and the block can be read without the tail. Only data
+ * from below feature level 6 has dictionaries.
  */
 public final class BlockCompressor {
-  private static final int LEVEL = 1;
+  /** Below 1, zstd codes no literals, which takes half its time on blocks as small as these. */
+  private static final int LEVEL = -1;
 
   /** A table of 2,048 places finds nearly all of a block's matches, and takes little cache. */
   private static final int HASH_LOG = 11;
 
-  private static final int DICTIONARY_BYTES = 2 << 10;
-
   private static final byte[] NO_DICTIONARY = new byte[0];
-
-  /** In a trained dictionary, the offsets 1, 4 and 8 lie between the tables and the text. */
-  private static final String END_OF_TABLES = "\1\0\0\0\4\0\0\0\10\0\0\0";
-
-  /** zstd requires as much text as the last of those offsets. It gets zeros. */
-  private static final int LEAST_TEXT_BYTES = 8;
 
   /** Fewer bytes than this do not pay for a frame's header. */
   private static final int LEAST_BYTES = 48;
@@ -65,29 +54,6 @@ public final class BlockCompressor {
   /** The dictionary may be empty. */
   public BlockCompressor(byte[] dictionary) {
     this.dictionary = dictionary;
-  }
-
-  /**
-   * Makes a dictionary {@link #withoutText}, in some tens of milliseconds. It is empty if the
-   * samples give none.
-   */
-  public static byte[] train(List<byte[]> samples) {
-    byte[] trained = new byte[DICTIONARY_BYTES];
-    long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), trained);
-    return Zstd.isError(length) ? NO_DICTIONARY : withoutText(trained);
-  }
-
-  /**
-   * Keeps only a dictionary's entropy tables, which say how common each byte and each length is.
-   * The rest is fragments of records, which would outlive those records in every group of the node.
-   */
-  public static byte[] withoutText(byte[] dictionary) {
-    int end = new String(dictionary, ISO_8859_1).indexOf(END_OF_TABLES);
-    if (end < 0) {
-      return NO_DICTIONARY;
-    }
-    byte[] tables = Arrays.copyOf(dictionary, end + END_OF_TABLES.length());
-    return Arrays.copyOf(tables, tables.length + LEAST_TEXT_BYTES);
   }
 
   public byte[] dictionary() {

@@ -10,9 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,11 +48,7 @@ class BlockTest {
     int[] sizes = {0, 1, 40, 300, 32 << 10, (128 << 10) - 6, 128 << 10, 900_000};
     for (int round = 0; round < 4; round++) {
       if (round == 2) {
-        List<byte[]> samples = new ArrayList<>();
-        for (int i = 0; i < 500; i++) {
-          samples.add(text("{\"customer\":" + random.nextInt() + ",\"state\":\"placed\"}"));
-        }
-        compressor = new BlockCompressor(BlockCompressor.train(samples));
+        compressor = new BlockCompressor(bytes(500, true));
       }
       for (int valueBytes : sizes) {
         for (int tailBytes : sizes) {

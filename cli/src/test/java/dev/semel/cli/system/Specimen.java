@@ -65,7 +65,7 @@ final class Specimen implements AutoCloseable {
   /** The keys of the two sets of effects. */
   private static final List<String> KEYS = List.of("in the store", "ログの中");
 
-  /** Enough text for each group to train a dictionary, which later entries then need. */
+  /** Enough text for each group of an earlier release to have trained a dictionary. */
   private static final int PAGES = 120;
 
   /**

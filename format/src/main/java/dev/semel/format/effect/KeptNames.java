@@ -49,12 +49,11 @@ public final class KeptNames {
     if (isWholeKey()) {
       return this;
     }
-    List<byte[]> all = new ArrayList<>(rowKeys);
-    for (byte[] earlier : rowKeys(appKey)) {
-      if (rowKeys.stream().noneMatch(key -> Arrays.equals(key, earlier))) {
-        all.add(earlier);
-      }
+    List<byte[]> all = new ArrayList<>(rowKeys(appKey));
+    for (byte[] key : rowKeys) {
+      all.removeIf(earlier -> Arrays.equals(key, earlier));
     }
+    all.addAll(rowKeys);
     int start = appKey.prefix().length;
     ByteWriter out = new ByteWriter(128).varint(all.size());
     for (byte[] key : all) {

@@ -192,16 +192,6 @@ public final class EntryWriter implements Version1.Target {
     blocks.cutIfFull();
   }
 
-  /** A copy of some of what is about to be compressed, to train a dictionary on. */
-  public byte[] sample(int mostBytes) {
-    body.truncate(0);
-    blocks.sample(body);
-    if (compressesSteps()) {
-      body.raw(steps.array(), 0, steps.size());
-    }
-    return Arrays.copyOf(body.array(), Math.min(mostBytes, body.size()));
-  }
-
   /** The size of the entry before compression. */
   public int size() {
     return steps.size() + blocks.plainBytes() + answeredBytes;

@@ -83,13 +83,6 @@ final class OpenBlocks {
     }
   }
 
-  /** Writes the largest open block and its tail, before compression. */
-  void sample(ByteWriter out) {
-    for (ByteWriter part : List.of(largest().writer.plain(), effects.plain())) {
-      out.raw(part.array(), 0, part.size());
-    }
-  }
-
   /** Writes the entry's blocks, and starts those of the next. */
   void seal(ByteWriter out, BlockCompressor forNext) {
     cut();

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,6 @@ public final class DecisionLog {
   private final GroupClock clock;
   private final EntryWriter writer;
   private final long secret;
-  private final Dictionaries dictionaries;
   private final ArrayDeque<Sealed> sealed = new ArrayDeque<>();
 
   private List<Waiter> unsealed = new ArrayList<>();
@@ -102,7 +100,6 @@ public final class DecisionLog {
       Limits limits,
       Counters counters,
       MemoryBudget memory,
-      AtomicReference<BlockCompressor> compressor,
       GroupClock clock,
       GroupMetadata metadata) {
     this.primaryLog = primaryLog;
@@ -116,9 +113,11 @@ public final class DecisionLog {
     RowHash rowHash = rowHash(metadata);
     this.secret = rowHash.secret();
     this.writer = new EntryWriter(metadata, rowHash);
-    this.dictionaries = new Dictionaries(ports, compressor, metadata.dictionary());
     this.groupFields = metadata.fields();
     raiseFeatureLevel(FeatureLevel.LOWEST_WRITTEN);
+    if (metadata.dictionary().length > 0) {
+      entry().compressWith(BlockCompressor.PLAIN);
+    }
   }
 
   /** A group's first primary draws the secret, and all later ones keep it. */
@@ -326,12 +325,10 @@ public final class DecisionLog {
       decidedOp = entryDecides ? op : decidedOp;
       lastSteps.forEach(steps -> steps.accept(writer));
       lastSteps.clear();
-      dictionaries.beforeSeal(writer);
       int plainBytes = writer.size();
       byte[] body = writer.seal(ports.wallMillis(), clock.millis(), clock.advanceWatermark());
       unstored.enqueue(plainBytes);
       unstoredBytes += plainBytes;
-      dictionaries.onSealed(plainBytes, body.length);
       counters.add(Event.ENTRY_BYTES, body.length);
       sealed.add(new Sealed(op, NO_ROUND, ports.nanos(), waiters));
       Invariant.check(primaryLog.append(body) == op, "only the engine appends while it runs");

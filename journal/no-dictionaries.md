@@ -1,0 +1,27 @@
+# Compressing without dictionaries or Huffman codes
+
+## The problem
+
+zstd was the largest single item of a primary's profile: 20% of its warm time, and 10% of the loops' in a cluster. Nearly half of that built and applied entropy codes, for blocks of a few KB.
+A dictionary [of tables alone](dictionaries-without-text.md) was meant to spare the building, but zstd still built a Huffman table for each block to compare.
+
+## Options
+
+`testing/primary-cost/run` with the plain jar, the builds taking turns on a busy machine. Ratios within 3% are noise.
+
+| Dictionary | Level | Other settings | A primary's time | Bytes an order |
+|---|---|---|---|---|
+| Tables | 1 | | 1 | 751 |
+| Tables | 1 | Matches of 7 bytes or more | 1.02 | 758 |
+| None | 1 | | 1.00 | 764 |
+| None | 1 | Matches of 7 | 0.98 | 771 |
+| **None** | **-1** | | **0.86** | **839** |
+| None | -1 | Matches of 4 | 0.87 | 832 |
+| None | -1 | Matches of 4, and a table four times as large | 0.90 | 828 |
+
+The last two rows are from a second run, scaled by the row in bold.
+
+The guess was that the dictionary's slower matcher cost the time. Dropping it gained nothing, and lost nothing either, so it no longer earned its code.
+Level -1 leaves literals uncoded, which saves about 9 µs an order for 12% more log and disk. An earlier try of level -3 kept the dictionary, and gained only 2%.
+
+Training, sampling and the sharing of dictionaries among groups are deleted. Their readers stay for stored data.
