@@ -37,11 +37,13 @@ public final class KeptNames {
 
   /** The keys of the named records' rows. There are none if it keeps the whole key. */
   public List<byte[]> rowKeys(AppKey appKey) {
-    if (encoded.length <= NONE.encoded.length) {
-      return List.of();
+    List<byte[]> keys = new ArrayList<>();
+    if (!isWholeKey()) {
+      for (ByteReader in = names(); in.hasMore(); ) {
+        keys.add(joined(appKey.prefix(), in.bytes()));
+      }
     }
-    byte[] prefix = appKey.prefix();
-    return new ByteReader(encoded).list(in -> joined(prefix, in.bytes()));
+    return keys;
   }
 
   /** These names and those of some distinct rows of the same app key. */
@@ -49,17 +51,30 @@ public final class KeptNames {
     if (isWholeKey()) {
       return this;
     }
-    List<byte[]> all = new ArrayList<>(rowKeys(appKey));
-    for (byte[] key : rowKeys) {
-      all.removeIf(earlier -> Arrays.equals(key, earlier));
-    }
-    all.addAll(rowKeys);
     int start = appKey.prefix().length;
-    ByteWriter out = new ByteWriter(128).varint(all.size());
-    for (byte[] key : all) {
-      out.varint(key.length - start).raw(key, start, key.length - start);
+    ByteWriter out = new ByteWriter(128).raw(encoded, 0, encoded.length);
+    for (byte[] key : rowKeys) {
+      if (!has(key, start)) {
+        out.varint(key.length - start).raw(key, start, key.length - start);
+      }
     }
     return out.size() > MOST_BYTES ? WHOLE_KEY : new KeptNames(out.toArray());
+  }
+
+  private boolean has(byte[] key, int start) {
+    for (ByteReader in = names(); in.hasMore(); ) {
+      int length = in.varint32();
+      int at = in.skip(length);
+      if (Arrays.equals(encoded, at, at + length, key, start, key.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** They follow a zero byte, which tells no names from no field. */
+  private ByteReader names() {
+    return new ByteReader(encoded, 1, encoded.length - 1);
   }
 
   /** Never modified. */
