@@ -20,6 +20,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One format for many features](one-format.md)
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.
 - [Compressing without dictionaries or Huffman codes](no-dictionaries.md)
+- [Binding values for less](binding-for-less.md)
 - [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
 - [Five modules in place of the engine](modules-of-the-engine.md)
 - [Fewer mechanisms](fewer-mechanisms.md)

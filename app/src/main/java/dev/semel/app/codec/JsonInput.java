@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.json.Unicode;
-import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
@@ -64,10 +63,17 @@ final class JsonInput {
 
   boolean takes(byte[] token) {
     skipSpace();
-    int end = Math.min(bytes.length, at + token.length);
-    boolean found = Arrays.equals(bytes, at, end, token, 0, token.length);
-    at = found ? end : at;
-    return found;
+    if (token.length > bytes.length - at) {
+      return false;
+    }
+    // Tokens are short, so this is quicker than Arrays.equals.
+    for (int i = 0; i < token.length; i++) {
+      if (bytes[at + i] != token[i]) {
+        return false;
+      }
+    }
+    at += token.length;
+    return true;
   }
 
   boolean takesNull() {

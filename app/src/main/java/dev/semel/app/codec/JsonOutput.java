@@ -17,13 +17,24 @@ final class JsonOutput {
   private static final String SHORT_ESCAPES = "\"\\\b\t\n\f\r";
   private static final String ESCAPE_LETTERS = "\"\\btnfr";
 
+  private static final int MOST_SPARE_BYTES = 64 << 10;
+  private static final byte[] NO_BYTES = new byte[0];
+
+  /** A thread's last buffer. A document takes it away, since another may begin before it ends. */
+  private static final class Spare {
+    byte[] bytes = NO_BYTES;
+  }
+
+  private static final ThreadLocal<Spare> SPARE = ThreadLocal.withInitial(Spare::new);
+
   /** False for a reply or an effect's body, which nobody reads back. */
   final boolean isRecord;
 
   /** The record classes that the document may not hold, each with why. */
   final Map<Class<?>, String> refused;
 
-  private byte[] bytes = new byte[384];
+  private final Spare spare = SPARE.get();
+  private byte[] bytes = spare.bytes;
   private int size;
   private int depth;
 
@@ -34,6 +45,7 @@ final class JsonOutput {
   JsonOutput(boolean isRecord, Map<Class<?>, String> refused) {
     this.isRecord = isRecord;
     this.refused = refused;
+    spare.bytes = NO_BYTES;
   }
 
   /** A field's name with its quotes and colon, for {@link #name(byte[])}. */
@@ -43,7 +55,9 @@ final class JsonOutput {
     return Arrays.copyOf(out.bytes, out.size);
   }
 
+  /** Ends the document. */
   byte[] toArray() {
+    spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
     return Arrays.copyOf(bytes, size - 1);
   }
 

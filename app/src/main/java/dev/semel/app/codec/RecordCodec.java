@@ -37,6 +37,7 @@ final class RecordCodec implements ValueCodec {
 
   private final Class<?> type;
   private Slot[] slots = {};
+  private boolean hasParts;
 
   /**
    * The slots that have names in the JSON: its own, and in their places those of unwrapped parts.
@@ -44,6 +45,11 @@ final class RecordCodec implements ValueCodec {
   private Slot[] named = {};
 
   private RecordFields fields = RecordFields.NONE;
+
+  /** Each gives the values of all slots, for a stored record and for a message. */
+  private MethodHandle fieldValues = RecordFields.allOf(Stream.of());
+
+  private MethodHandle accessorValues = fieldValues;
 
   /** Every name that a reader takes as one of this record's, with those of its unwrapped parts. */
   private final Set<String> names = new HashSet<>();
@@ -56,6 +62,9 @@ final class RecordCodec implements ValueCodec {
   void define(RecordFields vetted) {
     fields = vetted;
     slots = vetted.all().stream().map(Slot::new).toArray(Slot[]::new);
+    fieldValues = RecordFields.allOf(Stream.of(slots).map(slot -> slot.field.getter()));
+    accessorValues = RecordFields.allOf(Stream.of(slots).map(slot -> slot.accessor));
+    hasParts = vetted.all().stream().anyMatch(field -> field.role() == Role.UNWRAPPED);
   }
 
   /** Refuses two fields of one name. All the records that this one holds have been defined. */
@@ -108,7 +117,7 @@ final class RecordCodec implements ValueCodec {
       JsonInput.require(
           values[i] != null || (in.isRecord ? named[i].mayBeNull : named[i].mayBeNullInInput));
     }
-    return construct(values, 0);
+    return hasParts ? construct(values, 0) : fields.construct(values);
   }
 
   private Object construct(@Nullable Object[] values, int from) {
@@ -179,22 +188,22 @@ final class RecordCodec implements ValueCodec {
     if (!out.refused.isEmpty() && out.refused.containsKey(type)) {
       throw new IllegalStateException(out.refused.get(type));
     }
-    @Nullable Object[] arguments = new Object[fields.components()];
+    @Nullable Object[] values = valuesOf(out.isRecord ? fieldValues : accessorValues, record);
     for (int i = 0; i < slots.length; i++) {
-      Part field = slots[i].field;
-      Object value = RecordFields.call(out.isRecord ? field.getter() : slots[i].accessor, record);
-      if (i < arguments.length) {
-        arguments[i] = value;
-      }
       try {
-        writeField(slots[i], value, out);
+        writeField(slots[i], values[i], out);
       } catch (NotStorable e) {
-        throw e.at(field.place());
+        throw e.at(slots[i].field.place());
       }
     }
     if (out.isRecord) {
-      checkConstructor(arguments);
+      int count = fields.components();
+      checkConstructor(count == values.length ? values : Arrays.copyOf(values, count));
     }
+  }
+
+  private static @Nullable Object[] valuesOf(MethodHandle getters, Object record) {
+    return (Object[]) Objects.requireNonNull(RecordFields.call(getters, record));
   }
 
   private void writeField(Slot slot, @Nullable Object value, JsonOutput out) {
@@ -240,9 +249,10 @@ final class RecordCodec implements ValueCodec {
               "Change no value after it is constructed")
           .at(type.getName());
     }
+    @Nullable Object[] copied = valuesOf(fieldValues, copy);
     for (int i = 0; i < arguments.length; i++) {
-      Part field = fields.all().get(i);
-      Object again = field.valueIn(copy);
+      Part field = slots[i].field;
+      Object again = copied[i];
       if (!Objects.equals(again, arguments[i])
           && !Arrays.equals(
               field.codec().toJson(again, true), field.codec().toJson(arguments[i], true))) {

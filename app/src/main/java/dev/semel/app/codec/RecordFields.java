@@ -78,11 +78,7 @@ record RecordFields(
       Role role,
       MethodHandle getter,
       ValueCodec codec,
-      @Nullable RecordComponent component) {
-    @Nullable Object valueIn(Object record) {
-      return call(getter, record);
-    }
-  }
+      @Nullable RecordComponent component) {}
 
   Object construct(@Nullable Object[] arguments) {
     return requireNonNull(call(constructor, arguments));
@@ -240,6 +236,18 @@ record RecordFields(
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("an application's records are open to Semel", e);
     }
+  }
+
+  /** One handle that gives an array of these getters' results, for the price of one call. */
+  static MethodHandle allOf(Stream<MethodHandle> getters) {
+    MethodHandle[] all = getters.toArray(MethodHandle[]::new);
+    MethodHandle array =
+        MethodHandles.identity(Object[].class).asCollector(Object[].class, all.length);
+    return generic(
+        MethodHandles.permuteArguments(
+            MethodHandles.filterArguments(array, 0, all),
+            MethodType.methodType(Object[].class, Object.class),
+            new int[all.length]));
   }
 
   private static MethodHandle generic(MethodHandle handle) {
