@@ -49,6 +49,16 @@ record EnginePorts(
   }
 
   @Override
+  public boolean mayCall() {
+    return executor.mayCall();
+  }
+
+  @Override
+  public void requestCalls() {
+    executor.requestCalls();
+  }
+
+  @Override
   public RandomGenerator random() {
     return executor.random;
   }

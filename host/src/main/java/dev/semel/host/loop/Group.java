@@ -419,6 +419,11 @@ public final class Group
   }
 
   @Override
+  public void makeCalls() {
+    ifHeld(HostedReplica::makeCalls);
+  }
+
+  @Override
   public void seal() {
     ifHeld(HostedReplica::seal);
   }

@@ -9,12 +9,14 @@ import java.util.random.RandomGenerator;
  */
 final class GroupDemand {
   private int offered;
+  private int refused;
   private long measuredNanos;
 
   /** The time that the rate covers. It grows from 0, so that a new primary soon knows its rate. */
   private long coveredNanos;
 
-  private volatile double offeredPerSecond;
+  private double offeredPerSecond;
+  private volatile double takenPerSecond;
 
   GroupDemand(long nowNanos) {
     measuredNanos = nowNanos;
@@ -22,6 +24,10 @@ final class GroupDemand {
 
   void onOffered() {
     offered++;
+  }
+
+  void onRefused() {
+    refused++;
   }
 
   /**
@@ -37,16 +43,22 @@ final class GroupDemand {
     long periodNanos = nowNanos - measuredNanos;
     if (periodNanos > 0) {
       coveredNanos = Math.min(coveredNanos, Balancing.OFFERED_MEMORY_NANOS) + periodNanos;
-      double before = offeredPerSecond;
-      offeredPerSecond = before + (offered * 1e9 - before * periodNanos) / coveredNanos;
+      offeredPerSecond = averaged(offeredPerSecond, offered, periodNanos);
+      double takenBefore = takenPerSecond;
+      takenPerSecond = averaged(takenBefore, offered - refused, periodNanos);
       coveredNanos = leading ? coveredNanos : 0;
       measuredNanos = nowNanos;
       offered = 0;
+      refused = 0;
     }
   }
 
-  /** From any thread. It counts refused requests too. */
-  double offeredPerSecond() {
-    return offeredPerSecond;
+  private double averaged(double before, int count, long periodNanos) {
+    return before + (count * 1e9 - before * periodNanos) / coveredNanos;
+  }
+
+  /** From any thread. Refused requests do not count, because each comes back many times. */
+  double takenPerSecond() {
+    return Math.max(0, takenPerSecond);
   }
 }

@@ -160,6 +160,14 @@ final class GroupExecutor implements GroupTasks {
     stay.loop.requestSeal(stay.resident, urgency);
   }
 
+  boolean mayCall() {
+    return stay.loop.mayCall(stay.resident);
+  }
+
+  void requestCalls() {
+    stay.loop.requestCalls(stay.resident);
+  }
+
   void send(Member to, Message message) {
     stay.loop.output.send(to, group, message);
   }

@@ -45,6 +45,9 @@ final class Resident {
     /** Called after each of the group's tasks, to ask for the seal that it may have made due. */
     void afterTask();
 
+    /** Makes the outside calls for which the group has asked for a turn. */
+    void makeCalls();
+
     /** Appends and sends the open batch, if there is one. */
     void seal();
   }
@@ -55,6 +58,7 @@ final class Resident {
   private long behindNanos;
   private long sealDueNanos = Long.MAX_VALUE;
   private @Nullable Urgency sealWanted;
+  private boolean callsWanted;
 
   Resident(Work work) {
     this.work = work;
@@ -93,6 +97,18 @@ final class Resident {
     sealWanted = urgency;
     sealDueNanos = nextMultiple(IDLE_NANOS, nowNanos);
     return urgency == Urgency.PROMPT;
+  }
+
+  /** Notes that calls wait, and returns whether that is news. */
+  boolean wantCalls() {
+    boolean isNews = !callsWanted;
+    callsWanted = true;
+    return isNews;
+  }
+
+  void makeCalls() {
+    callsWanted = false;
+    work.makeCalls();
   }
 
   boolean hasOpenBatch() {

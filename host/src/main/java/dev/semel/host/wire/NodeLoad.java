@@ -8,7 +8,7 @@ import dev.semel.host.policy.Policy.Balancing;
  * A node's load.
  *
  * @param groups how many groups it leads
- * @param offered the requests a second that those groups are offered, refused ones included
+ * @param offered the requests a second that those groups are offered, and do not refuse
  * @param busyPercent the share of their time that its loops have lately worked
  */
 public record NodeLoad(int groups, long offered, int busyPercent) {

@@ -87,6 +87,24 @@ class AdmissionTest {
   }
 
   @Test
+  void aNodesFirstGroupsAreNotRefusedWhileTheirCodeIsCompiled() {
+    cluster.takeOver();
+    cluster.slowness = 20;
+    assertThat(cluster.run(0.4, 2).refused).isZero();
+    cluster.slowness = 1;
+    assertThat(cluster.run(0.4, 5).refused).isZero();
+  }
+
+  @Test
+  void aLoopThatWasFarSlowerStopsRefusingWithinASecond() {
+    cluster.slowness = 20;
+    assertThat(cluster.run(0.6, 10).refused).isPositive();
+    cluster.slowness = 1;
+    cluster.run(0.6, 1);
+    assertThat(cluster.run(0.6, 5).refused).isZero();
+  }
+
+  @Test
   void aSuddenOverloadIsRefusedWithinASecond() {
     cluster.run(0.8, 5);
     assertThat(cluster.run(3, 1).refused).isGreaterThan(CAPACITY);

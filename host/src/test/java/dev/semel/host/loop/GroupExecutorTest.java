@@ -172,6 +172,9 @@ class GroupExecutorTest implements Resident.Work {
   }
 
   @Override
+  public void makeCalls() {}
+
+  @Override
   public void afterTask() {}
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.host.policy.Policy.Overload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ final class ModelCluster {
   private static final int GROUPS_A_LOOP = 13;
   private static final long READ_COST_NANOS = MICROSECONDS.toNanos(20);
   private static final long DECISION_COST_NANOS = MICROSECONDS.toNanos(120);
-  private static final long COMMIT_COST_NANOS = MICROSECONDS.toNanos(360);
+  private static final long CALLS_COST_NANOS = MICROSECONDS.toNanos(360);
   private static final long OUTCOME_COST_NANOS = MICROSECONDS.toNanos(500);
   private static final long TURN_INTERVAL_NANOS = MICROSECONDS.toNanos(2_500);
   private static final long MEASURE_NANOS = MILLISECONDS.toNanos(100);
@@ -90,6 +91,11 @@ final class ModelCluster {
     loop.post(now, () -> loop.nanos += MILLISECONDS.toNanos(millis));
   }
 
+  /** Tells every loop that it has taken groups over. */
+  void takeOver() {
+    loops.forEach(loop -> loop.admission.onNewPrimary(now));
+  }
+
   private void at(long nanos, Runnable action) {
     events.add(new Event(nanos, order++, action));
   }
@@ -130,12 +136,14 @@ final class ModelCluster {
     private final List<GroupDemand> groups =
         Stream.generate(() -> new GroupDemand(0)).limit(GROUPS_A_LOOP).toList();
     private final List<Runnable> endOfTurn = new ArrayList<>();
+    private final ArrayDeque<Long> calls = new ArrayDeque<>();
     private final ArrayDeque<Long> outcomes = new ArrayDeque<>();
     private List<Runnable> inbox = new ArrayList<>();
     private List<Long> batch = new ArrayList<>();
     private boolean inTurn;
     private long turnStartNanos;
     private long busyNanos;
+    private long calledBusyNanos;
 
     /** This loop's time, as its turn goes on. */
     private long nanos;
@@ -172,16 +180,30 @@ final class ModelCluster {
     }
 
     private void endRound() {
+      long otherNanos = busySoFarNanos() - calledBusyNanos;
+      long endNanos = nanos + Math.clamp(otherNanos, Overload.CALLS_NANOS, Overload.ROUND_NANOS);
+      while (nanos < endNanos && calls.poll() != null) {
+        call();
+      }
+      calledBusyNanos = busySoFarNanos();
       for (int left = outcomesATurn; left > 0 && outcomes.poll() != null; left--) {
         work(OUTCOME_COST_NANOS);
         tally.settled++;
       }
-      long behindNanos = outcomes.isEmpty() ? 0 : nanos - outcomes.element();
+      long behindNanos = Math.max(ageNanos(calls), ageNanos(outcomes));
       mostBehindNanos = Math.max(mostBehindNanos, behindNanos);
-      admission.nextRound(behindNanos, busyNanos + nanos - turnStartNanos, nanos);
-      if (admission.hasWaiting() || !outcomes.isEmpty()) {
+      admission.nextRound(behindNanos, busySoFarNanos(), nanos);
+      if (admission.hasWaiting() || !outcomes.isEmpty() || !calls.isEmpty()) {
         inbox.add(() -> {});
       }
+    }
+
+    private long busySoFarNanos() {
+      return busyNanos + nanos - turnStartNanos;
+    }
+
+    private long ageNanos(ArrayDeque<Long> owed) {
+      return owed.isEmpty() ? 0 : nanos - owed.element();
     }
 
     private void seal() {
@@ -209,8 +231,12 @@ final class ModelCluster {
 
     private void commit(long sentNanos) {
       admission.onCommit();
-      work(COMMIT_COST_NANOS);
       endOfTurn.add(() -> tally.waitMillis.add((nanos - sentNanos) / 1_000_000));
+      calls.add(nanos);
+    }
+
+    private void call() {
+      work(CALLS_COST_NANOS);
       double serviceMillis = 300 * Math.exp(0.8 * random.nextGaussian());
       post(nanos + MILLISECONDS.toNanos((long) serviceMillis), () -> outcomes.add(nanos));
     }

@@ -77,6 +77,9 @@ class ResidentTest implements Resident.Work {
   }
 
   @Override
+  public void makeCalls() {}
+
+  @Override
   public void afterTask() {}
 
   @Override

@@ -39,7 +39,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * The longest that one dispatch may run. The remaining effects wait for a later turn, because a
    * node whose turns are long refuses new requests.
    */
-  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
   private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -53,7 +53,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /** At a declared rate, effects keep their order until one has waited this long. */
   private static final long IN_ORDER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int CALLS_A_CLOCK_READING = 16;
+  private static final int CALLS_A_CLOCK_READING = 4;
 
   private final ProgressLog progress;
   private final Scheduler scheduler;
@@ -175,17 +175,26 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (nowNanos - heldUntilNanos < 0) {
       return;
     }
+    if (!ports.mayCall()) {
+      awaitTurn(nowNanos);
+      return;
+    }
     while (isMarking() && log.mayLeave(marking.getFirst().op()) && hasRoomForCall()) {
       send(marking.remove());
     }
     for (int started = 1; ready.size() > 0 && hasRoomForCall() && startNext(nowNanos); started++) {
       if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
-        cutShortNanos = cutShort ? cutShortNanos : nowNanos;
-        cutShort = true;
+        awaitTurn(nowNanos);
         return;
       }
     }
     cutShort = false;
+  }
+
+  private void awaitTurn(long nowNanos) {
+    cutShortNanos = cutShort ? cutShortNanos : nowNanos;
+    cutShort = true;
+    ports.requestCalls();
   }
 
   /** For how long a new effect has waited only because the loop had no time to call. */

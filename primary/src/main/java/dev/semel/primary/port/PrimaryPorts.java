@@ -36,6 +36,14 @@ public interface PrimaryPorts {
 
   Sender sender();
 
+  /** Whether it is this primary's turn to send effects. The groups of a loop take turns. */
+  default boolean mayCall() {
+    return true;
+  }
+
+  /** Asks for such a turn, in which the engine is told of progress again. */
+  default void requestCalls() {}
+
   /**
    * Asks the group that a claim is for, wherever that group is. {@code then} runs once, later, on
    * the loop. Within a few seconds it gets a failure, if nothing else has come.

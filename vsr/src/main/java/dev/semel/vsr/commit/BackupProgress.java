@@ -19,6 +19,9 @@ final class BackupProgress {
    */
   private static final int CATCH_UP_BYTES = 16 << 10;
 
+  /** It also gets so many times what is new, or the busiest group would be the last to catch up. */
+  private static final int CATCH_UP_SPEED = 3;
+
   private final ReplicaState state;
   private final Member backup;
 
@@ -175,7 +178,7 @@ final class BackupProgress {
     ReplicaLog log = state.log;
     outOfReach |= !log.canServeAfter(sentOp);
     int gainBytes = Math.max(CATCH_UP_BYTES, awaited ? state.settings.messageBytes() : 0);
-    long leftBytes = gainBytes + log.bytesAfter(Math.max(flushedOp, log.baseOp()));
+    long leftBytes = gainBytes + CATCH_UP_SPEED * log.bytesAfter(Math.max(flushedOp, log.baseOp()));
     flushedOp = log.lastOp();
     while (hasUnsent() && leftBytes > 0 && bytesInFlight() < state.settings.windowBytes()) {
       int mostBytes = (int) Math.min(leftBytes, state.settings.messageBytes());
