@@ -495,6 +495,44 @@ paths:
         "204": { description: The node will take the map if it is newer. }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/groups/{group}/timers:
+    get:
+      operationId: listTimers
+      tags: [Node]
+      summary: A group's timers that wait for their time, soonest first
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: stuck, in: query, description: Those whose commands have failed instead., schema: { type: boolean } }
+        - { name: app, in: query, description: The application of the key., schema: { type: string } }
+        - { name: key, in: query, description: "Only this key's, stuck or not, by name.", schema: { type: string } }
+        - { name: cursor, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses: &timers
+        "200":
+          description: The state of the group's timers, and those that were listed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Timers" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/groups/{group}/timers/pause:
+    post:
+      operationId: pauseTimers
+      tags: [Node]
+      summary: Let none of a group's timers fire
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *timers
+  /v1/groups/{group}/timers/resume:
+    post:
+      operationId: resumeTimers
+      tags: [Node]
+      summary: Let a group's timers fire again, after a pause or a restore
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *timers
   /v1/groups/{group}/bars:
     get:
       operationId: listBars
@@ -615,6 +653,19 @@ components:
         put: { type: object, additionalProperties: true, description: Records by name. }
         delete: { type: array, items: { type: string } }
         effects: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/TransactEffect" } }
+        schedule:
+          type: object
+          description: Timers by name. Each replaces the key's timer of that name.
+          additionalProperties: { $ref: "#/components/schemas/TransactTimer" }
+        unschedule: { type: array, items: { type: string } }
+    TransactTimer:
+      type: object
+      description: A transact that runs later. Give either after or at.
+      required: [transact]
+      properties:
+        after: { type: string, description: "A delay such as 250ms, 30s, 15m, 12h, 7d or PT1H30M." }
+        at: { type: string, format: date-time }
+        transact: { $ref: "#/components/schemas/Transact" }
     TransactEffect:
       type: object
       required: [destination]
@@ -839,6 +890,30 @@ components:
             op: { type: integer, format: int64 }
             olderNode: { type: integer }
             newerNode: { type: integer }
+    Timers:
+      type: object
+      required: [group, paused, pending, timers]
+      additionalProperties: false
+      properties:
+        group: { type: integer }
+        paused: { type: boolean }
+        pending: { type: integer, format: int64, description: How many the group has in all. }
+        next: { type: [string, "null"], description: "The cursor of the next page, if there may be one." }
+        timers:
+          type: array
+          items:
+            type: object
+            required: [app, key, name, dueMillis, command, input, failures]
+            additionalProperties: false
+            properties:
+              app: { type: string }
+              key: { type: string }
+              name: { type: string }
+              dueMillis: { type: integer, format: int64 }
+              command: { type: string }
+              input: { type: string, description: The first KiB of the command's body. }
+              failures: { type: integer }
+              failure: { type: [string, "null"], description: "Why its last run failed, if it is stuck." }
     PrimaryReport:
       type: object
       description: Only at the primary.
@@ -854,6 +929,16 @@ components:
         pendingOutcomes: { type: integer, format: int64, description: Answers whose outcome handlers keep failing. }
         destinations: { type: array, items: { $ref: "#/components/schemas/Backlog" } }
         barredKeys: { type: object, additionalProperties: { type: integer }, description: On how many keys each handler is barred. }
+        timers:
+          type: object
+          additionalProperties: false
+          properties:
+            pending: { type: integer, format: int64 }
+            stuck: { type: integer, format: int64 }
+            lateMillis: { type: integer, format: int64, description: How long the first that is not stuck has been due. }
+            pause: { type: string, enum: [NONE, OPERATOR, RESTORE] }
+            clocksDisagree: { type: boolean }
+            clockErrorMillis: { type: integer, format: int64, description: How far this node's clock is ahead of the agreed one. }
     Backlog:
       type: object
       description: One group's effects for one destination.

@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $value }} handlers are barred on every key of this node, so all their requests there fail. Run semel handlers list."
 
+      - alert: SemelTimersLate
+        expr: max(semel_timers_late_seconds) > 60
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Timers are {{ $value }} s late. Run semel status."
+
       - alert: SemelEffectsWaitForArchive
         expr: sum(semel_archive_groups{state=~"held|elsewhere|forked"}) > 0
         for: 30s
@@ -135,6 +142,27 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $value }} handlers are barred on some keys. Run semel handlers list."
+
+      - alert: SemelTimersStuck
+        expr: sum(semel_timers_stuck) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The commands of {{ $value }} timers keep failing. Run semel timers list --stuck."
+
+      - alert: SemelTimersPaused
+        expr: sum(semel_timers_paused_groups) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No timer fires in {{ $value }} groups. Run semel timers resume."
+
+      - alert: SemelClockWrong
+        expr: semel_clock_error_seconds >= 5 or semel_clock_disputed_groups > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its peers'. Timers are right only while most clocks are."
 
       - alert: SemelOutcomesPending
         expr: sum(semel_pending_outcomes) > 0

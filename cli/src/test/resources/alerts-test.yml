@@ -26,6 +26,10 @@ tests:
       - { series: 'semel_handlers_barred{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_handlers_barred_on_every_key{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_certificate_expiry_timestamp_seconds{instance="a"}', values: "2592600x20" }
+      - { series: 'semel_timers_late_seconds{instance="a"}', values: "0x5 99x15" }
+      - { series: 'semel_timers_stuck{instance="a"}', values: "0x5 99x15" }
+      - { series: 'semel_timers_paused_groups{instance="a"}', values: "0x5 99x15" }
+      - { series: 'semel_clock_error_seconds{instance="a"}', values: "0x5 99x15" }
       - { series: 'semel_pending_outcomes{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_request_duration_seconds_count{kind="command"}', values: "0+1000x20" }
       - { series: 'semel_request_errors_total{status="503"}', values: "0x5 100+100x15" }
@@ -35,7 +39,7 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 22 }]
+        exp_samples: [{ labels: "{}", value: 26 }]
   # Every node stops at once, which leaves no series of Semel's own.
   - interval: 1m
     input_series:

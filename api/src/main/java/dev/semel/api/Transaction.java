@@ -1,6 +1,7 @@
 package dev.semel.api;
 
 import java.time.Duration;
+import java.time.Instant;
 
 /** One key's records, and the changes that a handler decides on. They all commit, or none does. */
 public interface Transaction extends Records {
@@ -38,6 +39,28 @@ public interface Transaction extends Records {
    * command check an effect that it stores for an outcome handler to emit.
    */
   void check(Effect effect);
+
+  /**
+   * Has one of this application's commands run on this key, once, and not before {@code due}. It
+   * replaces the key's timer of this name, if there is one. The command's reply goes nowhere.
+   *
+   * @param input written as JSON now; a {@code byte[]} must hold JSON
+   */
+  void schedule(String name, Instant due, String command, Object input);
+
+  /** As the other {@code schedule}, for a time this long after {@link #now}. */
+  default void schedule(String name, Duration delay, String command, Object input) {
+    schedule(name, now().plus(delay), command, input);
+  }
+
+  /** Removes the key's timer of this name, if it has not fired. It then never does. */
+  void unschedule(String name);
+
+  /**
+   * The time by the clocks of most of the group's nodes, which timers go by too. It stays the same
+   * throughout one run.
+   */
+  Instant now();
 
   /**
    * The command's body as it was submitted (UTF-8, less any byte-order mark), for keeping it

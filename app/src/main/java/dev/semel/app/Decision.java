@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <R> how the one that applies it finds a record again
  * @param records those that the run has read or written, in the order of their first use
+ * @param timers the last change to each name
  */
-public record Decision<R>(List<Touched<R>> records, byte[] reply, List<Emitted> effects) {
+public record Decision<R>(
+    List<Touched<R>> records, byte[] reply, List<Emitted> effects, List<TimerChange<R>> timers) {
   /** An effect that the handler has emitted. */
   public record Emitted(String destination, Intent intent) {}
 
@@ -28,6 +30,26 @@ public record Decision<R>(List<Touched<R>> records, byte[] reply, List<Emitted> 
       boolean isWritten,
       byte @Nullable [] value,
       @Nullable Duration lifetime) {}
+
+  /**
+   * A timer that the handler has scheduled or unscheduled.
+   *
+   * @param command empty if it was unscheduled
+   */
+  public record TimerChange<R>(String name, R row, long dueMillis, String command, byte[] input) {
+    public boolean schedules() {
+      return !command.isEmpty();
+    }
+  }
+
+  /** Whether it begins anything from which a call can follow. */
+  public boolean needsKeys() {
+    boolean needs = hasEffects();
+    for (int i = 0; !needs && i < timers.size(); i++) {
+      needs = timers.get(i).schedules();
+    }
+    return needs;
+  }
 
   public boolean hasEffects() {
     return !effects.isEmpty();

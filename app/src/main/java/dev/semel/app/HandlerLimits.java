@@ -11,5 +11,11 @@ public final class HandlerLimits {
   /** The most effects that one run of a handler may emit. */
   public static final int EFFECTS_PER_HANDLER = 64;
 
+  /** The most timers that one run of a handler may schedule or unschedule. */
+  public static final int TIMERS_PER_HANDLER = 64;
+
+  /** The most characters in a timer's name. */
+  public static final int TIMER_NAME_LENGTH = 256;
+
   private HandlerLimits() {}
 }

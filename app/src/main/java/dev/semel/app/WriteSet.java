@@ -1,5 +1,7 @@
 package dev.semel.app;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
@@ -9,10 +11,12 @@ import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Unicode;
+import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -24,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +81,8 @@ public abstract class WriteSet<R> implements Transaction {
   private Map<Object, Object> jsonSources = Map.of();
 
   private List<Emitted> emitted = List.of();
+  private @Nullable TimerChanges<R> timers;
+  private @Nullable Instant now;
   private long decidedBytes;
 
   private boolean ended;
@@ -107,6 +114,14 @@ public abstract class WriteSet<R> implements Transaction {
   protected abstract byte @Nullable [] read(R row);
 
   protected abstract boolean hasDestination(String name);
+
+  /** Called once for each timer's name that the handler uses. */
+  protected abstract R findTimer(String name);
+
+  /** Whether this key's application has such a command. */
+  protected abstract boolean hasCommand(String name);
+
+  protected abstract long wallMillis();
 
   /** Applies the owner's own rules to an effect for a destination that it has. */
   protected void admit(String destination, @Nullable String chosenKey) {}
@@ -152,7 +167,7 @@ public abstract class WriteSet<R> implements Transaction {
     try {
       byte[] reply = Codecs.writeMessage(handler.apply(this));
       spend(reply.length);
-      return new Decision<>(records, reply, emitted);
+      return new Decision<>(records, reply, emitted, timers == null ? List.of() : timers.all());
     } finally {
       endAndCheck();
     }
@@ -280,6 +295,51 @@ public abstract class WriteSet<R> implements Transaction {
       emitted = new ArrayList<>(USUAL_EFFECTS);
     }
     emitted.add(new Emitted(effect.destination(), intent));
+  }
+
+  @Override
+  public final void schedule(String name, Instant due, String command, Object input) {
+    HandlerStack.requireSomeRoom();
+    requireNonNull(input, "a timer's input");
+    byte[] json = input instanceof byte[] own ? own.clone() : Codecs.writeMessage(input);
+    if (!askOwner(() -> hasCommand(command))) {
+      throw new IllegalArgumentException(appKey.app() + " has no command named " + command);
+    }
+    changeTimer(name, TimerChanges.millisOf(due), command, ValueJson.normalize(json));
+  }
+
+  @Override
+  public final void unschedule(String name) {
+    HandlerStack.requireSomeRoom();
+    changeTimer(name, 0, "", NO_INPUT);
+  }
+
+  private void changeTimer(String name, long dueMillis, String command, byte[] json) {
+    checkRunning();
+    spend(appKey.prefix().length + utf8Length("a timer's name", name) + json.length);
+    if (timers == null) {
+      timers = new TimerChanges<>(timer -> askOwner(() -> findTimer(timer)));
+    }
+    timers.set(name, dueMillis, command, json);
+  }
+
+  @Override
+  public final Instant now() {
+    if (now == null) {
+      HandlerStack.requireSomeRoom();
+      now = Instant.ofEpochMilli(askOwner(this::wallMillis));
+    }
+    return now;
+  }
+
+  private <T> T askOwner(Supplier<T> question) {
+    checkRunning();
+    enterOwner();
+    try {
+      return question.get();
+    } finally {
+      leaveOwner();
+    }
   }
 
   @Override

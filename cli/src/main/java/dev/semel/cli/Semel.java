@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       InspectCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,
+      TimersCommand.class,
       HandlersCommand.class,
       CheckReceiverCommand.class,
     })

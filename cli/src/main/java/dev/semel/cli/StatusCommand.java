@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
       "Exits with 0 if all is whole, 3 if every group serves but something is down, moving,"
           + " not ready, barred on every key, crowded into one zone or not at the map's address,"
           + " or if effects are unknown or a destination is held or halted,"
+          + " or if timers are stuck or paused by a restore,"
           + " and 1 if a group does not serve."
     })
 final class StatusCommand implements Callable<Integer> {
@@ -92,7 +93,9 @@ final class StatusCommand implements Callable<Integer> {
           result.nodes().values().stream().anyMatch(it -> it.handlersBarredOnEveryKey() > 0);
       // A wait asks only whether one node may stop, which neither of these prevents.
       boolean mapIsRight = crowded.isEmpty() && clusterStatus.movedNodes().isEmpty();
-      boolean decided = DestinationText.decisions(clusterStatus).isEmpty();
+      boolean decided =
+          DestinationText.decisions(clusterStatus).isEmpty()
+              && !TimersCommand.needOperator(clusterStatus);
       boolean archived =
           result.nodes().values().stream().allMatch(it -> it.archive().warnings().isEmpty());
       return result.ready() && !barred && (waits || (mapIsRight && decided && archived))
@@ -114,6 +117,7 @@ final class StatusCommand implements Callable<Integer> {
   private static List<String> advice(ClusterStatus clusterStatus, List<Integer> crowded) {
     List<String> advice = new ArrayList<>(clusterStatus.advice());
     advice.addAll(DestinationText.decisions(clusterStatus));
+    advice.addAll(TimersCommand.advice(clusterStatus));
     if (!crowded.isEmpty()) {
       advice.add(
           """

@@ -10,6 +10,7 @@ import dev.semel.engine.bars.Hangs;
 import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.operator.Operations;
+import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
 import dev.semel.format.entry.Applier;
@@ -205,6 +206,7 @@ public final class Engine {
             dueIndex,
             pending);
     Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
+    TimerTable timers = new TimerTable(pending, dueIndex);
     HandlerRunner runner =
         new HandlerRunner(
             group,
@@ -219,8 +221,10 @@ public final class Engine {
             outbox,
             turn,
             bars,
+            timers,
             new GroupApplications(applications, log));
-    Operations operations = new Operations(group, primaryLog, ports, log, gate, outbox, runner);
+    Operations operations =
+        new Operations(group, primaryLog, ports, log, gate, outbox, runner, timers);
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(
         log,

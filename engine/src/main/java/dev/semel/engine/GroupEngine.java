@@ -13,6 +13,7 @@ import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.PrimaryReport;
+import dev.semel.primary.report.TimerStatus;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.state.ArchiveGate;
@@ -48,6 +49,9 @@ public final class GroupEngine {
    * the loop's sockets and its other groups are not kept waiting.
    */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Timers may be late, so however many are due, they get this much of a turn. */
+  private static final long TIMERS_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** Before a hand-over, queued requests get this long. The rest are sent to the next primary. */
   private static final long HAND_OVER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -178,19 +182,33 @@ public final class GroupEngine {
     parts.turn.take(() -> parts.pending.resume(() -> true));
   }
 
-  /** What a turn runs, in order: what is owed, then what has begun, and then what is new. */
+  /**
+   * What a turn runs, in order: what is owed, then what has begun, what is new, and then timers.
+   */
   private List<WorkSource> sourcesOf(Parts parts) {
     return List.of(
         new WorkSource(
             parts.runner::hasOverdueOutcomes, parts.runner::runOutcomes, LAST_OUTCOMES_NANOS),
         new WorkSource(parts.pending::hasWorkToResume, parts.pending::resume, HAND_OVER_NANOS),
-        new WorkSource(this::hasRequests, hasTime -> runRequests(parts, hasTime), HAND_OVER_NANOS));
+        new WorkSource(this::hasRequests, hasTime -> runRequests(parts, hasTime), HAND_OVER_NANOS),
+        new WorkSource(() -> hasDueTimers(parts), hasTime -> fireTimers(parts, hasTime), 0));
   }
 
   private void work(Parts parts, ToLongFunction<WorkSource> sliceNanos) {
     openIfReady(parts);
     for (WorkSource source : sources) {
       source.run().accept(slice(sliceNanos.applyAsLong(source)));
+    }
+  }
+
+  private boolean hasDueTimers(Parts parts) {
+    return opened && parts.runner.timers().areDue();
+  }
+
+  /** A request that has arrived may unschedule a timer, so they come after the requests. */
+  private void fireTimers(Parts parts, BooleanSupplier hasTime) {
+    if (hasDueTimers(parts) && hasTime.getAsBoolean()) {
+      parts.runner.timers().fire(slice(TIMERS_NANOS));
     }
   }
 
@@ -356,7 +374,8 @@ public final class GroupEngine {
         requests.size() + begun(),
         parts == null ? 0 : parts.outbox.pendingOutcomes(),
         parts == null ? List.of() : parts.outbox.report(),
-        parts == null ? Map.of() : parts.runner.bars().barredKeys());
+        parts == null ? Map.of() : parts.runner.bars().barredKeys(),
+        parts == null || !opened || stopped ? TimerStatus.NONE : parts.runner.timers().status());
   }
 
   private int begun() {

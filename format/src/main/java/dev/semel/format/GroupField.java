@@ -17,6 +17,13 @@ public enum GroupField implements Fields.Field {
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */
   RESTORE_DOUBTS(8),
+  /** Why no timer fires, if they are paused. */
+  TIMER_PAUSE(14),
+  /**
+   * A wall time by which every history that a restore left behind had stopped. It is {@link
+   * Long#MAX_VALUE} until that is known.
+   */
+  TWINS_END(15),
   ;
 
   private final int tag;

@@ -19,6 +19,8 @@ public enum SystemTable {
   DUE(7, Access.IN_ORDER),
   /** For each such queue that has rows, how many, and a time before which none is due. */
   DUE_SUMMARIES(8, Access.WHOLE),
+  /** For each timer, by its key and name, where {@link #DUE} has it. */
+  TIMERS(9, Access.BY_KEY),
   ;
 
   private static final SystemTable[] ALL = values();

@@ -21,6 +21,7 @@ import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.host.status.MemberClocks;
 import dev.semel.host.wire.ArchiveNews;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
@@ -152,7 +153,13 @@ public final class Host implements AutoCloseable {
     Lifecycle lifecycle = new Lifecycle(ports.listener());
     try (Boot boot = new Boot(node, bootstrap, origin, ports.log(), ports.store(), lifecycle)) {
       Boot.Result found = boot.recover(settings.logSizes(), assignment.groups().size());
-      KnownCluster known = new KnownCluster(cluster, found.log().self(), assignment);
+      KnownCluster known =
+          new KnownCluster(
+              cluster,
+              found.log().self(),
+              assignment,
+              new MemberClocks(
+                  found.log().self().node(), ports.wallMillis(), ports.log().nanoTime()));
       Host host = new Host(found, known, engine, lifecycle, settings, ports);
       boot.record(
           found.log(),

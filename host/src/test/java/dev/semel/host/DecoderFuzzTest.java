@@ -133,6 +133,7 @@ class DecoderFuzzTest {
     fuzz(
         List.of(
             new Heartbeat(
+                1_800_000_000_000L,
                 POSITION,
                 DurablePosition.NONE,
                 1_800_000_000_000L,

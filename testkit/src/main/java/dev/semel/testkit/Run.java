@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
 import dev.semel.format.AppKey;
 import java.util.List;
@@ -9,16 +10,19 @@ import org.jspecify.annotations.Nullable;
 /** One run of a handler over the sandbox's records. */
 final class Run extends WriteSet<Store.Name> {
   private final Store store;
+  private final Handlers handlers;
   private final Set<String> destinations;
 
   Run(
       Store store,
+      Handlers handlers,
       Set<String> destinations,
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
     super(appKey, input, allowedDestinations);
     this.store = store;
+    this.handlers = handlers;
     this.destinations = destinations;
     Thread own = Thread.currentThread();
     confine(() -> own.equals(Thread.currentThread()));
@@ -33,6 +37,21 @@ final class Run extends WriteSet<Store.Name> {
   protected byte @Nullable [] read(Store.Name name) {
     byte[] value = store.get(name);
     return value == null ? null : value.clone();
+  }
+
+  @Override
+  protected Store.Name findTimer(String name) {
+    return find(name);
+  }
+
+  @Override
+  protected boolean hasCommand(String name) {
+    return handlers.command(name) != null;
+  }
+
+  @Override
+  protected long wallMillis() {
+    return store.now().toEpochMilli();
   }
 
   @Override

@@ -13,7 +13,11 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +37,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sandbox {
   private static final byte[] NOTHING = new byte[0];
+  private static final Comparator<Timer> FIRING_ORDER =
+      Comparator.comparing(Timer::due).thenComparing(Timer::key).thenComparing(Timer::name);
 
   private final Set<String> destinations;
   private final Handlers handlers;
   private final Store store = new Store();
   private final List<Call> open = new ArrayList<>();
+  private final Map<Store.Name, Timer> timers = new HashMap<>();
 
   /** Runs the application with no settings, in a cluster that has these destinations. */
   public Sandbox(Application application, String... destinations) {
@@ -121,10 +129,52 @@ public final class Sandbox {
     return answered;
   }
 
-  /** Lets time pass. Records expire at the earliest moment that a cluster could drop them. */
+  /** The timers that have yet to fire, soonest first. */
+  public List<Timer> timers() {
+    return timers.values().stream().sorted(FIRING_ORDER).toList();
+  }
+
+  /**
+   * What handlers get from {@link Transaction#now}. It starts at the real time, and only {@link
+   * #advance} moves it.
+   */
+  public Instant now() {
+    return store.now();
+  }
+
+  /**
+   * Lets time pass. Each timer fires at its due time, and records expire at the earliest moment
+   * that a cluster could drop them. If a timer's command throws, the clock stops there and the
+   * timer stays.
+   */
   public void advance(Duration time) {
-    store.advance(time);
+    Instant end = now().plus(time);
+    while (!timers.isEmpty()) {
+      Timer next = Collections.min(timers.values(), FIRING_ORDER);
+      if (next.due().isAfter(end)) {
+        break;
+      }
+      moveTo(next.due());
+      fire(next);
+    }
+    moveTo(end);
+  }
+
+  private void moveTo(Instant time) {
+    store.advance(Duration.between(now(), time));
     expire();
+  }
+
+  private void fire(Timer timer) {
+    Handlers.Command<?> command =
+        found(handlers.command(timer.command()), "command", timer.command());
+    try {
+      Run run = start(timer.key(), timer.change.input(), command.destinations());
+      apply(timer.key(), Set.of(), decide(run, command::run));
+    } catch (Refusal refusal) {
+      // As on a node, a refusal changes nothing and uses the timer up.
+    }
+    timers.remove(timer.change.row(), timer);
   }
 
   void answer(Call call, ServiceAnswer answer) {
@@ -163,7 +213,7 @@ public final class Sandbox {
   }
 
   private Run start(String key, byte[] input, @Nullable List<String> allowedDestinations) {
-    return new Run(store, destinations, handlers.appKey(key), input, allowedDestinations);
+    return new Run(store, handlers, destinations, handlers.appKey(key), input, allowedDestinations);
   }
 
   private static Decision<Store.Name> decide(Run run, Function<Transaction, Object> handler) {
@@ -183,15 +233,22 @@ public final class Sandbox {
         store.set(record.row(), record.value(), record.lifetime());
       }
     }
+    for (Decision.TimerChange<Store.Name> change : decision.timers()) {
+      Instant due = Instant.ofEpochMilli(Math.max(change.dueMillis(), now().toEpochMilli() + 1));
+      timers.compute(
+          change.row(), (_, _) -> change.schedules() ? new Timer(key, due, change, used) : null);
+    }
     decision.effects().forEach(effect -> open.add(new Call(this, key, effect, used)));
   }
 
-  /** An open call with a handler keeps the records that its chain has used. */
+  /** A timer, or an open call with a handler, keeps the records that its chain has used. */
   private void expire() {
     store.expire(
-        open.stream()
-            .filter(call -> call.effect.intent().hasHandler())
-            .flatMap(call -> call.kept.stream())
+        Stream.concat(
+                open.stream()
+                    .filter(call -> call.effect.intent().hasHandler())
+                    .flatMap(call -> call.kept.stream()),
+                timers.values().stream().flatMap(timer -> timer.kept.stream()))
             .collect(Collectors.toSet()));
   }
 }

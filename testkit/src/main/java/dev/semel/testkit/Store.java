@@ -1,6 +1,8 @@
 package dev.semel.testkit;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +16,12 @@ final class Store {
   private record Value(byte[] bytes, @Nullable Duration expiry) {}
 
   private final Map<Name, Value> values = new HashMap<>();
+  private final Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
   private Duration now = Duration.ZERO;
+
+  Instant now() {
+    return start.plus(now);
+  }
 
   void advance(Duration time) {
     if (time.isNegative()) {

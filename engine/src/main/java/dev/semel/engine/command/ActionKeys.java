@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -34,6 +35,7 @@ final class ActionKeys {
   // The kinds of root.
   private static final int COMMAND = 1;
   private static final int COMMAND_OF_OLDER_DATA = 2;
+  private static final int TIMER = 3;
 
   private static final byte[] NOTHING = new byte[0];
   private static final long[] NO_HASHES = {};
@@ -67,7 +69,7 @@ final class ActionKeys {
   private long[] earlier;
   private final List<Count> counts = new ArrayList<>(1);
 
-  /** For each effect; null for one that has no drawn key. */
+  /** For each effect, and then each change to a timer; null for one that has no drawn key. */
   private final @Nullable Count[] countOf;
 
   /**
@@ -83,30 +85,35 @@ final class ActionKeys {
       Lineage chain,
       @Nullable LiveChain live,
       boolean followsOutcome,
-      List<Emitted> effects) {
+      Decision<RowRef> decision) {
     this.chain = chain;
     this.live = live;
     earlier = chain.earlier();
     int calls = 0;
     this.pending = pending;
-    this.effects = effects;
-    countOf = new Count[effects.size()];
+    effects = decision.effects();
+    countOf = new Count[effects.size() + decision.timers().size()];
     int handlers = 0;
-    for (int i = 0; i < countOf.length; i++) {
+    for (int i = 0; i < effects.size(); i++) {
       Emitted effect = effects.get(i);
       handlers += effect.intent().hasHandler() ? 1 : 0;
       if (!effect.intent().hasChosenKey()
           && Objects.requireNonNull(outbox.queue(effect.destination())).kind()
               == DestinationKind.IDEMPOTENCY_KEY) {
-        long hash = hashOfCall(chain, followsOutcome, effect);
-        Count count = find(hash);
-        if (count == null) {
-          count = new Count(hash);
-          counts.add(count);
-        }
-        count.inThisRun++;
+        Intent intent = effect.intent();
+        countOf[i] =
+            count(
+                hashOfCall(
+                    chain, followsOutcome, effect.destination(), intent.path(), intent.body()));
         calls++;
-        countOf[i] = count;
+      }
+    }
+    // A timer counts as a call to a destination with no name.
+    for (int i = effects.size(); i < countOf.length; i++) {
+      Decision.TimerChange<RowRef> timer = decision.timers().get(i - effects.size());
+      if (timer.schedules()) {
+        countOf[i] = count(hashOfCall(chain, followsOutcome, "", timer.name(), timer.input()));
+        calls++;
       }
     }
     forked = chain.forked() || handlers > 1;
@@ -159,6 +166,20 @@ final class ActionKeys {
     return root(out.bytes(recordKey));
   }
 
+  /** The root of the chain that a timer begins, from its ID and {@link #drawForTimer}. */
+  static Lineage rootOfTimer(long secret, byte[] id, long drawn) {
+    return root(new ByteWriter(32 + id.length).int8(TIMER).int64(secret).int64(drawn).bytes(id));
+  }
+
+  /**
+   * Tells the run's timer at this index from all others of its name. Call it once, after {@link
+   * #commit}.
+   */
+  long drawForTimer(int index) {
+    Count count = Objects.requireNonNull(countOf[effects.size() + index]);
+    return count.hash + count.next++;
+  }
+
   /** The chain that an outcome goes on with. */
   static Lineage chainOf(long secret, EffectRow parent) {
     Lineage stored = Lineage.of(parent.fields());
@@ -196,8 +217,8 @@ final class ActionKeys {
             count.row, new ByteWriter(16).varint(count.next + count.inThisRun).toArray(), bucket);
       }
     }
-    List<Fields<EffectField>> fields = new ArrayList<>(countOf.length);
-    for (int i = 0; i < countOf.length; i++) {
+    List<Fields<EffectField>> fields = new ArrayList<>(effects.size());
+    for (int i = 0; i < effects.size(); i++) {
       Count count = countOf[i];
       boolean hasHandler = effects.get(i).intent().hasHandler();
       long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
@@ -207,6 +228,16 @@ final class ActionKeys {
               : chain.with(forked, hasHandler ? earlier : NO_HASHES, call).toFields());
     }
     return fields;
+  }
+
+  private Count count(long hash) {
+    Count count = find(hash);
+    if (count == null) {
+      count = new Count(hash);
+      counts.add(count);
+    }
+    count.inThisRun++;
+    return count;
   }
 
   private @Nullable Count find(long hash) {
@@ -223,11 +254,11 @@ final class ActionKeys {
    * handlers of a forked chain may run in another order, and a count alone would then swap the keys
    * of their calls. With the body in the hash, only equal calls can swap.
    */
-  private static long hashOfCall(Lineage chain, boolean followsOutcome, Emitted effect) {
-    Intent intent = effect.intent();
+  private static long hashOfCall(
+      Lineage chain, boolean followsOutcome, String destination, String path, byte[] body) {
     ByteWriter out = new ByteWriter(64).int64(chain.rootHigh()).int32(chain.rootLow());
-    out.bool(followsOutcome).text(effect.destination()).text(intent.path());
-    return Digests.sha256(out, chain.forked() ? intent.body() : NOTHING).getLong() | Long.MIN_VALUE;
+    out.bool(followsOutcome).text(destination).text(path);
+    return Digests.sha256(out, chain.forked() ? body : NOTHING).getLong() | Long.MIN_VALUE;
   }
 
   private static Lineage root(ByteWriter identity) {

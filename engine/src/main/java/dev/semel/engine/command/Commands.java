@@ -202,13 +202,15 @@ final class Commands {
         case HandlerRun.Returned(var decision)
             when ports.shortOfRoom() && lacksRoom(writer.makesRoom(decision)) ->
             answers.refuse(SHORT_OF_ROOM, then);
+        case HandlerRun.Returned(var decision) when runs.timers().exceedsQuota(decision.timers()) ->
+            answers.refuse("this group has as many timers as timer-quota allows", then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(
                 recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
         case HandlerRun.Returned(var decision) -> {
-          long commandId = nextCommandId(decision.hasEffects());
+          long commandId = nextCommandId(decision.needsKeys());
           ActionKeys keys = null;
-          if (decision.hasEffects()) {
+          if (decision.needsKeys()) {
             long keptSeconds =
                 Math.max(limits.idempotencyRetention().toSeconds(), outbox.keyMemory().toSeconds());
             Lineage root =
@@ -219,9 +221,7 @@ final class Commands {
                     earlierCommandId,
                     keptSeconds,
                     clock.seconds());
-            keys =
-                new ActionKeys(
-                    pending, outbox, appKey, root, new LiveChain(), false, decision.effects());
+            keys = new ActionKeys(pending, outbox, appKey, root, new LiveChain(), false, decision);
           }
           List<EffectId> ids = new ArrayList<>();
           writer
@@ -294,6 +294,11 @@ final class Commands {
     if (log.isAheadOfCheckpoints()) {
       return "too many rows and effects of this group wait for a checkpoint";
     }
+    return overQuota(outbox, declared);
+  }
+
+  /** Why one of the command's destinations can take no more, or null. */
+  static @Nullable String overQuota(Outbox outbox, Handlers.Command<?> declared) {
     for (String destination : declared.destinations()) {
       DestinationQueue queue = outbox.queue(destination);
       if (queue != null && queue.isFullOfRefusals()) {

@@ -45,7 +45,7 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
         grownBytes += (after == null ? 0 : after.length) - (before == null ? 0 : before.length);
       }
     }
-    return deletes && grownBytes < 0 && !decision.hasEffects();
+    return deletes && grownBytes < 0 && !decision.needsKeys();
   }
 
   /**
@@ -76,7 +76,8 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
         pending.write(record.row(), record.value(), bucket);
       }
     }
-    if (!decision.hasEffects()) {
+    if (!decision.needsKeys()) {
+      run.writeTimers(decision, null, null);
       return List.of();
     }
     int[] rowHashes =
@@ -86,6 +87,7 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
     }
     List<Fields<EffectField>> fields =
         Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention());
+    run.writeTimers(decision, keys, followOns);
     List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
     for (Emitted effect : decision.effects()) {
       DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));

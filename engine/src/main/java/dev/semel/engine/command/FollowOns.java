@@ -1,6 +1,7 @@
 package dev.semel.engine.command;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.LedgerCall;
@@ -13,37 +14,53 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides how the effects of an outcome handler begin, when a history that a restore left behind
- * may have run that handler too.
+ * Decides how the effects of a run begin, when a history that a restore left behind may have made
+ * that run too.
  *
- * @param parent the effect whose outcome is being handled
- * @param ledger its command's row of {@link LedgerCall}s
+ * @param parent the effect whose outcome is being handled, or null if the run begins its chain
+ * @param ledger its command's row of {@link LedgerCall}s, if it has a parent
+ * @param twinMillis see {@link EffectField#TWIN_MILLIS}; or 0
  */
 record FollowOns(
-    RestoreDoubts doubts, GroupClock clock, PendingState pending, EffectRow parent, RowRef ledger) {
+    RestoreDoubts doubts,
+    GroupClock clock,
+    PendingState pending,
+    @Nullable EffectRow parent,
+    @Nullable RowRef ledger,
+    long twinMillis) {
   private static final EffectProgress HELD =
       new EffectProgress.Unknown(
-          "its command ran before a restore, and the lost history may have sent it under another ID");
+          "what caused it came before a restore, and the lost history may have sent it under another ID");
+
+  /** The earliest wall time at which a lost history can have made this run, or 0 if none has. */
+  long earliestMillis() {
+    if (parent == null) {
+      return twinMillis;
+    }
+    return doubts.isCleared(parent) ? 0 : Math.max(1, doubts.sinceMillis(parent));
+  }
 
   /** The row to emit in place of a plain one. */
-  EffectRow begin(String destination, EffectRow plain) {
-    EffectProgress fate = takeFate(destination, plain);
+  EffectRow begin(String destination, EffectRow emitted) {
+    EffectRow plain =
+        emitted.withFields(emitted.fields().with(EffectField.TWIN_MILLIS, twinMillis));
+    EffectProgress fate = ledger == null ? null : takeFate(ledger, destination, plain);
     if (fate != null) {
       return plain.with(fate);
-    } else if (doubts.isCleared(parent)) {
+    } else if (parent != null && doubts.isCleared(parent)) {
       return doubts.cleared(plain);
     } else if (!plain.hasRecurringKey()) {
       return plain.with(HELD);
     }
     // Its key is the same in every history, so this call is a retry of any other.
-    long commandId = plain.commandId();
+
     return plain.with(
         new EffectProgress.Marked(
-            doubts.sinceMillis(commandId), clock.millis(), doubts.origin(commandId, destination)));
+            doubts.sinceMillis(plain), clock.millis(), doubts.origin(plain, destination)));
   }
 
   /** Removes the first call like this one from the ledger, so that each answers only one effect. */
-  private @Nullable EffectProgress takeFate(String destination, EffectRow row) {
+  private @Nullable EffectProgress takeFate(RowRef ledger, String destination, EffectRow row) {
     byte[] stored = pending.read(ledger);
     List<LedgerCall> calls = LedgerCall.decodeRow(stored == null ? new byte[0] : stored);
     for (int i = 0; i < calls.size(); i++) {

@@ -10,15 +10,19 @@ import dev.semel.app.json.MalformedInput;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.engine.bars.Bars;
+import dev.semel.engine.timer.TimerTable;
+import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.Lineage;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
@@ -56,13 +60,30 @@ final class HandlerRun extends WriteSet<RowRef> {
       PendingState pending,
       Outbox outbox,
       Turn turn,
-      Bars bars) {
+      Bars bars,
+      GroupApplications apps,
+      TimerWriter timers) {
     /** Null unless a history that a restore left behind may have handled this effect too. */
     @Nullable FollowOns followOnsOf(EffectRow effect) {
-      return outbox.doubts().covers(effect.commandId())
+      return outbox.doubts().covers(effect)
           ? new FollowOns(
-              outbox.doubts(), clock, pending, effect, pending.find(LedgerCall.rowKey(effect)))
+              outbox.doubts(),
+              clock,
+              pending,
+              effect,
+              pending.find(LedgerCall.rowKey(effect)),
+              RestoreDoubts.twinMillis(effect))
           : null;
+    }
+
+    /**
+     * For a run that begins a chain, and that a lost history may have made from this wall time on.
+     * It is null if there is no such history.
+     */
+    @Nullable FollowOns followOnsSince(long wallMillis) {
+      return outbox.doubts().all().isEmpty()
+          ? null
+          : new FollowOns(outbox.doubts(), clock, pending, null, null, wallMillis);
     }
 
     Lineage chainOf(EffectRow effect) {
@@ -106,6 +127,8 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private int rowsReadInPlace;
   private boolean wasAbandoned;
+  private boolean lackedTime;
+  private List<RowRef> timerRows = List.of();
 
   /** Whether the run has ended after it was left behind. */
   private volatile boolean hasWoken;
@@ -161,7 +184,9 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   private End withRowsChecked(End end) {
-    if (loadedBytes > primary.pending.mostRunBytes()) {
+    if (lackedTime) {
+      return new Threw(new NotReady("the clocks of this group's nodes disagree"));
+    } else if (loadedBytes > primary.pending.mostRunBytes()) {
       return new Threw(
           new OverLimit(
               "with this node's heap, the records that a handler reads, replaces or deletes may"
@@ -171,17 +196,11 @@ final class HandlerRun extends WriteSet<RowRef> {
     }
     if (parent != null
         && end instanceof Returned(Decision<RowRef> decision)
-        && decision.hasEffects()) {
+        && decision.needsKeys()) {
       Lineage chain = primary.chainOf(parent.row());
       keys =
           new ActionKeys(
-              primary.pending,
-              primary.outbox,
-              appKey,
-              chain,
-              parent.chain(),
-              true,
-              decision.effects());
+              primary.pending, primary.outbox, appKey, chain, parent.chain(), true, decision);
     }
     RowRef missing = missingRow();
     if (missing != null) {
@@ -216,10 +235,26 @@ final class HandlerRun extends WriteSet<RowRef> {
     return parent == null;
   }
 
+  /** Adds its timers to the open entry. The keys must have been committed. */
+  void writeTimers(
+      Decision<RowRef> decision, @Nullable ActionKeys drawn, @Nullable FollowOns followOns) {
+    for (int i = 0; i < decision.timers().size(); i++) {
+      Decision.TimerChange<RowRef> change = decision.timers().get(i);
+      if (change.schedules()) {
+        long twinMillis = followOns == null ? 0 : followOns.earliestMillis();
+        primary.timers.schedule(
+            change, Objects.requireNonNull(drawn).drawForTimer(i), keptNames(), twinMillis);
+      } else {
+        primary.timers.unschedule(change);
+      }
+    }
+  }
+
   /** The rows that this run has touched, after some others. */
   List<RowRef> rowsWith(List<RowRef> others) {
     List<RowRef> rows = new ArrayList<>(others);
     records().forEach(record -> rows.add(record.row()));
+    rows.addAll(timerRows);
     if (keys != null) {
       keys.addRowsTo(rows);
     }
@@ -232,6 +267,11 @@ final class HandlerRun extends WriteSet<RowRef> {
     for (Touched<RowRef> record : records()) {
       if (!record.row().isLoaded()) {
         missing.add(record.row());
+      }
+    }
+    for (int i = 0; i < timerRows.size(); i++) {
+      if (!timerRows.get(i).isLoaded()) {
+        missing.add(timerRows.get(i));
       }
     }
     if (keys != null) {
@@ -310,8 +350,34 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   @Override
+  protected boolean hasCommand(String name) {
+    return Objects.requireNonNull(primary.apps.get(appKey.app())).command(name) != null;
+  }
+
+  @Override
+  protected long wallMillis() {
+    long millis = primary.timers.presentMillis();
+    if (millis == AgreedTime.UNKNOWN) {
+      lackedTime = true;
+      throw new Abandoned();
+    }
+    return millis;
+  }
+
+  @Override
+  protected RowRef findTimer(String name) {
+    timerRows = timerRows.isEmpty() ? new ArrayList<>(2) : timerRows;
+    timerRows.add(findRow(TimerTable.rowKey(appKey, name)));
+    return timerRows.getLast();
+  }
+
+  @Override
   protected RowRef find(String name) {
-    RowRef ref = primary.pending.refOf(appKey.record(name));
+    return findRow(appKey.record(name));
+  }
+
+  private RowRef findRow(byte[] key) {
+    RowRef ref = primary.pending.refOf(key);
     if (!fromStore(() -> primary.pending.findInIndex(ref))) {
       HandlerStack.requireRoom();
       fromStore(() -> primary.pending.load(ref));

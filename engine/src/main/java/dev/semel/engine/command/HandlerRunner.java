@@ -4,6 +4,9 @@ import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
 import dev.semel.engine.bars.Bars;
+import dev.semel.engine.timer.DueChains;
+import dev.semel.engine.timer.TimerTable;
+import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
@@ -42,6 +45,7 @@ public final class HandlerRunner {
   private final Answers answers;
   private final Commands commands;
   private final Outcomes outcomes;
+  private final Timers timers;
 
   public HandlerRunner(
       GroupId group,
@@ -56,13 +60,23 @@ public final class HandlerRunner {
       Outbox outbox,
       Turn turn,
       Bars bars,
+      TimerTable timerTable,
       GroupApplications apps) {
     this.counters = counters;
     this.log = log;
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
-    runs = new HandlerRun.Factory(log, clock, pending, outbox, turn, bars);
+    runs =
+        new HandlerRun.Factory(
+            log,
+            clock,
+            pending,
+            outbox,
+            turn,
+            bars,
+            apps,
+            new TimerWriter(ports, limits, log, pending, outbox, timerTable));
     settlements = new SettlementWaits(ports, log, outbox);
     failures = new HandlerFailures(group, ports, counters);
     answers =
@@ -82,6 +96,8 @@ public final class HandlerRunner {
             answers,
             failures);
     outcomes = new Outcomes(log, pending, outbox, turn, apps, runs, settlements, failures);
+    timers = new Timers(ports, counters, runs, failures, timerTable);
+    outbox.watermark().add(new DueChains(timerTable, runs.timers(), clock));
   }
 
   public void command(GroupRequest.Command request, Consumer<GroupReply> then) {
@@ -117,6 +133,10 @@ public final class HandlerRunner {
     return outbox.isBehind() && log.hasRoom();
   }
 
+  public Timers timers() {
+    return timers;
+  }
+
   public Bars bars() {
     return runs.bars();
   }
@@ -125,6 +145,7 @@ public final class HandlerRunner {
     bars().tick();
     apps.follow();
     settlements.tick();
+    timers.tick();
   }
 
   /** See {@link GroupApplications#running}. */

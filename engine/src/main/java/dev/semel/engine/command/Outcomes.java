@@ -1,5 +1,7 @@
 package dev.semel.engine.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
@@ -111,9 +113,10 @@ final class Outcomes {
       return;
     }
     FollowOns followOns = runs.followOnsOf(row);
-    List<RowRef> ledger = followOns == null ? List.of() : List.of(followOns.ledger());
-    if (followOns != null && !followOns.ledger().isLoaded()) {
-      await(followOns.ledger(), ledger, effect, restarts);
+    List<RowRef> ledger =
+        followOns == null ? List.of() : List.of(requireNonNull(followOns.ledger()));
+    if (!ledger.isEmpty() && !ledger.getFirst().isLoaded()) {
+      await(ledger.getFirst(), ledger, effect, restarts);
       return;
     }
     HandlerRun run =

@@ -1,6 +1,8 @@
 package dev.semel.engine.operator;
 
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.timer.TimerOperations;
+import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
@@ -43,6 +45,7 @@ public final class Operations {
   private final ArchiveGate gate;
   private final Outbox outbox;
   private final HandlerRunner runner;
+  private final TimerOperations timers;
 
   /** The callbacks of operations that wait for a read of the store. */
   private final List<Consumer<GroupReply>> reading = new ArrayList<>();
@@ -54,7 +57,8 @@ public final class Operations {
       DecisionLog log,
       ArchiveGate gate,
       Outbox outbox,
-      HandlerRunner runner) {
+      HandlerRunner runner,
+      TimerTable timerTable) {
     this.group = group;
     this.primaryLog = primaryLog;
     this.ports = ports;
@@ -62,12 +66,14 @@ public final class Operations {
     this.gate = gate;
     this.outbox = outbox;
     this.runner = runner;
+    timers = new TimerOperations(group.group(), ports, log, timerTable);
   }
 
   public void serve(GroupRequest.Operation operation, Consumer<GroupReply> caller) {
     boolean reads =
         operation instanceof GroupRequest.ListEffects
-            || operation instanceof GroupRequest.ShowEffect;
+            || operation instanceof GroupRequest.ShowEffect
+            || operation instanceof GroupRequest.ListTimers;
     Consumer<GroupReply> then = reads ? caller : gate.onceArchived(caller);
     switch (operation) {
       case GroupRequest.SetDetached(boolean detached, boolean noted) -> {
@@ -75,6 +81,7 @@ public final class Operations {
         decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
       }
       case GroupRequest.ListEffects list -> list(list, then);
+      case GroupRequest.TimerOperation onTimers -> timers.serve(onTimers, then);
       case GroupRequest.BarOperation onBars -> runner.bars().serve(onBars, then);
       case GroupRequest.ShowEffect show -> show(show.id(), then);
       case GroupRequest.EffectChange change -> fetchAndChange(change, then);
@@ -91,6 +98,7 @@ public final class Operations {
   public void abandon() {
     List<Consumer<GroupReply>> waiting = List.copyOf(reading);
     reading.clear();
+    timers.abandon();
     waiting.forEach(then -> then.accept(ViewFailures.NOT_PRIMARY));
   }
 

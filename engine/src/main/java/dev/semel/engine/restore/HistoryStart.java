@@ -1,5 +1,7 @@
 package dev.semel.engine.restore;
 
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.Range;
@@ -16,6 +18,7 @@ import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
+import dev.semel.format.timer.TimerPause;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
@@ -113,6 +116,10 @@ final class HistoryStart {
               (proved == null ? restored : proved).time().wallMillis(),
               addresses);
       entry().groupField(GroupField.RESTORE_DOUBTS, RestoreDoubts.of(restored).encodeWith(doubt));
+      entry().groupField(GroupField.TWINS_END, new ByteWriter().varint(Long.MAX_VALUE).toArray());
+    }
+    if (TimerTable.hasAny(rows)) {
+      entry().groupField(GroupField.TIMER_PAUSE, TimerPause.RESTORE.encode());
     }
     ledger
         .rows()

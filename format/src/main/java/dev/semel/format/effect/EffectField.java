@@ -15,6 +15,11 @@ public enum EffectField implements Fields.Field {
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */
   DOUBTS_CLEARED(8),
+  /**
+   * If its chain began after a restore, and a lost history may have begun that chain too, the
+   * earliest wall time at which it can have.
+   */
+  TWIN_MILLIS(9),
   ;
 
   private final int tag;

@@ -65,9 +65,10 @@ public record RestoreDoubts(List<Doubt> all) {
     return new ByteWriter().list(longer, Doubt::writeTo).toArray();
   }
 
-  /** Whether another history may have gone on with this command's effects. */
-  public boolean covers(long commandId) {
-    return !all.isEmpty() && commandId <= all.getLast().throughCommandId;
+  /** Whether another history may have gone on with this effect's chain. */
+  public boolean covers(EffectRow row) {
+    return !all.isEmpty()
+        && (row.commandId() <= all.getLast().throughCommandId || twinMillis(row) != 0);
   }
 
   /**
@@ -75,7 +76,7 @@ public record RestoreDoubts(List<Doubt> all) {
    * the calls that follow from its outcome either.
    */
   public EffectRow cleared(EffectRow row) {
-    return covers(row.commandId())
+    return covers(row)
         ? row.withFields(row.fields().with(EffectField.DOUBTS_CLEARED, all.size()))
         : row;
   }
@@ -85,20 +86,30 @@ public record RestoreDoubts(List<Doubt> all) {
     return row.fields().number(EffectField.DOUBTS_CLEARED) == all.size();
   }
 
-  /** No other history made a call of its own for this covered command before this wall time. */
-  public long sinceMillis(long commandId) {
-    return covering(commandId).mapToLong(Doubt::sinceMillis).min().orElseThrow();
+  /**
+   * No other history made a call of its own in this covered effect's chain before this wall time.
+   */
+  public long sinceMillis(EffectRow row) {
+    return twinMillis(row) != 0
+        ? twinMillis(row)
+        : covering(row).mapToLong(Doubt::sinceMillis).min().orElseThrow();
   }
 
   /** Where other histories may have made such a call. Several addresses match no single one. */
-  public String origin(long commandId, String destination) {
-    return covering(commandId)
+  public String origin(EffectRow row, String destination) {
+    return covering(row)
         .map(doubt -> doubt.addresses.getOrDefault(destination, RestoreRecord.UNNAMED_ADDRESS))
         .distinct()
         .collect(joining(" or "));
   }
 
-  private Stream<Doubt> covering(long commandId) {
-    return all.stream().filter(doubt -> commandId <= doubt.throughCommandId);
+  private Stream<Doubt> covering(EffectRow row) {
+    return all.stream()
+        .filter(doubt -> row.commandId() <= doubt.throughCommandId || twinMillis(row) != 0);
+  }
+
+  /** See {@link EffectField#TWIN_MILLIS}. */
+  public static long twinMillis(EffectRow row) {
+    return row.fields().number(EffectField.TWIN_MILLIS);
   }
 }

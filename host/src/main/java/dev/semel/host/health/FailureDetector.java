@@ -329,6 +329,7 @@ public final class FailureDetector {
   private void send(int node, Peer to) {
     ByteWriter body = Envelope.newFrame();
     new Heartbeat(
+            cluster.clocks().ownMillis(),
             rollbackDetector.positionOf(to.lastPosition.disk()),
             to.vouched,
             rollbackDetector.restoredMillis(),

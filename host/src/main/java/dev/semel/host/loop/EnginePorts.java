@@ -3,6 +3,7 @@ package dev.semel.host.loop;
 import dev.semel.host.relay.GroupRelay;
 import dev.semel.host.relay.OpenClaims;
 import dev.semel.host.wire.Parcel;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
@@ -23,6 +24,7 @@ record EnginePorts(
     int node,
     LongSupplier nanoClock,
     LongSupplier wallClock,
+    Supplier<AgreedTime> agreedClock,
     Executor readers,
     GroupExecutor executor,
     Sender sender,
@@ -41,6 +43,11 @@ record EnginePorts(
   @Override
   public long wallMillis() {
     return wallClock.getAsLong();
+  }
+
+  @Override
+  public AgreedTime agreedTime() {
+    return agreedClock.get();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.semel.host.disk.DurablePosition;
 /**
  * What a node tells each peer, many times a second, whatever the number of their groups.
  *
+ * @param wallMillis the sender's clock
  * @param remembered the latest durable position that the sender knows of the recipient's disk
  * @param vouched the recipient's {@code remembered}, echoed once the sender has checked that its
  *     own disk still holds that position
@@ -20,6 +21,7 @@ import dev.semel.host.disk.DurablePosition;
  * @param echoNanos the recipient's latest {@code sentNanos}, plus the time since that arrived
  */
 public record Heartbeat(
+    long wallMillis,
     DurablePosition remembered,
     DurablePosition vouched,
     long restoredMillis,
@@ -32,7 +34,7 @@ public record Heartbeat(
     long sentNanos,
     long echoNanos) {
   public void writeTo(ByteWriter out) {
-    remembered.writeTo(out);
+    remembered.writeTo(out.varint(wallMillis));
     vouched.writeTo(out);
     nodeHealth.writeTo(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
@@ -41,6 +43,7 @@ public record Heartbeat(
 
   public static Heartbeat readFrom(ByteReader in) {
     return new Heartbeat(
+        in.varint(),
         DurablePosition.readFrom(in),
         DurablePosition.readFrom(in),
         in.varint(),

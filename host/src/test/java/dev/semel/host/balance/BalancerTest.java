@@ -16,6 +16,7 @@ import dev.semel.host.wire.NodeLoad;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.PrimaryReport;
+import dev.semel.primary.report.TimerStatus;
 import dev.semel.vsr.log.Member;
 import java.util.Collections;
 import java.util.List;
@@ -192,7 +193,7 @@ class BalancerTest {
             false,
             false,
             "");
-    return new PrimaryReport(0, 1, true, 0, 0, 0, 0, List.of(pay), Map.of());
+    return new PrimaryReport(0, 1, true, 0, 0, 0, 0, List.of(pay), Map.of(), TimerStatus.NONE);
   }
 
   private void node(int id, int groups) {

@@ -288,7 +288,7 @@ public final class FencedProtocol implements CallProtocol {
       case Result.Closed _ -> {
         saidClosed.removeLong(effect.sequence);
         // After a restore it is no surprise: the lost part of the log has closed the effect.
-        if (!doubts.covers(effect.row().commandId())) {
+        if (!doubts.covers(effect.row())) {
           destinationState.haltForRollback(
               "the receiver says that an open effect is closed: " + effect);
         }

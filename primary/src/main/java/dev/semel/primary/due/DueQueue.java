@@ -9,6 +9,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.rows.Row;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -147,6 +148,16 @@ public final class DueQueue {
         });
   }
 
+  /** Reads one row, if it exists, as a scan does. */
+  public void get(long due, byte[] id, Consumer<Optional<DueRow>> then) {
+    byte[] key = keyOf(new DueRow(due, id, DueRow.NOTHING));
+    rows.scan(
+        key,
+        RowKey.after(key),
+        1,
+        page -> then.accept(page.rows().stream().findFirst().map(this::rowOf)));
+  }
+
   long headBytes() {
     return headBytes;
   }
@@ -212,7 +223,7 @@ public final class DueQueue {
   }
 
   /** No row is due before this. */
-  private long floor() {
+  public long floor() {
     long due = head.isEmpty() ? bound.due() : head.first().due();
     return taken.isEmpty() ? due : Math.min(due, taken.first().due());
   }

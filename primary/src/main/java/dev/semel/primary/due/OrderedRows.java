@@ -59,7 +59,9 @@ public final class OrderedRows {
     Merge(Rows store, byte[] from, byte[] until, int limit) {
       this.from = from;
       this.limit = limit;
-      store.scan(from, until, limit).forEach(row -> rows.put(row.key(), row));
+      if (compareUnsigned(from, until) < 0) {
+        store.scan(from, until, limit).forEach(row -> rows.put(row.key(), row));
+      }
       // The store may end a scan early, so only an empty one is sure to have reached the end.
       end = rows.isEmpty() ? until : RowKey.after(rows.lastKey());
     }

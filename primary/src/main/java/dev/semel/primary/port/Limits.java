@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param memoryBytes for the rows, effects, outcomes and answers of all the node's primaries
  * @param cacheBytes the part of that for stored rows that were used lately
  * @param hashMask the bits that a new group keeps of its keys' hashes; fewer than all only in tests
+ * @param timerQuota the timers beyond which clients' commands may add no more
  */
 public record Limits(
     Duration idempotencyRetention,
@@ -21,19 +22,46 @@ public record Limits(
     int window,
     long memoryBytes,
     long cacheBytes,
-    long hashMask) {
+    long hashMask,
+    long timerQuota) {
   public static final Limits DEFAULT =
-      new Limits(Duration.ofDays(7), 8192, 8 << 20, 16_384, 1 << 30, 320 << 20, -1);
+      new Limits(Duration.ofDays(7), 8192, 8 << 20, 16_384, 1 << 30, 320 << 20, -1, 10_000_000);
 
   public Limits withIdempotencyRetention(Duration retention) {
     return new Limits(
-        retention, waitingRequests, uncommittedBytes, window, memoryBytes, cacheBytes, hashMask);
+        retention,
+        waitingRequests,
+        uncommittedBytes,
+        window,
+        memoryBytes,
+        cacheBytes,
+        hashMask,
+        timerQuota);
+  }
+
+  public Limits withTimerQuota(long quota) {
+    return new Limits(
+        idempotencyRetention,
+        waitingRequests,
+        uncommittedBytes,
+        window,
+        memoryBytes,
+        cacheBytes,
+        hashMask,
+        quota);
   }
 
   /** With these sizes in bytes, which a node derives from its heap. */
   public Limits withMemory(long uncommitted, long memory, long cache) {
     return new Limits(
-        idempotencyRetention, waitingRequests, uncommitted, window, memory, cache, hashMask);
+        idempotencyRetention,
+        waitingRequests,
+        uncommitted,
+        window,
+        memory,
+        cache,
+        hashMask,
+        timerQuota);
   }
 
   /** With this window and no caches, so that a small run already leans on the store. */
@@ -45,6 +73,7 @@ public record Limits(
         newWindow,
         memoryBytes,
         0,
-        hashMask);
+        hashMask,
+        timerQuota);
   }
 }

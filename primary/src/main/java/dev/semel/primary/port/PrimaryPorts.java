@@ -14,6 +14,10 @@ public interface PrimaryPorts {
 
   long wallMillis();
 
+  default AgreedTime agreedTime() {
+    return new AgreedTime(wallMillis(), wallMillis());
+  }
+
   /** The number of the node that the primary is on. */
   int node();
 

@@ -25,6 +25,9 @@ public final class Counters {
     ANSWER_LOGGED,
     /** A service refused an effect that has no outcome handler to hear of it. */
     UNHANDLED_REFUSAL,
+    TIMER_FIRED,
+    /** A timer's command refused, which used the timer up. */
+    TIMER_REFUSED,
     ENTRY_BYTES
   }
 

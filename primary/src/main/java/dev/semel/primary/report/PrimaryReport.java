@@ -2,6 +2,7 @@ package dev.semel.primary.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A primary at one moment.
@@ -20,4 +21,10 @@ public record PrimaryReport(
     int waitingRequests,
     long pendingOutcomes,
     List<DestinationReport> destinations,
-    Map<String, Integer> barredKeys) {}
+    Map<String, Integer> barredKeys,
+    TimerStatus timers) {
+  /** A node of an earlier release says nothing of timers. */
+  public PrimaryReport {
+    timers = Objects.requireNonNullElse(timers, TimerStatus.NONE);
+  }
+}

@@ -3,7 +3,9 @@ package dev.semel.primary.request;
 import dev.semel.format.effect.EffectId;
 import dev.semel.primary.report.BarReport;
 import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.TimerReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The one answer that each {@link GroupRequest} gets. */
 public sealed interface GroupReply {
@@ -63,6 +65,16 @@ public sealed interface GroupReply {
 
   /** The effects that an operation listed, showed or changed; none for a pause or resume. */
   record Effects(int group, long view, long op, List<EffectReport> effects) implements GroupReply {}
+
+  /**
+   * The timers that an operation listed.
+   *
+   * @param pending how many the group has in all
+   * @param next the cursor of the next page, if there may be one
+   */
+  record TimerList(
+      int group, boolean paused, long pending, List<TimerReport> timers, @Nullable String next)
+      implements GroupReply {}
 
   /** The bars that an operation listed or changed. */
   record BarList(List<BarReport> bars) implements GroupReply {}

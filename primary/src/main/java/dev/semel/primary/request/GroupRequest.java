@@ -1,5 +1,6 @@
 package dev.semel.primary.request;
 
+import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
@@ -145,6 +146,20 @@ public sealed interface GroupRequest {
    * @param destination null for all
    */
   record Release(@Nullable String destination) implements Operation {}
+
+  /** Concerns the group's timers. Answered by {@link GroupReply.TimerList}. */
+  sealed interface TimerOperation extends Operation {}
+
+  /**
+   * The timers that wait for their time, or the stuck ones, soonest first.
+   *
+   * @param key if given, all of this key's timers instead, by name
+   * @param cursor from the page before, or null
+   */
+  record ListTimers(@Nullable AppKey key, boolean stuckOnly, byte @Nullable [] cursor, int limit)
+      implements TimerOperation {}
+
+  record SetTimersPaused(boolean paused) implements TimerOperation {}
 
   /** Concerns the bars on handlers that have hung. Answered by {@link GroupReply.BarList}. */
   sealed interface BarOperation extends Operation {}

@@ -201,6 +201,18 @@ public final class PendingState {
     }
   }
 
+  /** As {@link #write}, for a permanent row that is known to exist, and so need not be loaded. */
+  public void overwrite(byte[] key, byte @Nullable [] value) {
+    RowRef ref = refOf(key);
+    if (value == null) {
+      log.entry().delete(key, Row.PERMANENT);
+    } else {
+      log.entry().put(key, value, Row.PERMANENT, Row.PERMANENT);
+    }
+    index.put(ref, value, Row.PERMANENT, log.tipOp());
+    fetcher.onLoaded(ref);
+  }
+
   /**
    * Waits for one row, and keeps others in memory until the work has run or been given up.
    * Otherwise a handler that needs two rows from a busy disk could lose the first each time that it

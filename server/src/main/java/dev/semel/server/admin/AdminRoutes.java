@@ -112,7 +112,8 @@ public final class AdminRoutes {
       case GroupReply.NotPrimary _,
           GroupReply.Effects _,
           GroupReply.OfClaim _,
-          GroupReply.BarList _ ->
+          GroupReply.BarList _,
+          GroupReply.TimerList _ ->
           Problem.NOT_PRIMARY.response("this node does not lead the map's group; try again");
     };
   }

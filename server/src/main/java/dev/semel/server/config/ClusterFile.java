@@ -147,7 +147,10 @@ public record ClusterFile(
     if (retention.toSeconds() < 1 || retention.toDays() > 3650) {
       throw top.bad(RETENTION, "must be from 1s to 3650d");
     }
-    return Limits.DEFAULT.withIdempotencyRetention(retention);
+    return Limits.DEFAULT
+        .withIdempotencyRetention(retention)
+        .withTimerQuota(
+            top.number("timer-quota", 1, Integer.MAX_VALUE, (int) Limits.DEFAULT.timerQuota()));
   }
 
   private static ReplicaSettings replicaSettings(SettingsTable top) {

@@ -1,10 +1,12 @@
 package dev.semel.server.monitor;
 
+import dev.semel.format.timer.TimerPause;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.PrimaryReport;
+import dev.semel.primary.report.TimerStatus;
 import dev.semel.server.admin.NodeStatus;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -114,6 +116,7 @@ final class NodeMetrics implements MultiCollector {
     List<MetricSnapshot> all = new ArrayList<>(node(now));
     all.addAll(groups(now, led, primaries));
     all.addAll(destinations(primaries));
+    all.addAll(timers(primaries.stream().map(PrimaryReport::timers).toList()));
     all.addAll(archive(now.archive()));
     all.add(events());
     all.add(
@@ -199,6 +202,36 @@ final class NodeMetrics implements MultiCollector {
             "pending_outcomes",
             "Closed effects whose outcome handler has only failed so far.",
             primaries.stream().mapToLong(PrimaryReport::pendingOutcomes).sum()));
+  }
+
+  private static List<MetricSnapshot> timers(List<TimerStatus> groups) {
+    List<TimerStatus> firing = groups.stream().filter(it -> it.pause() == TimerPause.NONE).toList();
+    return List.of(
+        gauge(
+            "timers_pending",
+            "Timers that have yet to fire.",
+            groups.stream().mapToLong(TimerStatus::pending).sum()),
+        gauge(
+            "timers_stuck",
+            "Timers whose commands have only failed so far.",
+            groups.stream().mapToLong(TimerStatus::stuck).sum()),
+        gauge(
+            "timers_late_seconds",
+            "How long the oldest timer that is neither stuck nor paused has been due.",
+            firing.stream().mapToLong(TimerStatus::lateMillis).max().orElse(0) / 1000),
+        gauge(
+            "timers_paused_groups",
+            "Groups led here whose timers are paused.",
+            (long) groups.size() - firing.size()),
+        gauge(
+            "clock_error_seconds",
+            "How far this node's clock is from the one that its groups agree on.",
+            groups.stream().mapToLong(it -> Math.abs(it.clockErrorMillis())).max().orElse(0)
+                / 1000),
+        gauge(
+            "clock_disputed_groups",
+            "Groups led here whose members cannot agree on the time.",
+            groups.stream().filter(TimerStatus::clocksDisagree).count()));
   }
 
   private static List<MetricSnapshot> destinations(List<PrimaryReport> primaries) {

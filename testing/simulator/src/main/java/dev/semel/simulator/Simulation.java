@@ -34,6 +34,7 @@ import dev.semel.simulator.check.Rejoining;
 import dev.semel.simulator.check.RestartHolds;
 import dev.semel.simulator.check.RestoreNoticed;
 import dev.semel.simulator.check.StoredState;
+import dev.semel.simulator.check.TimersFire;
 import dev.semel.simulator.check.TrueOutcomes;
 import dev.semel.simulator.check.TrueVerdicts;
 import dev.semel.simulator.cluster.Cluster;
@@ -137,6 +138,7 @@ public final class Simulation {
             new Expiry(world),
             new AnsweredOnce(world),
             new BarsHold(world),
+            new TimersFire(world, cluster.founders().getFirst().size()),
             new TrueVerdicts(world),
             new OneJar(world, logs),
             new OneMap(cluster))

@@ -6,6 +6,8 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.ValueJson;
 import dev.semel.app.json.Verbatim;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.Map;
 public final class OutboxApplication implements Application {
   public static final String NAME = "outbox";
 
+  private static final String TRANSACT = "transact";
   private static final String VERSION = "v";
   private static final String RECORD_PREFIX = "r";
 
@@ -39,7 +42,7 @@ public final class OutboxApplication implements Application {
     Transact.require(!retention.isZero(), "settings.outbox.outcome-retention must be above zero");
     Chains chains = new Chains(retention);
     registry.command(
-        "transact",
+        TRANSACT,
         Transact.class,
         allowed.destinations(),
         (tx, input) -> transact(tx, input, allowed, chains));
@@ -52,6 +55,7 @@ public final class OutboxApplication implements Application {
   private static Version transact(
       Transaction tx, Transact input, AllowedCalls allowed, Chains chains) {
     ChainedCall.withFollowers(input.calls()).forEach(allowed::check);
+    checkScheduled(tx, input, allowed);
     long version = version(tx);
     if (input.expectedVersion() != null && input.expectedVersion() != version) {
       throw Refusal.conflict("the version is " + version + ", not " + input.expectedVersion());
@@ -59,8 +63,29 @@ public final class OutboxApplication implements Application {
     input.puts().forEach((name, value) -> tx.put(RECORD_PREFIX + name, value.bytes()));
     input.deletes().forEach(name -> tx.delete(RECORD_PREFIX + name));
     tx.put(VERSION, version + 1);
+    input.unscheduled().forEach(tx::unschedule);
+    input
+        .scheduled()
+        .forEach(
+            (name, later) -> tx.schedule(name, later.due(tx), TRANSACT, later.transact().bytes()));
     chains.start(tx, Long.toString(version + 1), input.calls());
     return new Version(version + 1);
+  }
+
+  /** A mistake in what is to run later must fail this command, while its client can mend it. */
+  private static void checkScheduled(Transaction tx, Transact input, AllowedCalls allowed) {
+    for (var timer : input.scheduled().entrySet()) {
+      try {
+        Transact later = ValueJson.readInput(timer.getValue().transact().bytes(), Transact.class);
+        for (ChainedCall call : ChainedCall.withFollowers(later.calls())) {
+          allowed.check(call);
+          tx.check(call.effect());
+        }
+        checkScheduled(tx, later, allowed);
+      } catch (MalformedInput wrong) {
+        throw new MalformedInput("schedule." + timer.getKey() + ".transact: " + wrong.getMessage());
+      }
+    }
   }
 
   private static Value read(Records records, String name) {

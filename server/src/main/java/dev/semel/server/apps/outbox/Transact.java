@@ -1,5 +1,6 @@
 package dev.semel.server.apps.outbox;
 
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
 import java.util.HashSet;
@@ -18,7 +19,9 @@ record Transact(
     @Nullable Long expectedVersion,
     @Nullable Map<String, Verbatim> put,
     @Nullable List<String> delete,
-    @Nullable List<ChainedCall> effects) {
+    @Nullable List<ChainedCall> effects,
+    @Nullable Map<String, Scheduled> schedule,
+    @Nullable List<String> unschedule) {
   /**
    * Nested effects count too, so that handling an outcome never emits more effects than one
    * handler's run may.
@@ -34,6 +37,16 @@ record Transact(
       checkName(name);
       require(!put.containsKey(name), "the record " + name + " is both put and deleted");
     }
+    schedule = Objects.requireNonNullElse(schedule, Map.of());
+    schedule.keySet().forEach(Transact::checkName);
+    for (String name : orNone(unschedule)) {
+      checkName(name);
+      require(
+          !schedule.containsKey(name), "the timer " + name + " is both scheduled and unscheduled");
+    }
+    require(
+        schedule.size() + orNone(unschedule).size() <= HandlerLimits.TIMERS_PER_HANDLER,
+        "at most " + HandlerLimits.TIMERS_PER_HANDLER + " timers, scheduled or unscheduled");
     List<ChainedCall> all = ChainedCall.withFollowers(orNone(effects));
     require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
     Set<String> names = new HashSet<>();
@@ -57,6 +70,14 @@ record Transact(
 
   List<String> deletes() {
     return orNone(delete);
+  }
+
+  Map<String, Scheduled> scheduled() {
+    return Objects.requireNonNull(schedule);
+  }
+
+  List<String> unscheduled() {
+    return orNone(unschedule);
   }
 
   List<ChainedCall> calls() {

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Refusal;
 import dev.semel.testkit.Sandbox;
+import dev.semel.testkit.Timer;
+import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,48 @@ class OutboxApplicationTest {
     assertThat(read("record", "a"))
         .isEqualTo("{'version':2,'value':{'n':[0.10,1e400,12345678901234567890123,null]}}");
     assertThatThrownBy(() -> read("record", "b")).hasMessageContaining("no record b");
+  }
+
+  @Test
+  void aScheduledTransactRunsAtItsTimeUnlessItIsUnscheduledOrItsVersionHasPassed() {
+    transact(
+        """
+        {'schedule': {
+          'remind': {'after': '10m', 'transact': {
+            'effects': [{'destination': 'mail', 'path': '/remind', 'body': {'owed': 0.10}}],
+            'schedule': {'remind': {'after': 'PT1H', 'transact': {'put': {'state': 'gone'}}}}}},
+          'unpaid': {'after': '15m', 'transact': {'put': {'state': 'unpaid'}}},
+          'stale': {'at': '%s', 'transact': {'expectedVersion': 1, 'put': {'state': 'stale'}}}}}"""
+            .formatted(semel.now().plusSeconds(60).atOffset(ZoneOffset.ofHours(-5))));
+    transact("{'unschedule': ['unpaid'], 'put': {'state': 'paid'}}");
+    assertThat(semel.timers()).extracting(Timer::name).containsExactly("stale", "remind");
+
+    semel.advance(Duration.ofMinutes(10).minusMillis(1));
+    assertThat(semel.calls()).isEmpty();
+    semel.advance(Duration.ofHours(1));
+    assertThat(semel.call("mail", "/remind").text()).contains("0.10");
+    assertThat(read("record", "state")).isEqualTo("{'version':3,'value':'paid'}");
+    semel.advance(Duration.ofMillis(1));
+    assertThat(read("record", "state")).contains("gone");
+    assertThat(semel.timers()).isEmpty();
+  }
+
+  @Test
+  void aMistakeInATimerFailsTheCommandThatSchedulesIt() {
+    Map.of(
+            "'transact': {}", "either an after",
+            "'after': 'soon', 'transact': {}", "such as 250ms",
+            "'at': '2030-01-01T09:00:00', 'transact': {}", "schedule.t.at",
+            "'after': 'P9999999999999D', 'transact': {}", "year 10000",
+            "'after': '1s'", "schedule.t.transact is required",
+            "'after': '1s', 'transact': {'putt': {}}", "schedule.t.transact: putt is not a known",
+            "'after': '1s', 'transact': {'effects': [{'destination': 'x'}]}", "may not call x")
+        .forEach(
+            (timer, words) ->
+                assertThatThrownBy(() -> transact("{'schedule': {'t': {" + timer + "}}}"))
+                    .isInstanceOf(Refusal.class)
+                    .hasMessageContaining(words));
+    assertThat(semel.timers()).isEmpty();
   }
 
   @Test

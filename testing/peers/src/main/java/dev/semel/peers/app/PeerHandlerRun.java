@@ -4,6 +4,7 @@ import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.app.json.ValueJson;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,21 @@ final class PeerHandlerRun implements Transaction {
   @Override
   public void check(Effect effect) {
     throw new UnsupportedOperationException("the benchmark stores no effect for later");
+  }
+
+  @Override
+  public void schedule(String name, Instant due, String command, Object input) {
+    throw new UnsupportedOperationException("Larkfield has no timers");
+  }
+
+  @Override
+  public void unschedule(String name) {
+    throw new UnsupportedOperationException("Larkfield has no timers");
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.now();
   }
 
   @Override

@@ -23,7 +23,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
   /** The level of a release that brings nothing, so that upgrades to it can be simulated. */
   private static final int NEXT_RELEASE = Engine.FEATURE_LEVEL + 1;
 
-  private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+  public static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
 
   final Cluster cluster;
   private final World world;

@@ -22,7 +22,8 @@ public record Decision(
     int depth,
     int noteSeen,
     Note note,
-    List<EmittedEffect> intents) {
+    List<EmittedEffect> intents,
+    @Nullable TimerStep timer) {
 
   /** Stands for the number of a decision where there is none. */
   public static final int NONE = 0;
@@ -32,6 +33,21 @@ public record Decision(
 
   /** A command that was carried out, or that the application refused without writing. */
   public record Command(ClientCommand clientCommand, boolean refused) implements Cause {}
+
+  /** A timer. */
+  public record Fired(Decision scheduledBy) implements Cause {}
+
+  /**
+   * What a decision does to one of its key's timers.
+   *
+   * @param dueNanos the true time, or 0 if it unschedules
+   * @param isRelative whether the handler gave a delay, and not a time
+   */
+  public record TimerStep(String name, long dueNanos, boolean isRelative) {
+    public boolean schedules() {
+      return dueNanos != 0;
+    }
+  }
 
   /** A query. */
   public record Read() implements Cause {}
@@ -52,7 +68,9 @@ public record Decision(
   }
 
   public boolean writes() {
-    return cause instanceof Outcome || (cause instanceof Command command && !command.refused());
+    return cause instanceof Outcome
+        || cause instanceof Fired
+        || (cause instanceof Command command && !command.refused());
   }
 
   public static int depthOf(@Nullable Decision decision) {

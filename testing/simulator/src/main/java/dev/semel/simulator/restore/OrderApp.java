@@ -10,16 +10,19 @@ import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.EmittedEffect;
+import java.time.Duration;
 import java.util.List;
 
 /**
- * Each order makes its calls one after another. They are fixed beforehand, so that an action is the
- * same one in every history. Its record has a letter for each outcome: Y for a success, or N.
+ * Each order makes its calls one after another, and waits on a timer before a third of them. They
+ * are fixed beforehand, so that an action is the same one in every history. Its record has a letter
+ * for each outcome: Y for a success, or N.
  */
 record OrderApp(Catalogues catalogues, List<Order> orders) implements Application {
   static final String NAME = "orders";
   static final String PLACE = "place";
   static final String OUTCOMES = "outcomes";
+  private static final String CALL = "call";
 
   @Override
   public String name() {
@@ -29,6 +32,7 @@ record OrderApp(Catalogues catalogues, List<Order> orders) implements Applicatio
   @Override
   public void register(Registry registry, Settings settings) {
     registry.command(PLACE, Integer.class, registry.destinations(), (tx, _) -> goOn(tx, ""));
+    registry.command(CALL, Integer.class, registry.destinations(), this::call);
     registry.outcome(
         OUTCOMES,
         (tx, outcome) ->
@@ -44,15 +48,24 @@ record OrderApp(Catalogues catalogues, List<Order> orders) implements Applicatio
   private String goOn(Transaction transaction, String outcomes) {
     transaction.put(OUTCOMES, outcomes);
     List<EmittedEffect> calls = orders.get(Integer.parseInt(transaction.key())).calls;
-    if (outcomes.length() < calls.size()) {
-      EmittedEffect call = calls.get(outcomes.length());
-      byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
-      Effect effect = Effect.call(call.provider().destination(), call.path(), body);
-      String key = EmittedEffect.chosenKey(call.provider(), call.number());
-      transaction.emit(
-          (key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number()))
-              .then(OUTCOMES, ""));
+    int step = outcomes.length();
+    if (step < calls.size() && calls.get(step).number() % 3 == 0) {
+      transaction.schedule(
+          CALL, Duration.ofMillis(calls.get(step).number() % 7 * 400L), CALL, step);
+    } else if (step < calls.size()) {
+      call(transaction, step);
     }
     return outcomes;
+  }
+
+  private int call(Transaction transaction, int step) {
+    EmittedEffect call = orders.get(Integer.parseInt(transaction.key())).calls.get(step);
+    byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
+    Effect effect = Effect.call(call.provider().destination(), call.path(), body);
+    String key = EmittedEffect.chosenKey(call.provider(), call.number());
+    transaction.emit(
+        (key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number()))
+            .then(OUTCOMES, ""));
+    return step;
   }
 }

@@ -73,10 +73,14 @@ final class Users {
     }
   }
 
-  /** Releases every destination, and settles unknown effects from the services' records. */
+  /**
+   * Releases every destination and the timers, and settles unknown effects from the services'
+   * records.
+   */
   void operate() {
     for (int each = 0; each < cluster.shape().groups(); each++) {
       ask(each, new GroupRequest.Release(null), _ -> {});
+      ask(each, new GroupRequest.SetTimersPaused(false), _ -> {});
       ask(
           each,
           new GroupRequest.ListEffects(null, true, null, 1000),

@@ -11,6 +11,7 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.primary.port.Destination;
+import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Decision.Cause;
@@ -25,6 +26,7 @@ import dev.semel.simulator.world.StuckRuns;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class ChainApp implements Application {
   private static final String NOTE = "note";
   private static final String SHORT_LIVED = "receipt";
   private static final String OUTCOME = "outcome";
+  private static final String TIMED = "timed";
   private static final Duration SHORT_LIFETIME = Duration.ofSeconds(1);
 
   private final World world;
@@ -78,6 +81,7 @@ public final class ChainApp implements Application {
     registry.command(COMMAND, byte[].class, registry.destinations(), this::onCommand);
     registry.query(QUERY, (records, _) -> onQuery(records));
     registry.outcome(OUTCOME, this::onOutcome);
+    registry.command(TIMED, byte[].class, registry.destinations(), this::onTimer);
   }
 
   static byte[] json(String text) {
@@ -90,12 +94,17 @@ public final class ChainApp implements Application {
     if (command.refused()) {
       throw Refusal.conflict(tag(observe(transaction, command)));
     }
-    Decision decision = extend(transaction, command, prng.between(0, 2));
+    Decision decision = beginChain(transaction, command, prng.between(0, 2));
+    maybeStick("command " + COMMAND, transaction);
+    return json(tag(decision));
+  }
+
+  private Decision beginChain(Transaction transaction, Cause cause, int effects) {
+    Decision decision = extend(transaction, cause, effects);
     if (decision.intents().stream().anyMatch(EmittedEffect::handled)) {
       transaction.put(SHORT_LIVED + decision.number(), json(""), SHORT_LIFETIME);
     }
-    maybeStick("command " + COMMAND, transaction);
-    return json(tag(decision));
+    return decision;
   }
 
   private Object onQuery(Records records) {
@@ -135,6 +144,35 @@ public final class ChainApp implements Application {
     maybeStick("outcome handler " + OUTCOME, transaction);
   }
 
+  private Object onTimer(Transaction transaction, byte[] scheduledBy) {
+    if (prng.chance(0.05)) {
+      throw new IllegalStateException("a simulated bug in a timer's command");
+    }
+    beginChain(
+        transaction,
+        new Decision.Fired(catalogues.decisions().named(scheduledBy)),
+        prng.between(0, 1));
+    maybeStick("command " + TIMED, transaction);
+    return scheduledBy;
+  }
+
+  private Decision.TimerStep changeTimer(Transaction transaction, int number) {
+    String name = prng.oneOf("a", "b", "c", "d");
+    if (prng.chance(0.2)) {
+      transaction.unschedule(name);
+      return new Decision.TimerStep(name, 0, false);
+    }
+    long delayMillis = prng.scaled(1, 6_000);
+    long dueMillis = world.now() / World.MILLI + delayMillis;
+    boolean isRelative = prng.nextBoolean();
+    Instant due =
+        isRelative
+            ? transaction.now().plusMillis(delayMillis)
+            : Instant.ofEpochMilli(Machine.WALL_ORIGIN_MILLIS + dueMillis);
+    transaction.schedule(name, due, TIMED, json(catalogues.decisions().tag(number)));
+    return new Decision.TimerStep(name, dueMillis * World.MILLI, isRelative);
+  }
+
   /** A decision that changes nothing. */
   private Decision observe(Records records, Cause cause) {
     Decision parent = read(records, HEAD);
@@ -154,7 +192,8 @@ public final class ChainApp implements Application {
                     depth,
                     noteSeen,
                     Note.ABSENT,
-                    List.of()));
+                    List.of(),
+                    null));
   }
 
   /** A decision that becomes its key's head. */
@@ -177,7 +216,8 @@ public final class ChainApp implements Application {
                         Decision.depthOf(parent) + 1,
                         noteSeen,
                         prng.chance(0.15) ? rewriteNote(transaction, number) : kept,
-                        emit(transaction, effects, rootOf(cause, number))));
+                        emit(transaction, effects, rootOf(cause, number)),
+                        prng.chance(0.25) ? changeTimer(transaction, number) : null));
     transaction.put(HEAD, json(HEAD + " " + tag(decision)));
     return decision;
   }

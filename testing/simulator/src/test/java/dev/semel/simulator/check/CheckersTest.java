@@ -188,7 +188,8 @@ class CheckersTest {
     int number = ++decisions;
     int depth = Decision.depthOf(parent) + added;
     Note note = new Note(number, World.SECOND);
-    return new Decision(number, "jar", "k", 0, cause, parent, depth, Decision.NONE, note, intents);
+    return new Decision(
+        number, "jar", "k", 0, cause, parent, depth, Decision.NONE, note, intents, null);
   }
 
   private static Event committed(Decision decision) {

@@ -182,7 +182,7 @@ class EffectCheckersTest {
   private static Event.Committed committed(Decision.Cause cause, List<EmittedEffect> intents) {
     return new Event.Committed(
         new Decision(
-            1, "jar", "k", 0, cause, null, 1, Decision.NONE, Decision.Note.ABSENT, intents));
+            1, "jar", "k", 0, cause, null, 1, Decision.NONE, Decision.Note.ABSENT, intents, null));
   }
 
   private static Event reported(GroupRequest request, State state, boolean mayHaveActed) {

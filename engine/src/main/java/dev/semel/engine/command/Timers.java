@@ -1,0 +1,260 @@
+package dev.semel.engine.command;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.semel.app.Decision;
+import dev.semel.app.Handlers;
+import dev.semel.base.Backoff;
+import dev.semel.engine.timer.TimerTable;
+import dev.semel.format.AppKey;
+import dev.semel.format.CommandId;
+import dev.semel.format.RowKey;
+import dev.semel.format.effect.Lineage;
+import dev.semel.format.timer.StoredTimer;
+import dev.semel.format.timer.TimerId;
+import dev.semel.format.timer.TimerPause;
+import dev.semel.outbox.effect.LiveChain;
+import dev.semel.primary.due.DueQueue;
+import dev.semel.primary.due.DueRow;
+import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.report.TimerStatus;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.RowRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fires timers, oldest first. One entry holds a timer's removal and its command's decision, so it
+ * fires once whichever primary runs it. One whose run fails is stuck, and is tried again.
+ */
+public final class Timers {
+  private static final Backoff RETRIES =
+      Backoff.exponential(Duration.ofSeconds(1), Duration.ofSeconds(10));
+
+  /** Stuck timers may fail this often between two ticks, so any number of them costs little. */
+  private static final int FAILED_RETRIES_A_TICK = 4;
+
+  /** This many may wait for their records at once, which keeps the reader threads busy. */
+  private static final int MOST_WAITING = 512;
+
+  private static final int LONGEST_FAILURE = 300;
+
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final HandlerRun.Factory runs;
+  private final DecisionLog log;
+  private final GroupApplications apps;
+  private final HandlerFailures failures;
+  private final TimerTable table;
+  private final DecisionWriter writer;
+
+  /** By key: a timer that waits for the disk, and then those that must not overtake it. */
+  private final Map<RowKey, List<Firing>> waiting = new HashMap<>();
+
+  private int waitingCount;
+  private int failedRetries;
+
+  /** Whether a timer has found since the last tick that the node has yet to load its jar. */
+  private boolean lacksJars;
+
+  Timers(
+      PrimaryPorts ports,
+      Counters counters,
+      HandlerRun.Factory runs,
+      HandlerFailures failures,
+      TimerTable table) {
+    this.ports = ports;
+    this.counters = counters;
+    this.runs = runs;
+    this.failures = failures;
+    this.table = table;
+    log = runs.log();
+    apps = runs.apps();
+    writer = new DecisionWriter(log, runs.clock(), runs.pending(), runs.outbox());
+  }
+
+  /** Whether one could fire now. The first call starts to load them. */
+  public boolean areDue() {
+    return table.size() > 0 && next() != null && mayFire() && !log.isCommitLate(ports.nanos());
+  }
+
+  /** Fires timers for as long as some are due, there is room for their decisions, and time. */
+  public void fire(BooleanSupplier hasTime) {
+    while (areDue() && hasTime.getAsBoolean()) {
+      DueQueue queue = requireNonNull(next());
+      Firing firing = new Firing(queue, requireNonNull(queue.take(runs.timers().reachedMillis())));
+      List<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
+      if (earlier == null) {
+        firing.run();
+      } else {
+        earlier.add(firing);
+        waitingCount++;
+      }
+    }
+  }
+
+  void tick() {
+    runs.timers().tick();
+    failedRetries = 0;
+    lacksJars = false;
+  }
+
+  public TimerStatus status() {
+    AgreedTime time = ports.agreedTime();
+    DueRow first = table.waiting().peek(time.reachedMillis());
+    boolean isKnown = time.presentMillis() != AgreedTime.UNKNOWN;
+    return new TimerStatus(
+        table.size(),
+        table.stuck().size(),
+        first == null ? 0 : time.reachedMillis() - first.due(),
+        TimerPause.of(log.groupFields()),
+        !isKnown,
+        isKnown ? ports.wallMillis() - time.presentMillis() : 0);
+  }
+
+  /** The queue whose first timer is next, if any is due. */
+  private @Nullable DueQueue next() {
+    if (waitingCount >= MOST_WAITING) {
+      return null;
+    }
+    long nowMillis = runs.timers().reachedMillis();
+    DueRow first = table.waiting().peek(nowMillis);
+    DueRow retry = failedRetries < FAILED_RETRIES_A_TICK ? table.stuck().peek(nowMillis) : null;
+    if (retry != null && (first == null || retry.due() <= first.due())) {
+      return table.stuck();
+    }
+    return first == null ? null : table.waiting();
+  }
+
+  private boolean mayFire() {
+    return !lacksJars
+        && log.hasRoom()
+        && !ports.shortOfRoom()
+        && TimerPause.of(log.groupFields()) == TimerPause.NONE;
+  }
+
+  /** One timer that has been taken from its queue. */
+  private final class Firing {
+    private final DueQueue queue;
+    private final DueRow row;
+    private final AppKey appKey;
+    private final StoredTimer timer;
+    private final Restarts restarts = new Restarts();
+
+    Firing(DueQueue queue, DueRow row) {
+      this.queue = queue;
+      this.row = row;
+      appKey = TimerId.decode(row.id()).appKey();
+      timer = StoredTimer.decode(row.value());
+    }
+
+    RowKey key() {
+      return new RowKey(appKey.prefix());
+    }
+
+    void run() {
+      Handlers app = apps.get(appKey.app());
+      Handlers.Command<?> declared = app == null ? null : app.command(timer.command());
+      if (declared == null) {
+        GroupReply.Failure lack = apps.lacks(appKey.app(), "command", timer.command());
+        lacksJars = lack.problem() == GroupReply.Problem.OVERLOADED;
+        if (lacksJars) {
+          end();
+        } else {
+          postpone(lack.detail());
+        }
+        return;
+      }
+      String backlog = Commands.overQuota(runs.outbox(), declared);
+      if (backlog != null) {
+        postpone(backlog);
+        return;
+      }
+      HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
+      switch (run.run("command", timer.command(), declared::run, this::fail)) {
+        case HandlerRun.NeedsRow(RowRef ref) -> {
+          if (waiting.putIfAbsent(key(), new ArrayList<>(List.of(this))) == null) {
+            waitingCount++;
+          }
+          runs.pending().whenLoaded(ref, run.rowsWith(List.of()), this::resume, null);
+        }
+        case HandlerRun.Threw(Throwable cause) -> fail(cause);
+        case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
+        case HandlerRun.Returned(var decision) -> {
+          write(run, decision);
+          consume(Event.TIMER_FIRED);
+        }
+      }
+    }
+
+    /**
+     * While it waited, the timer may have been unscheduled or replaced, or all may have been
+     * paused.
+     */
+    private void resume() {
+      if (queue.isTaken(row) && mayFire()) {
+        run();
+      } else {
+        end();
+      }
+    }
+
+    private void write(HandlerRun run, Decision<RowRef> decision) {
+      if (!decision.needsKeys()) {
+        writer.write(run, decision, CommandId.NONE, null, null);
+        return;
+      }
+      Lineage root = ActionKeys.rootOfTimer(log.secret(), row.id(), timer.root());
+      long twinMillis = runs.timers().twinMillis(timer, row.due());
+      writer.write(
+          run,
+          decision,
+          runs.clock().nextCommandId(),
+          new ActionKeys(
+              runs.pending(), runs.outbox(), appKey, root, new LiveChain(), false, decision),
+          twinMillis == 0 ? null : runs.followOnsSince(twinMillis));
+    }
+
+    private void consume(Event event) {
+      table.consume(queue, row);
+      counters.count(event);
+      end();
+    }
+
+    private void fail(Throwable cause) {
+      failures.failed(appKey.app(), timer.command(), cause);
+      postpone("the command failed: " + cause);
+    }
+
+    private void postpone(String why) {
+      failedRetries += timer.failures() > 0 ? 1 : 0;
+      StoredTimer failed =
+          timer.failed(row.due(), why.substring(0, Math.min(why.length(), LONGEST_FAILURE)));
+      long waitMillis = NANOSECONDS.toMillis(RETRIES.nanos(failed.failures()));
+      table.postpone(
+          queue, row, Math.max(row.due(), runs.timers().reachedMillis()) + waitMillis, failed);
+      end();
+    }
+
+    /** Gives back this timer if it is still taken, and those of its key that have waited for it. */
+    private void end() {
+      queue.putBack(row);
+      List<Firing> ofKey = waiting.isEmpty() ? null : waiting.remove(key());
+      if (ofKey != null) {
+        ofKey.forEach(firing -> firing.queue.putBack(firing.row));
+        waitingCount -= ofKey.size();
+      }
+      log.sealIfFull();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.semel.engine.timer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.format.AppKey;
+import dev.semel.format.GroupField;
+import dev.semel.format.timer.StoredTimer;
+import dev.semel.format.timer.TimerId;
+import dev.semel.format.timer.TimerPause;
+import dev.semel.primary.due.DueQueue;
+import dev.semel.primary.due.DueRow;
+import dev.semel.primary.due.ScanPage;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.TimerReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.ViewFailures;
+import dev.semel.primary.state.Waiter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves operators' requests about timers. */
+public final class TimerOperations {
+  private static final int SHOWN_INPUT_BYTES = 1024;
+
+  private final int group;
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final TimerTable table;
+  private final List<Listing> listings = new ArrayList<>();
+
+  public TimerOperations(int group, PrimaryPorts ports, DecisionLog log, TimerTable table) {
+    this.group = group;
+    this.ports = ports;
+    this.log = log;
+    this.table = table;
+  }
+
+  public void serve(GroupRequest.TimerOperation operation, Consumer<GroupReply> then) {
+    switch (operation) {
+      case GroupRequest.ListTimers request -> {
+        listings.add(new Listing(request, then));
+        listings.getLast().read(request.cursor());
+      }
+      case GroupRequest.SetTimersPaused(boolean paused) -> {
+        if (paused != (TimerPause.of(log.groupFields()) != TimerPause.NONE)) {
+          TimerPause pause = paused ? TimerPause.OPERATOR : TimerPause.NONE;
+          log.setGroupFields(log.groupFields().with(GroupField.TIMER_PAUSE, pause.encode()));
+          ports.warn("an operator has " + (paused ? "paused" : "resumed") + " the timers", null);
+        }
+        log.await(Waiter.ofWrite(reply(List.of(), null), then));
+      }
+    }
+  }
+
+  /** Answers "not primary" to the requests that wait for the store. */
+  public void abandon() {
+    while (!listings.isEmpty()) {
+      listings.removeLast().then.accept(ViewFailures.NOT_PRIMARY);
+    }
+  }
+
+  private GroupReply reply(List<TimerReport> timers, byte @Nullable [] next) {
+    return new GroupReply.TimerList(
+        group,
+        TimerPause.of(log.groupFields()) != TimerPause.NONE,
+        table.size(),
+        timers,
+        next == null ? null : HexFormat.of().formatHex(next));
+  }
+
+  private final class Listing {
+    private final GroupRequest.ListTimers request;
+    private final Consumer<GroupReply> then;
+    private final List<TimerReport> found = new ArrayList<>();
+
+    Listing(GroupRequest.ListTimers request, Consumer<GroupReply> then) {
+      this.request = request;
+      this.then = then;
+    }
+
+    void read(byte @Nullable [] cursor) {
+      AppKey key = request.key();
+      if (key != null) {
+        table.firstOf(key, cursor, this::onPage);
+      } else {
+        DueQueue queue = request.stuckOnly() ? table.stuck() : table.waiting();
+        queue.scan(cursor, request.limit() - found.size(), this::onPage);
+      }
+    }
+
+    private void onPage(ScanPage<DueRow> page) {
+      if (!listings.contains(this)) {
+        return;
+      }
+      page.rows().stream()
+          .map(TimerOperations::describe)
+          .filter(timer -> timer.failures() > 0 || !request.stuckOnly())
+          .forEach(found::add);
+      if (page.next() != null && found.size() < request.limit()) {
+        read(page.next());
+      } else {
+        listings.remove(this);
+        log.await(Waiter.ofRead(reply(found, page.next()), then));
+      }
+    }
+  }
+
+  private static TimerReport describe(DueRow row) {
+    TimerId id = TimerId.decode(row.id());
+    StoredTimer timer = StoredTimer.decode(row.value());
+    return new TimerReport(
+        id.appKey().app(),
+        id.appKey().key(),
+        id.name(),
+        timer.dueMillis(row.due()),
+        timer.command(),
+        new String(timer.input(), 0, Math.min(timer.input().length, SHOWN_INPUT_BYTES), UTF_8),
+        timer.failures(),
+        timer.failures() == 0 ? null : timer.fields().text(StoredTimer.Field.FAILURE));
+  }
+}

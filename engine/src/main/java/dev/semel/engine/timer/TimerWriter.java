@@ -1,0 +1,127 @@
+package dev.semel.engine.timer;
+
+import dev.semel.app.Decision.TimerChange;
+import dev.semel.format.Fields;
+import dev.semel.format.GroupField;
+import dev.semel.format.effect.KeptNames;
+import dev.semel.format.timer.StoredTimer;
+import dev.semel.outbox.Outbox;
+import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import java.util.List;
+
+/**
+ * Turns what handlers schedule into stored timers, and knows which of those a history that a
+ * restore left behind may have fired too. Such a history's own timer is called a <i>twin</i>.
+ */
+public final class TimerWriter {
+  /** Allows for the lost history's clocks, and for its last calls after a seal. */
+  private static final long TWINS_MARGIN_MILLIS = 10_000;
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final PendingState pending;
+  private final Outbox outbox;
+  private final TimerTable table;
+  private final long quota;
+
+  /** As of the last tick. */
+  private long reachedMillis;
+
+  public TimerWriter(
+      PrimaryPorts ports,
+      Limits limits,
+      DecisionLog log,
+      PendingState pending,
+      Outbox outbox,
+      TimerTable table) {
+    this.ports = ports;
+    this.log = log;
+    this.pending = pending;
+    this.outbox = outbox;
+    this.table = table;
+    quota = limits.timerQuota();
+    reachedMillis = ports.agreedTime().reachedMillis();
+  }
+
+  /** See {@link AgreedTime#reachedMillis}. It changes only at a tick. */
+  public long reachedMillis() {
+    return reachedMillis;
+  }
+
+  /** See {@link AgreedTime#presentMillis}. */
+  public long presentMillis() {
+    return ports.agreedTime().presentMillis();
+  }
+
+  public void tick() {
+    AgreedTime time = ports.agreedTime();
+    reachedMillis = time.reachedMillis();
+    // An operator releases a restored cluster's destinations only once the old one has stopped.
+    if (twinsEndMillis() == Long.MAX_VALUE
+        && time.presentMillis() != AgreedTime.UNKNOWN
+        && outbox.report().stream().allMatch(destination -> destination.hold() == null)) {
+      log.setGroupFields(
+          log.groupFields().with(GroupField.TWINS_END, time.presentMillis() + TWINS_MARGIN_MILLIS));
+    }
+  }
+
+  /** Whether these changes add to the group's timers, and take them past the quota. */
+  public boolean exceedsQuota(List<TimerChange<RowRef>> changes) {
+    if (table.size() + changes.size() <= quota) {
+      return false;
+    }
+    int added = 0;
+    for (TimerChange<RowRef> change : changes) {
+      added += (change.schedules() ? 1 : 0) - (pending.read(change.row()) == null ? 0 : 1);
+    }
+    return added > 0 && table.size() + added > quota;
+  }
+
+  public void unschedule(TimerChange<RowRef> change) {
+    table.set(change.row(), 0, null);
+  }
+
+  /**
+   * Adds a timer to the open entry.
+   *
+   * @param twinRunMillis the earliest wall time at which a lost history can have made the run that
+   *     schedules it, or 0 if none can have
+   */
+  public void schedule(TimerChange<RowRef> change, long root, KeptNames kept, long twinRunMillis) {
+    // One that is due already queues behind the others, so a chain that catches up starves none.
+    long dueMillis = Math.max(change.dueMillis(), reachedMillis + 1);
+    Fields<StoredTimer.Field> fields =
+        Fields.<StoredTimer.Field>none().with(StoredTimer.Field.KEPT, kept.encode());
+    if (!outbox.doubts().all().isEmpty()) {
+      fields = fields.with(StoredTimer.Field.RESTORES, outbox.doubts().all().size());
+    }
+    if (twinRunMillis != 0) {
+      // The twin had either the same due time or the same delay.
+      long delayMillis = Math.max(0, dueMillis - Math.max(presentMillis(), ports.wallMillis()));
+      fields =
+          fields.with(
+              StoredTimer.Field.TWIN_MILLIS, Math.min(dueMillis, twinRunMillis + delayMillis));
+    }
+    table.set(
+        change.row(), dueMillis, new StoredTimer(change.command(), change.input(), root, fields));
+  }
+
+  /** The earliest wall time at which a twin of this timer can have fired, or 0 if none can have. */
+  public long twinMillis(StoredTimer timer, long indexMillis) {
+    long millis = timer.fields().number(StoredTimer.Field.TWIN_MILLIS);
+    if (millis == 0
+        && timer.fields().number(StoredTimer.Field.RESTORES) < outbox.doubts().all().size()) {
+      millis = timer.dueMillis(indexMillis);
+    }
+    return millis != 0 && millis <= twinsEndMillis() ? millis : 0;
+  }
+
+  private long twinsEndMillis() {
+    return log.groupFields().number(GroupField.TWINS_END);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.semel.host.status;
+
+import dev.semel.primary.port.AgreedTime;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * This node's wall clock, and its peers' as their heartbeats show them. It gives each group the
+ * median, so that no minority of wrong clocks moves a timer. Thread-safe.
+ *
+ * <p>The options are weighed in journal/timers.md.
+ */
+public final class MemberClocks {
+  /**
+   * A heartbeat's delay makes its sender's clock look slow. So this node's own counts as right
+   * while it is at most this far ahead of the median, and clocks that are this close count as
+   * agreeing.
+   */
+  private static final long TOLERANCE_MILLIS = 5_000;
+
+  /** A peer's clock is taken from the least delayed of its heartbeats in the last two spans. */
+  private static final long SPAN_MILLIS = 1_000;
+
+  private static final AgreedTime UNKNOWN = new AgreedTime(AgreedTime.UNKNOWN, AgreedTime.UNKNOWN);
+
+  /** An <i>offset</i> is a wall clock minus this node's monotonic one. */
+  private record Samples(long spanStart, long offset, long earlierOffset, long ownOffset) {
+    /** If this node's two clocks have moved apart, it may have been suspended for that long. */
+    boolean holdsAt(long ownOffsetNow) {
+      return Math.abs(ownOffsetNow - ownOffset) <= TOLERANCE_MILLIS;
+    }
+  }
+
+  private final int self;
+  private final LongSupplier wallMillis;
+  private final LongSupplier nanoTime;
+  private final Map<Integer, Samples> peers = new ConcurrentHashMap<>();
+
+  public MemberClocks(int self, LongSupplier wallMillis, LongSupplier nanoTime) {
+    this.self = self;
+    this.wallMillis = wallMillis;
+    this.nanoTime = nanoTime;
+  }
+
+  public long ownMillis() {
+    return wallMillis.getAsLong();
+  }
+
+  /** Takes the wall time at which a peer sent a heartbeat that has just arrived. */
+  public void onHeartbeat(int node, long sentMillis) {
+    long now = monotonicMillis();
+    long offset = sentMillis - now - 1; // Less 1, since both readings are rounded down.
+    long ownOffset = ownMillis() - now;
+    peers.compute(
+        node,
+        (_, last) -> {
+          if (last == null) {
+            return new Samples(now, offset, offset, ownOffset);
+          } else if (!last.holdsAt(ownOffset)) {
+            // Heartbeats that have queued up come first, so the peer counts only a span later.
+            return new Samples(now + SPAN_MILLIS, offset, offset, ownOffset);
+          }
+          return now - last.spanStart < SPAN_MILLIS
+              ? new Samples(
+                  last.spanStart, Math.max(offset, last.offset), last.earlierOffset, ownOffset)
+              : new Samples(now, offset, last.offset, ownOffset);
+        });
+  }
+
+  public AgreedTime agreedAmong(Members members) {
+    long now = monotonicMillis();
+    long own = ownMillis();
+    long[] clocks = new long[members.size()];
+    int heard = 0;
+    for (Member member : members.slots()) {
+      Samples peer = peers.get(member.node());
+      if (member.node() == self) {
+        clocks[heard++] = own;
+      } else if (peer != null
+          && peer.holdsAt(own - now)
+          && now >= peer.spanStart
+          && now - peer.spanStart <= TOLERANCE_MILLIS) {
+        clocks[heard++] = now + Math.max(peer.offset, peer.earlierOffset);
+      }
+    }
+    if (heard < members.majority()) {
+      return UNKNOWN;
+    }
+    // Any majority holds a right clock, so the true time lies between these two.
+    Arrays.sort(clocks, 0, heard);
+    long earliest = clocks[heard - members.majority()];
+    long latest = clocks[members.majority() - 1];
+    boolean ownIsRight = Math.abs(own - earliest) <= TOLERANCE_MILLIS;
+    return new AgreedTime(
+        ownIsRight ? Math.min(own, earliest) : earliest,
+        latest - earliest > TOLERANCE_MILLIS
+            ? AgreedTime.UNKNOWN
+            : ownIsRight ? Math.max(own, latest) : latest);
+  }
+
+  private long monotonicMillis() {
+    return Math.floorDiv(nanoTime.getAsLong(), 1_000_000);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.semel.host.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.primary.port.AgreedTime;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Node 1's view of the time. Each test gives the five clocks' errors, or null for a silent node.
+ */
+class MemberClocksTest {
+  private static final long DAY = 86_400_000;
+  private static final Members MEMBERS =
+      new Members(0, IntStream.rangeClosed(1, 5).mapToObj(node -> new Member(node, node)).toList());
+
+  private long trueMillis = 1_800_000_000_000L;
+  private long nanos = -3_000_000_000L;
+  private long ownError;
+  private final MemberClocks clocks = new MemberClocks(1, () -> trueMillis + ownError, () -> nanos);
+
+  @Test
+  void twoWrongClocksMoveNothingEvenIfOneIsThePrimarys() {
+    for (long error : new long[] {DAY, -DAY, -3_000}) {
+      run(error, error, 0L, 0L, 0L);
+      assertOnTime();
+      run(0, error, error, 0L, 0L);
+      assertOnTime();
+    }
+  }
+
+  @Test
+  void aPrimaryThatIsALittleFastCountsDelaysFromItsOwnClockAndFiresByTheOthers() {
+    run(3_000, 0L, 0L, 0L, 0L);
+    assertThat(time()).isEqualTo(new AgreedTime(trueMillis - 1, trueMillis + 3_000));
+  }
+
+  @Test
+  void aBareMajorityThatDisagreesFiresByItsSlowestAndCountsNoDelay() {
+    run(0, 0L, 0L, 0L, 0L);
+    run(DAY, DAY, 0L, null, null);
+    assertThat(time()).isEqualTo(new AgreedTime(trueMillis - 1, AgreedTime.UNKNOWN));
+    run(0, 0L, null, null, null);
+    assertThat(time().reachedMillis()).isEqualTo(AgreedTime.UNKNOWN);
+  }
+
+  @Test
+  void heartbeatsThatQueuedDuringAPauseSetNoClockBack() {
+    run(0, 0L, 0L, 0L, 0L);
+    pass(60_000);
+    hear(-60_000L, -60_000L, -60_000L, -60_000L);
+    assertOnTime();
+  }
+
+  @Test
+  void aMachineThatWasSuspendedWaitsForFreshHeartbeats() {
+    run(0, 0L, 0L, 0L, 0L);
+    trueMillis += 60_000;
+    assertThat(time().presentMillis()).isEqualTo(AgreedTime.UNKNOWN);
+    hear(-60_000L, -60_000L, -60_000L, -60_000L);
+    assertThat(time().presentMillis()).isEqualTo(AgreedTime.UNKNOWN);
+    run(0, 0L, 0L, 0L, 0L);
+    assertOnTime();
+  }
+
+  private void assertOnTime() {
+    assertThat(time().reachedMillis()).isBetween(trueMillis - 3_000, trueMillis);
+    assertThat(time().presentMillis()).isBetween(trueMillis - 1, trueMillis);
+  }
+
+  private AgreedTime time() {
+    return clocks.agreedAmong(MEMBERS);
+  }
+
+  private void run(long own, Long... peers) {
+    ownError = own;
+    for (int beat = 0; beat < 200; beat++) {
+      pass(50);
+      hear(peers);
+    }
+  }
+
+  private void hear(Long... errors) {
+    for (int i = 0; i < errors.length; i++) {
+      if (errors[i] != null) {
+        clocks.onHeartbeat(i + 2, trueMillis + errors[i]);
+      }
+    }
+  }
+
+  private void pass(long millis) {
+    trueMillis += millis;
+    nanos += millis * 1_000_000;
+  }
+}

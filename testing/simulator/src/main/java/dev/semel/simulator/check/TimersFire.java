@@ -1,0 +1,80 @@
+package dev.semel.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A timer fires exactly once, unless a decision before that replaces or unschedules it. While fewer
+ * than half of a group's clocks have ever been wrong, it is also never early, and fires in the end.
+ */
+public final class TimersFire implements Checker {
+  /** A primary whose own clock is wrong counts a delay from heartbeats, which may be this old. */
+  private static final long HEARTBEAT_AGE_NANOS = 5 * World.SECOND;
+
+  private record Name(String key, String timer) {}
+
+  private final World world;
+  private final int members;
+  private final Map<Name, Decision> pending = new LinkedHashMap<>();
+  private final Set<Integer> wrongClocks = new HashSet<>();
+
+  public TimersFire(World world, int members) {
+    this.world = world;
+    this.members = members;
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.ClockJumped(int node)) {
+      wrongClocks.add(node);
+    } else if (event instanceof Event.Committed(Decision decision)) {
+      if (decision.cause() instanceof Decision.Fired(Decision scheduledBy)) {
+        onFired(decision, scheduledBy);
+      }
+      Decision.TimerStep step = decision.timer();
+      if (step != null) {
+        Name name = new Name(decision.key(), step.name());
+        if ((step.schedules() ? pending.put(name, decision) : pending.remove(name)) != null) {
+          world.reached(Rare.TIMER_REPLACED_OR_UNSCHEDULED);
+        }
+      }
+    }
+  }
+
+  @Override
+  public @Nullable String unfinished() {
+    return pending.isEmpty() || !mostClocksAreRight() ? null : "timers have not fired: " + pending;
+  }
+
+  private void onFired(Decision decision, Decision scheduledBy) {
+    Decision.TimerStep step = requireNonNull(scheduledBy.timer());
+    if (!pending.remove(new Name(decision.key(), step.name()), scheduledBy)) {
+      throw new Violation(
+          "a timer fires once, and never after it is unscheduled", decision.toString());
+    }
+    world.reached(Rare.TIMER_FIRED);
+    if (mostClocksAreRight()) {
+      long earlyNanos = step.dueNanos() - decision.nanos();
+      if (earlyNanos > (step.isRelative() && !wrongClocks.isEmpty() ? HEARTBEAT_AGE_NANOS : 0)) {
+        throw new Violation("a timer is never early", decision + " was, by " + earlyNanos + " ns");
+      } else if (!wrongClocks.isEmpty()) {
+        world.reached(Rare.TIMER_FIRED_BESIDE_A_WRONG_CLOCK);
+      }
+    }
+  }
+
+  private boolean mostClocksAreRight() {
+    return 2 * wrongClocks.size() < members;
+  }
+}
