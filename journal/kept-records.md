@@ -22,6 +22,19 @@ So as a rule nothing is copied. Only when the watermark has lagged for an hour d
 The names are bounded at 1 KiB, since a chain that polls could gather them without end, and 64 effects would each hold them. Beyond that the field is left out, which means the whole key.
 Effects of older data have no field either, so they need no code of their own.
 
+## Timers
+
+A timer may wait for months, and there may be a hundred million, so neither the hold nor an hourly pass can serve them.
+
+| Option | Verdict |
+|---|---|
+| Extend the records to the due time when the timer is scheduled | A later command's write would shorten their lives again |
+| Never let a write shorten a life | It misses a name that was absent or permanent, such as the payment that a callback has yet to record |
+| One row for the key, with a time | A key that always has a timer would keep everything again |
+| **Extend them, and give each name a pin that later writes obey** | Chosen. A write looks for its pin only if some pin of the group outlasts it, which a short time-out beside a long retention never does. |
+
+A timer that is late or stuck holds the watermark as an effect does.
+
 ## The price
 
 In `testing/primary-cost/run` with the plain jar, an order logs 751 bytes in place of 727, and allocates about 2 KB more. Building the names is 1.3% of the primary's profile.

@@ -16,7 +16,7 @@ public interface Transaction extends Records {
 
   /**
    * Writes a record that stays for at least {@code lifetime} of the cluster's running time, and
-   * beyond that while a chain of runs that has used its name waits for an outcome.
+   * beyond that while a chain of runs that has used its name waits for an outcome or a timer.
    */
   void put(String name, Object value, Duration lifetime);
 

@@ -127,6 +127,30 @@ class KeptRecordsTest {
         .anyMatch(row -> AppKey.of("shop", "ann").isCallCount(row.key()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimerKeepsItsChainsRecordsUntilItFiresWhoeverWritesThem(boolean cold) {
+    List<Integer> found = new ArrayList<>();
+    byte[] input = app.command(tx -> found.add(count(tx, 5))).body();
+    app.onOutcome =
+        (tx, _) -> {
+          write(tx, 2, 1);
+          tx.keep("paper3");
+          tx.schedule("later", Duration.ofSeconds(200), "run", input);
+        };
+    group.limits = group.limits.withMemory(8 << 20, 1 << 30, 0);
+    group.rows.cold = () -> cold;
+    group.newView().ask(app.command(tx -> write(tx, 0, 2) + call(tx, "", "")));
+    runWithCheckpoints(20);
+
+    group.newView().ask(app.command(tx -> write(tx, 1, 1) + write(tx, 3, 2)));
+    runWithCheckpoints(190);
+    assertThat(found).as("all but the last, which the chain never used").endsWith(4);
+
+    runWithCheckpoints(120);
+    assertThat(rowsWithLifetimes()).isEmpty();
+  }
+
   @Test
   void withNoRoomForCopiesOthersExpireAsSoonAsTheChainEnds() {
     group.newView().ask(app.command(tx -> write(tx, 0, 500) + call(tx, STUCK, "")));

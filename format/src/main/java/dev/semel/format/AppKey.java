@@ -14,6 +14,7 @@ import java.util.Arrays;
 public record AppKey(String app, String key, byte[] prefix) {
   private static final byte RECORD = 'r';
   private static final byte IDEMPOTENCY_RECORD = 'i';
+  private static final byte PIN = 'p';
   private static final int CALL_COUNT = 0xFF;
 
   public static AppKey of(String app, String key) {
@@ -39,6 +40,13 @@ public record AppKey(String app, String key, byte[] prefix) {
   public byte[] callCount(long hash) {
     ByteWriter out = new ByteWriter(prefix.length + 16).raw(prefix, 0, prefix.length);
     return out.int8(RECORD).int8(CALL_COUNT).int64(hash).toArray();
+  }
+
+  /** The row that says until when a timer keeps one of this key's records. */
+  public byte[] pinOf(byte[] record) {
+    byte[] pin = record.clone();
+    pin[prefix.length] = PIN;
+    return pin;
   }
 
   /** Whether one of this key's records is a {@link #callCount}. */

@@ -13,6 +13,9 @@ public enum GroupField implements Fields.Field {
 
   /** The group time in seconds before which no new lifetime starts. */
   LIFETIMES_START(20),
+
+  /** The latest bucket until which a timer has pinned a record. */
+  LATEST_PIN(21),
   /** See {@link Attachment}. */
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */

@@ -11,6 +11,7 @@ import dev.semel.format.effect.KeptNames;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.expiry.Waiting;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
@@ -19,9 +20,7 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +57,10 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
       long commandId,
       @Nullable ActionKeys keys,
       @Nullable FollowOns followOns) {
+    Pins pins = run.pins();
+    if (pins != null) {
+      pins.write();
+    }
     boolean continues = false;
     for (Emitted effect : decision.effects()) {
       continues |= effect.intent().hasHandler();
@@ -72,7 +75,8 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
     for (Touched<RowRef> record : decision.records()) {
       if (record.isWritten()) {
         Duration lifetime = record.lifetime();
-        long bucket = lifetime == null ? Row.PERMANENT : clock.bucketFor(lifetime);
+        long least = pins == null ? 0 : pins.leastBucket(record.row());
+        long bucket = lifetime == null ? Row.PERMANENT : Math.max(least, clock.bucketFor(lifetime));
         pending.write(record.row(), record.value(), bucket);
       }
     }
@@ -106,30 +110,19 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
 
   /**
    * Extends the records that a handler read although the watermark may pass them while their chain
-   * waits. They were visible only because it lags the clock.
-   *
-   * <p>A handler may read far more than an entry holds. These writes change no value, so they need
-   * not commit with the decision, and go before it into as many entries as they fill.
+   * waits. They were visible only because it lags the clock. That changes no value, so it need not
+   * commit with the decision.
    */
   private void extendOverdue(Decision<RowRef> decision, long commandId) {
-    long reachSeconds = outbox.watermark().reachSeconds(commandId);
-    // All are read before the first is written, since a seal may move the expiry watermark.
-    Map<RowRef, byte[]> overdue = new LinkedHashMap<>();
+    ExpiryWatermark watermark = outbox.watermark();
+    long reachSeconds = watermark.reachSeconds(commandId);
     for (Touched<RowRef> record : decision.records()) {
-      RowRef ref = record.row();
-      boolean due = Row.expiresBy(ref.bucket(), reachSeconds);
-      byte[] value = due && !record.isWritten() ? pending.read(ref) : null;
-      if (value != null) {
-        overdue.put(ref, value);
+      if (!record.isWritten() && Row.expiresBy(record.row().bucket(), reachSeconds)) {
+        List<RowRef> read =
+            decision.records().stream().filter(it -> !it.isWritten()).map(Touched::row).toList();
+        watermark.extend(read, reachSeconds, watermark.bucketAfter(reachSeconds));
+        return;
       }
-    }
-    if (overdue.isEmpty()) {
-      return;
-    }
-    long bucket = outbox.watermark().bucketAfter(reachSeconds);
-    for (Map.Entry<RowRef, byte[]> row : overdue.entrySet()) {
-      pending.write(row.getKey(), row.getValue(), bucket);
-      log.sealIfFull();
     }
   }
 }

@@ -125,6 +125,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
 
+  private @Nullable Pins pins;
   private int rowsReadInPlace;
   private boolean wasAbandoned;
   private boolean lackedTime;
@@ -184,6 +185,11 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   private End withRowsChecked(End end) {
+    if (end instanceof Returned(Decision<RowRef> decision)) {
+      pins = Pins.find(primary, this, decision);
+      lackedTime |=
+          pins != null && pins.addsAny() && primary.timers.reachedMillis() == AgreedTime.UNKNOWN;
+    }
     if (lackedTime) {
       return new Threw(new NotReady("the clocks of this group's nodes disagree"));
     } else if (loadedBytes > primary.pending.mostRunBytes()) {
@@ -231,6 +237,10 @@ final class HandlerRun extends WriteSet<RowRef> {
     return (parent == null ? KeptNames.NONE : KeptNames.of(parent.row())).with(appKey, rowKeys);
   }
 
+  @Nullable Pins pins() {
+    return pins;
+  }
+
   boolean beginsChain() {
     return parent == null;
   }
@@ -255,6 +265,9 @@ final class HandlerRun extends WriteSet<RowRef> {
     List<RowRef> rows = new ArrayList<>(others);
     records().forEach(record -> rows.add(record.row()));
     rows.addAll(timerRows);
+    if (pins != null) {
+      pins.addRowsTo(rows);
+    }
     if (keys != null) {
       keys.addRowsTo(rows);
     }
@@ -278,9 +291,16 @@ final class HandlerRun extends WriteSet<RowRef> {
       keys.addRowsTo(missing);
       missing.removeIf(RowRef::isLoaded);
     }
+    if (pins != null) {
+      pins.addRowsTo(missing);
+      missing.removeIf(RowRef::isLoaded);
+    }
     // In a run that was not abandoned, these were written or deleted without being read.
     int rows = rowsReadInPlace + missing.size();
-    missing.removeIf(ref -> !wasAbandoned && readsInPlace(rows) && primary.pending.tryLoadNow(ref));
+    missing.removeIf(
+        ref ->
+            ref.isLoaded()
+                || (!wasAbandoned && readsInPlace(rows) && primary.pending.tryLoadNow(ref)));
     return missing.isEmpty() ? null : missing.getFirst();
   }
 

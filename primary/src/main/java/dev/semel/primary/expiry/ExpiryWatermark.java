@@ -8,10 +8,15 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,7 @@ public final class ExpiryWatermark {
 
   private final List<Waiting> waiting = new ArrayList<>();
   private @Nullable Renewal renewal;
+  private long latestPinSeconds;
   private long checkpointOp;
   private long dueNanos;
 
@@ -72,6 +78,7 @@ public final class ExpiryWatermark {
     retentionSeconds = limits.idempotencyRetention().toSeconds();
     inheritedSeconds = CommandId.seconds(clock.lastCommandId());
     dueNanos = ports.nanos();
+    latestPinSeconds = log.groupFields().number(GroupField.LATEST_PIN);
     clock.startLifetimesAt(log.groupFields().number(GroupField.LIFETIMES_START));
   }
 
@@ -100,6 +107,38 @@ public final class ExpiryWatermark {
   /** For a row that need only outlast its chain. It shares a bucket that entries have anyway. */
   public long bucketOfRetention() {
     return clock.bucketFor(Duration.ofSeconds(retentionSeconds));
+  }
+
+  /**
+   * Moves the records that would expire by a second into a later bucket. A handler may read far
+   * more than an entry holds, so this fills as many as it needs.
+   */
+  public void extend(Collection<RowRef> records, long throughSeconds, long bucket) {
+    // All are read before the first is written, since a seal may move the watermark.
+    Map<RowRef, byte[]> due = new LinkedHashMap<>();
+    for (RowRef ref : records) {
+      byte[] value = Row.expiresBy(ref.bucket(), throughSeconds) ? pending.read(ref) : null;
+      if (value != null) {
+        due.put(ref, value);
+      }
+    }
+    due.forEach(
+        (ref, value) -> {
+          pending.write(ref, value, bucket);
+          log.sealIfFull();
+        });
+  }
+
+  /** A write into this bucket or a later one need not look for its record's pin. */
+  public long latestPinSeconds() {
+    return latestPinSeconds;
+  }
+
+  public void onPinned(long bucket) {
+    if (bucket > latestPinSeconds) {
+      latestPinSeconds = bucket;
+      log.setGroupFields(log.groupFields().with(GroupField.LATEST_PIN, bucket));
+    }
   }
 
   /** Call it when an outcome handler makes its chain wait again. */
