@@ -24,4 +24,14 @@ The last two rows are from a second run, scaled by the row in bold.
 The guess was that the dictionary's slower matcher cost the time. Dropping it gained nothing, and lost nothing either, so it no longer earned its code.
 Level -1 leaves literals uncoded, which saves about 9 µs an order for 12% more log and disk. An earlier try of level -3 kept the dictionary, and gained only 2%.
 
+In a cluster the gain did not stand out from the noise. `testing/ablate` ran the headline set-up at 28,000 orders a second on 16 cores of a slow host:
+
+| | Loops' µs an order |
+|---|---|
+| Level 1 | 221.8 ± 3.6 |
+| Level -1 | 219.8 ± 3.3 |
+| No compression | 234.2 ± 3.5 |
+
+So five replicas pay for the bytes with some of what the primary saves, and compressing at all is worth it. Level -1 stays on the strength of the first table alone.
+
 Training, sampling and the sharing of dictionaries among groups are deleted. Their readers stay for stored data.
