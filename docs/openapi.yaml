@@ -533,6 +533,68 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
       responses: *timers
+  /v1/groups/{group}/messages:
+    get:
+      operationId: listMessages
+      tags: [Effects]
+      summary: The open messages that a group has sent to other keys
+      description: A page may be short, and only an empty one is the last.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: state, in: query, schema: { type: string, enum: [waiting, stuck, outcome-pending, refused, unknown], default: waiting } }
+        - { name: after, in: query, description: The last ID of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses: &messages
+        "200":
+          description: The messages that were listed, or the one that was changed as it was before.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Messages" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/messages/{id}/cancel:
+    post:
+      operationId: cancelMessage
+      tags: [Effects]
+      summary: Have a stuck message refused with 410, unless it has run
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Message"
+      responses: *messages
+  /v1/messages/{id}/discard:
+    post:
+      operationId: discardMessage
+      tags: [Effects]
+      summary: Drop a message's pending outcome, or forget its refusal
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Message"
+        - { name: expect, in: query, required: true, schema: { type: string, enum: [outcome-pending, refused] } }
+      responses: *messages
+  /v1/messages/{id}/repeat:
+    post:
+      operationId: repeatMessage
+      tags: [Effects]
+      summary: Deliver an unknown message, at the risk that it runs twice
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Message"
+      responses: *messages
+  /v1/messages/{id}/resolve:
+    post:
+      operationId: resolveMessage
+      tags: [Effects]
+      summary: Close an unknown message as if its command had answered
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Message"
+        - { name: outcome, in: query, required: true, schema: { type: string, enum: [succeeded, refused] } }
+        - { name: status, in: query, schema: { type: integer, minimum: 200, maximum: 599 } }
+      requestBody:
+        description: The reply that the outcome handler sees, at most 64 KiB.
+        content:
+          "*/*": { schema: {} }
+      responses: *messages
+
   /v1/groups/{group}/bars:
     get:
       operationId: listBars
@@ -599,6 +661,7 @@ components:
       schema: { type: string }
     Group: { name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }
     Effect: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/EffectId" } }
+    Message: { name: id, in: path, required: true, schema: { type: string, pattern: "^m[0-9]+-[0-9]+-[0-9]+$" } }
     Repeats:
       name: repeats
       in: query
@@ -668,8 +731,10 @@ components:
         transact: { $ref: "#/components/schemas/Transact" }
     TransactEffect:
       type: object
-      required: [destination]
+      description: A call has a destination. A message to another key has a key and a transact instead.
       properties:
+        key: { type: string }
+        transact: { $ref: "#/components/schemas/Transact" }
         destination: { type: string }
         path: { type: string }
         body: { description: Sent as JSON. }
@@ -684,6 +749,36 @@ components:
         name: { type: string, description: Keeps its outcome. }
         then: { type: array, items: { $ref: "#/components/schemas/TransactEffect" } }
         otherwise: { type: array, items: { $ref: "#/components/schemas/TransactEffect" } }
+    MessageCounts:
+      type: object
+      properties:
+        waiting: { type: integer, format: int64 }
+        stuck: { type: integer, format: int64 }
+        outcomePending: { type: integer, format: int64 }
+        refused: { type: integer, format: int64 }
+        unknown: { type: integer, format: int64 }
+        oldestSeconds: { type: integer, format: int64, description: The age of the oldest command that has an open message. }
+        receipts: { type: integer, format: int64, description: Answers that the group keeps until their senders have them. }
+    Messages:
+      type: object
+      required: [counts, messages]
+      properties:
+        counts: { $ref: "#/components/schemas/MessageCounts" }
+        messages:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              state: { type: string }
+              app: { type: string }
+              key: { type: string }
+              targetApp: { type: string }
+              targetKey: { type: string }
+              command: { type: string }
+              input: { type: string, description: The first KiB of its JSON. }
+              ageSeconds: { type: integer, format: int64 }
+              why: { type: string, description: What it waits for. }
     Position:
       type: object
       required: [group, view, op]
@@ -927,6 +1022,7 @@ components:
         waitingRequests: { type: integer }
         deployment: { type: integer, format: int64, description: "The deployment whose jars it runs, or 0." }
         pendingOutcomes: { type: integer, format: int64, description: Answers whose outcome handlers keep failing. }
+        messages: { $ref: "#/components/schemas/MessageCounts" }
         destinations: { type: array, items: { $ref: "#/components/schemas/Backlog" } }
         barredKeys: { type: object, additionalProperties: { type: integer }, description: On how many keys each handler is barred. }
         timers:

@@ -32,7 +32,7 @@ and planted mistakes 27a and 27b still test the mechanism that the next upgrade 
 
 ## The later rows, on paper
 
-None of these is built. Each needs a tag or a table's byte and a level to gate it, and no new layout.
+[Messages](messages.md) were built otherwise in part. Each needs a tag or a table's byte and a level to gate it, and no new layout.
 
 | Feature | Where | Contents |
 |---|---|---|

@@ -171,6 +171,20 @@ groups:
         annotations:
           summary: "The handlers of {{ $value }} outcomes keep failing. Run semel effects list --stuck."
 
+      - alert: SemelMessagesLate
+        expr: max(semel_oldest_message_seconds) > 300
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A command's messages have been open for {{ $value }} s. Run semel messages list."
+
+      - alert: SemelMessagesNeedOperator
+        expr: sum by (state) (semel_messages{state!="waiting"}) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} messages are {{ $labels.state }}. Run semel messages list."
+
       - alert: SemelRequestsFailing
         expr: >-
           sum(rate(semel_request_errors_total{status=~"429|500|503"}[5m]))

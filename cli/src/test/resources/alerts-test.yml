@@ -31,6 +31,9 @@ tests:
       - { series: 'semel_timers_paused_groups{instance="a"}', values: "0x5 99x15" }
       - { series: 'semel_clock_error_seconds{instance="a"}', values: "0x5 99x15" }
       - { series: 'semel_pending_outcomes{instance="a"}', values: "0x5 1x15" }
+      - { series: 'semel_oldest_message_seconds{instance="a"}', values: "0x5 400x15" }
+      - { series: 'semel_messages{instance="a",state="waiting"}', values: "9x20" }
+      - { series: 'semel_messages{instance="a",state="stuck"}', values: "0x5 1x15" }
       - { series: 'semel_request_duration_seconds_count{kind="command"}', values: "0+1000x20" }
       - { series: 'semel_request_errors_total{status="503"}', values: "0x5 100+100x15" }
     promql_expr_test:
@@ -39,7 +42,7 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 26 }]
+        exp_samples: [{ labels: "{}", value: 28 }]
   # Every node stops at once, which leaves no series of Semel's own.
   - interval: 1m
     input_series:

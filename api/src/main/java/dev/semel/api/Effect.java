@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The intent to make one outside call.
+ * The intent to make one outside call, or to {@linkplain #send send a message} to another key.
  *
  * @param destination the name of a destination in the cluster file
  * @param path appended to the destination's URL. It is empty or starts with a slash, is already
@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param handler the outcome handler, or null if nothing follows from the outcome
  * @param context handed to the outcome handler. It is logged with the effect, so keep it short.
  * @param idempotencyKey see {@link #withIdempotencyKey}; null for one that Semel draws
+ * @param targetKey null for a call. A message has its application in {@code destination}, and its
+ *     command in {@code path}.
  */
 public record Effect(
     String destination,
@@ -20,12 +22,20 @@ public record Effect(
     Object body,
     @Nullable String handler,
     String context,
-    @Nullable String idempotencyKey) {
+    @Nullable String idempotencyKey,
+    @Nullable String targetKey) {
+
   public Effect {
     Objects.requireNonNull(destination, "destination");
     Objects.requireNonNull(body, "body");
     Objects.requireNonNull(context, "context");
-    EffectPaths.check(Objects.requireNonNull(path, "path"));
+    Objects.requireNonNull(path, "path");
+    if (targetKey == null) {
+      EffectPaths.check(path);
+    } else if (idempotencyKey != null) {
+      throw new IllegalArgumentException(
+          "a message runs exactly once, and takes no idempotency key");
+    }
     if (idempotencyKey != null) {
       EffectKeys.encode(idempotencyKey);
     }
@@ -36,9 +46,28 @@ public record Effect(
     this(destination, path, body, handler, context, null);
   }
 
+  public Effect(
+      String destination,
+      String path,
+      Object body,
+      @Nullable String handler,
+      String context,
+      @Nullable String idempotencyKey) {
+    this(destination, path, body, handler, context, idempotencyKey, null);
+  }
+
   /** A call whose outcome nothing depends on. */
   public static Effect call(String destination, String path, Object body) {
     return new Effect(destination, path, body, null, "");
+  }
+
+  /**
+   * A message: a command that runs exactly once on any key of any application, after this
+   * transaction commits. Its reply or its {@link Refusal} is the outcome. Messages are unordered,
+   * and a command need not declare them.
+   */
+  public static Effect send(String app, String key, String command, Object input) {
+    return new Effect(app, command, input, null, "", null, Objects.requireNonNull(key, "key"));
   }
 
   /** The same call, with its outcome and {@code context} going to the named outcome handler. */
@@ -49,7 +78,8 @@ public record Effect(
         body,
         Objects.requireNonNull(handler, "handler"),
         context,
-        idempotencyKey);
+        idempotencyKey,
+        targetKey);
   }
 
   /**
@@ -62,7 +92,7 @@ public record Effect(
    */
   public Effect withIdempotencyKey(String key) {
     return new Effect(
-        destination, path, body, handler, context, Objects.requireNonNull(key, "key"));
+        destination, path, body, handler, context, Objects.requireNonNull(key, "key"), targetKey);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Decision<R>(
     List<Touched<R>> records, byte[] reply, List<Emitted> effects, List<TimerChange<R>> timers) {
-  /** An effect that the handler has emitted. */
-  public record Emitted(String destination, Intent intent) {}
+  /**
+   * An effect that the handler has emitted.
+   *
+   * @param target null for a call. A message's destination is the target's application, and its
+   *     path is the command.
+   */
+  public record Emitted(String destination, Intent intent, @Nullable AppKey target) {}
 
   /**
    * A record that the handler has read or written.

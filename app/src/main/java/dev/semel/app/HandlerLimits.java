@@ -17,5 +17,8 @@ public final class HandlerLimits {
   /** The most characters in a timer's name. */
   public static final int TIMER_NAME_LENGTH = 256;
 
+  /** The longest line of messages in which the command of each sends the next. */
+  public static final int MESSAGE_HOPS = 32;
+
   private HandlerLimits() {}
 }

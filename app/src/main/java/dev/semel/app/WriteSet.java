@@ -255,6 +255,10 @@ public abstract class WriteSet<R> implements Transaction {
 
   private void checkEffect(Effect effect) {
     checkRunning();
+    if (effect.targetKey() != null) {
+      MessageRules.check(effect);
+      return;
+    }
     enterOwner();
     try {
       checkWithOwner(effect);
@@ -291,10 +295,12 @@ public abstract class WriteSet<R> implements Transaction {
             + intent.path().length()
             + key.length()
             + intent.body().length);
+    AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
+    spend(target == null ? 0 : target.prefix().length);
     if (emitted.isEmpty()) {
       emitted = new ArrayList<>(USUAL_EFFECTS);
     }
-    emitted.add(new Emitted(effect.destination(), intent));
+    emitted.add(new Emitted(effect.destination(), intent, target));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.semel.cli.terminal.Columns;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import java.util.ArrayList;
@@ -89,6 +90,13 @@ final class DestinationText {
     if (unknown > 0) {
       decisions.add("Unknown effects: " + unknown + ". Run `semel effects list --stuck`.");
     }
+    long messages =
+        primaries(clusterStatus).stream()
+            .mapToLong(it -> it.messages().stuck() + it.messages().unknown())
+            .sum();
+    if (messages > 0) {
+      decisions.add("Stuck or unknown messages: " + messages + ". Run `semel messages list`.");
+    }
     List<String> halted = names(clusterStatus, report -> report.alarm() != null);
     if (!halted.isEmpty()) {
       decisions.add(
@@ -157,21 +165,25 @@ final class DestinationText {
   }
 
   /** Takes each group's figures from one node, since a deposed primary may still report its own. */
-  private static List<InGroup> reports(ClusterStatus clusterStatus) {
+  private static List<PrimaryReport> primaries(ClusterStatus clusterStatus) {
     List<ClusterStatus.Group> groups = clusterStatus.groups();
-    List<InGroup> reports = new ArrayList<>();
+    List<PrimaryReport> reports = new ArrayList<>();
     for (NodeStatus node : clusterStatus.answers().values()) {
       for (NodeStatus.Group replica : node.groups()) {
         if (replica.report() != null
             && Objects.equals(groups.get(replica.group()).primary(), node.node())) {
-          replica
-              .report()
-              .destinations()
-              .forEach(it -> reports.add(new InGroup(replica.group(), it)));
+          reports.add(replica.report());
         }
       }
     }
     return reports;
+  }
+
+  private static List<InGroup> reports(ClusterStatus clusterStatus) {
+    return primaries(clusterStatus).stream()
+        .flatMap(
+            primary -> primary.destinations().stream().map(it -> new InGroup(primary.group(), it)))
+        .toList();
   }
 
   private static Map<Integer, String> reasons(

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 /** One request for each of some effects, whose answer is how that effect then stands. */
 abstract class EachEffect implements Callable<Integer> {
-  private static final String PATH = "/v1/effects/";
+
   private static final int AT_ONCE = 64;
 
   @Mixin private ConfigOption config;
@@ -33,10 +33,17 @@ abstract class EachEffect implements Callable<Integer> {
       paramLabel = "ID",
       arity = "1..*",
       converter = TextOrFile.class,
-      description = "An effect's ID, or @FILE for a list. Each is decided by itself.")
+      description = "An ID, or @FILE for a list. Each is decided by itself.")
   private List<String> lists = List.of();
 
-  private record Result(List<JsonNode> effects, Map<String, String> failures) {}
+  /** What the routes and their answers call them. Messages have their own. */
+  String kind() {
+    return "effects";
+  }
+
+  Object parseId(String text) {
+    return EffectId.parse(text);
+  }
 
   /** The request for the effect at this path. */
   abstract Request request(String path);
@@ -51,7 +58,7 @@ abstract class EachEffect implements Callable<Integer> {
         lists.stream()
             .flatMap(Pattern.compile("[\\s,;\"]+")::splitAsStream)
             .filter(id -> !id.isEmpty())
-            .map(id -> EffectId.parse(id).toString())
+            .map(id -> parseId(id).toString())
             .distinct()
             .toList();
     try (GroupRequests primaries = new GroupRequests(config.read())) {
@@ -63,13 +70,15 @@ abstract class EachEffect implements Callable<Integer> {
                   .stringValues()
                   .getFirst()
                   .startsWith("@");
-      return isOne ? askOne(primaries, PATH + ids.getFirst()) : askMany(primaries, ids);
+      return isOne
+          ? askOne(primaries, "/v1/" + kind() + "/" + ids.getFirst())
+          : askMany(primaries, ids);
     }
   }
 
   private int askOne(GroupRequests primaries, String path) throws IOException {
     try {
-      JsonNode effect = primaries.ask(request(path)).path("effects").path(0);
+      JsonNode effect = primaries.ask(request(path)).path(kind()).path(0);
       output.result(effect, text(effect));
       return 0;
     } catch (GroupRequests.Refused refusal) {
@@ -78,30 +87,32 @@ abstract class EachEffect implements Callable<Integer> {
   }
 
   private int askMany(GroupRequests primaries, List<String> ids) {
-    Result result = new Result(new ArrayList<>(), new TreeMap<>());
+    List<JsonNode> done = new ArrayList<>();
+    Map<String, String> failures = new TreeMap<>();
     int refused = 0;
     for (List<String> some : ids.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
-      GroupRequests.Round<String> round = primaries.askEach(some, id -> request(PATH + id));
-      round.answers().values().forEach(it -> result.effects.add(it.path("effects").path(0)));
-      result.failures.putAll(round.failures());
+      GroupRequests.Round<String> round =
+          primaries.askEach(some, id -> request("/v1/" + kind() + "/" + id));
+      round.answers().values().forEach(it -> done.add(it.path(kind()).path(0)));
+      failures.putAll(round.failures());
       refused += round.refusals().size();
     }
     output.result(
-        result,
-        result.effects.stream().map(effect -> text(effect) + "\n").collect(Collectors.joining())
-            + "Done for %d of %d effects.".formatted(result.effects.size(), ids.size())
-            + GroupRequests.describeFailures("for", result.failures));
-    if (result.failures.size() > refused) {
+        new TreeMap<>(Map.of(kind(), done, "failures", failures)),
+        done.stream().map(effect -> text(effect) + "\n").collect(Collectors.joining())
+            + "Done for %d of %d %s.".formatted(done.size(), ids.size(), kind())
+            + GroupRequests.describeFailures("for", failures));
+    if (failures.size() > refused) {
       return 1;
     }
     return refused > 0 ? 2 : 0;
   }
 
   /** Adds how the effect stands now, and the commands that would fit. */
-  private static IllegalArgumentException explained(
+  private IllegalArgumentException explained(
       GroupRequests.Refused conflict, GroupRequests primaries, String path) {
     try {
-      JsonNode effect = primaries.ask(Request.get(path)).path("effects").path(0);
+      JsonNode effect = primaries.ask(Request.get(path)).path(kind()).path(0);
       return new IllegalArgumentException(
           "%s\nNothing was changed.\n\n%s%s"
               .formatted(

@@ -166,6 +166,11 @@ final class RestoreCommand implements Callable<Integer> {
       text.append(
           result.droppedCommands() + " later commands are dropped, and their retries get 409.\n");
     }
+    if (result.messageGaps() > 0) {
+      text.append(
+          "In %d pairs of groups, one has lost messages or answers that the other has heard. Check what messages did in the archive's last moments.\n"
+              .formatted(result.messageGaps()));
+    }
     if (result.findings() > 0) {
       text.append(
           "Check the %d effects in %s.\n".formatted(result.findings(), result.findingsFile()));

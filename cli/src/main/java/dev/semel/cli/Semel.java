@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       EffectsCommand.class,
       DestinationsCommand.class,
       TimersCommand.class,
+      MessagesCommand.class,
       HandlersCommand.class,
       CheckReceiverCommand.class,
     })

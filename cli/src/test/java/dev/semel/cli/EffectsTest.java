@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,6 +149,33 @@ class EffectsTest extends OnHarness {
 
     assertThat(json("destinations", "resume", "sms").get("groups")).hasSize(4);
     eventually(() -> assertThat(Collections.frequency(nodes.calls, "/ok")).isEqualTo(3));
+  }
+
+  @Test
+  void aRefusedMessageIsListedAndDiscarded(@TempDir Path folder) throws Exception {
+    String message = "{'key': 'KEY', 'transact': {'expectedVersion': 0}}";
+    String effects =
+        Stream.of("m1", "m2", "m3", "m3")
+            .map(key -> message.replace("KEY", key))
+            .toList()
+            .toString();
+    HttpRequest command =
+        nodes.command(
+            "/v1/apps/outbox/sender/transact?wait=settled",
+            ("{'effects': " + effects + "}").replace('\'', '"'));
+    assertThat(nodes.send(1, false, command).status()).isEqualTo(200);
+    assertThat(nodes.get(2, "/v1/apps/outbox/m3/version").bodyText()).contains("\"version\":1");
+
+    assertThat(semel("messages", "list").succeeded().out())
+        .contains("1 refused", "outbox/sender", "outbox/m3/transact", "the version is 1, not 0");
+    String id = semel("messages", "list", "--state=refused", "--ids").succeeded().out().strip();
+    String list = "@" + Files.writeString(folder.resolve("ids"), id);
+    assertThat(semel("messages", "cancel", id).exitedWith(2).err()).contains("no stuck message");
+    assertThat(semel("messages", "list", "--state=lost").exitedWith(2).err())
+        .contains("outcome-pending");
+    assertThat(semel("messages", "discard", list, "--expect=refused").succeeded().out())
+        .contains("Done for 1 of 1 messages");
+    assertThat(semel("messages", "list").succeeded().out()).contains("No such messages");
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.Operations;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.FeatureLevel;
@@ -207,6 +208,18 @@ public final class Engine {
             pending);
     Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
     TimerTable timers = new TimerTable(pending, dueIndex);
+    GroupMessages messages =
+        new GroupMessages(
+            group,
+            ports,
+            limits,
+            counters,
+            memory,
+            log,
+            clock,
+            pending,
+            dueIndex,
+            outbox.watermark());
     HandlerRunner runner =
         new HandlerRunner(
             group,
@@ -219,12 +232,14 @@ public final class Engine {
             clock,
             pending,
             outbox,
+            messages,
             turn,
             bars,
             timers,
             new GroupApplications(applications, log));
     Operations operations =
-        new Operations(group, primaryLog, ports, log, gate, outbox, runner, timers);
+        new Operations(
+            group, primaryLog, ports, log, gate, outbox, messages.operations(), runner, timers);
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(
         log,
@@ -232,6 +247,7 @@ public final class Engine {
         pending,
         dueIndex,
         outbox,
+        messages,
         runner,
         operations,
         new KeyRegistry(log, gate, clock, pending),

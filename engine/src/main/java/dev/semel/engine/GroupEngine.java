@@ -3,6 +3,7 @@ package dev.semel.engine;
 import dev.semel.base.Invariant;
 import dev.semel.engine.RequestQueue.Waiting;
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.Operations;
 import dev.semel.format.Attachment;
 import dev.semel.format.entry.Applier;
@@ -12,6 +13,7 @@ import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Urgency;
+import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.report.TimerStatus;
 import dev.semel.primary.request.GroupReply;
@@ -66,6 +68,7 @@ public final class GroupEngine {
       PendingState pending,
       DueIndex dueIndex,
       Outbox outbox,
+      GroupMessages messages,
       HandlerRunner runner,
       Operations operations,
       KeyRegistry keys,
@@ -137,6 +140,13 @@ public final class GroupEngine {
     }
   }
 
+  /** Takes a batch of messages that a group's primary has {@linkplain PrimaryPorts#post posted}. */
+  public void receive(int fromGroup, byte[] batch) {
+    if (parts != null && !stopped) {
+      parts.messages.receive(fromGroup, batch);
+    }
+  }
+
   /** How long the oldest request has waited for its turn in the open view, or 0 if none does. */
   public long queueingNanos() {
     Waiting oldest = opened ? requests.waiting.peek() : null;
@@ -189,6 +199,7 @@ public final class GroupEngine {
     return List.of(
         new WorkSource(
             parts.runner::hasOverdueOutcomes, parts.runner::runOutcomes, LAST_OUTCOMES_NANOS),
+        new WorkSource(parts.messages::hasWork, parts.runner::runMessages, SLICE_NANOS),
         new WorkSource(parts.pending::hasWorkToResume, parts.pending::resume, HAND_OVER_NANOS),
         new WorkSource(this::hasRequests, hasTime -> runRequests(parts, hasTime), HAND_OVER_NANOS),
         new WorkSource(() -> hasDueTimers(parts), hasTime -> fireTimers(parts, hasTime), 0));
@@ -256,6 +267,7 @@ public final class GroupEngine {
     parts.gate.review();
     if (!stopped) {
       parts.outbox.onProgress();
+      parts.messages.onProgress();
       requestFlushIfWorkWaits(parts);
     }
   }
@@ -276,6 +288,7 @@ public final class GroupEngine {
       parts.pending.tick();
       parts.runner.tick();
       parts.outbox.tick();
+      parts.messages.tick();
       parts.log.tick();
       requestFlushIfWorkWaits(parts);
     }
@@ -373,6 +386,7 @@ public final class GroupEngine {
         parts == null ? 0 : parts.runner.commandCount(),
         requests.size() + begun(),
         parts == null ? 0 : parts.outbox.pendingOutcomes(),
+        parts == null ? MessageCounts.NONE : parts.messages.counts(),
         parts == null ? List.of() : parts.outbox.report(),
         parts == null ? Map.of() : parts.runner.bars().barredKeys(),
         parts == null || !opened || stopped ? TimerStatus.NONE : parts.runner.timers().status());
@@ -410,6 +424,7 @@ public final class GroupEngine {
       parts.pending.stop();
       parts.dueIndex.stop();
       parts.outbox.stop();
+      parts.messages.stop();
     }
     refuseWaiting(ViewFailures.NOT_PRIMARY);
   }

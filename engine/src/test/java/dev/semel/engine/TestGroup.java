@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -49,6 +50,12 @@ final class TestGroup {
 
   List<Application> applications = List.of(shop);
   Limits limits = Limits.DEFAULT;
+  int number;
+  int groupCount = 1;
+
+  /** Takes each batch of messages, and the group that it is for. */
+  ObjIntConsumer<byte[]> post = (_, _) -> {};
+
   List<Destination> destinations = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
   Engine engine;
 
@@ -189,7 +196,7 @@ final class TestGroup {
     Seat seat = new Seat();
     primary =
         engine.lead(
-            new GroupId(historiesByView.lastEntry().getValue(), 0, 1),
+            new GroupId(historiesByView.lastEntry().getValue(), number, groupCount),
             seat,
             engine.newRecoveredState(rows, seat).add(log.subList(checkpoint, commit)),
             heldRequests == null ? engine.newRequestQueue() : heldRequests,
@@ -458,6 +465,11 @@ final class TestGroup {
     @Override
     public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
       tasks.add(() -> primary.submit(claim, reply -> tasks.add(() -> then.accept(reply))));
+    }
+
+    @Override
+    public void post(int group, byte[] batch, boolean unanswered) {
+      post.accept(batch, group);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.semel.engine;
 import dev.semel.engine.restore.Cut;
 import dev.semel.engine.restore.Finding;
 import dev.semel.engine.restore.GroupRestore;
+import dev.semel.engine.restore.MessageCut;
 import dev.semel.format.Attachment;
 import dev.semel.format.EntryTime;
 import dev.semel.format.entry.GroupMetadata;
@@ -20,6 +21,7 @@ final class TestRestore {
   private long provedOp = Long.MAX_VALUE;
   private boolean complete = true;
   private boolean drill;
+  private MessageCut messages = new MessageCut(true, List.of());
 
   TestRestore(TestGroup group, List<Entry> source) {
     this.group = group;
@@ -38,6 +40,11 @@ final class TestRestore {
 
   TestRestore incomplete() {
     complete = false;
+    return this;
+  }
+
+  TestRestore among(MessageCut others) {
+    messages = others;
     return this;
   }
 
@@ -69,7 +76,8 @@ final class TestRestore {
                 drill,
                 Attachment.NONE,
                 Duration.ofDays(1),
-                List.of()),
+                List.of(),
+                messages),
             rows,
             entries -> {
               rows.apply(entries);

@@ -12,6 +12,9 @@ import java.util.Arrays;
  * @param prefix what the keys of all its rows start with
  */
 public record AppKey(String app, String key, byte[] prefix) {
+  /** The application that holds the cluster's map, and takes no message. */
+  public static final String MAP_APP = "semel";
+
   private static final byte RECORD = 'r';
   private static final byte IDEMPOTENCY_RECORD = 'i';
   private static final byte PIN = 'p';

@@ -20,6 +20,13 @@ public enum GroupField implements Fields.Field {
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */
   RESTORE_DOUBTS(8),
+  /** 1 once the group has sent or received a message. Until then a new primary looks for none. */
+  USES_MESSAGES(16),
+  /**
+   * The last sequence of a message at the latest restore after which another history may have gone
+   * on.
+   */
+  DOUBTED_MESSAGES(17),
   /** Why no timer fires, if they are paused. */
   TIMER_PAUSE(14),
   /**

@@ -15,6 +15,12 @@ public enum SystemTable {
   CHOSEN_KEYS(1, Access.BY_KEY),
   /** For each command, its {@link LedgerCall}s. */
   LEDGER(4, Access.BY_KEY),
+  /** The messages that the group has sent, by state, target group and sequence. */
+  MESSAGES(12, Access.IN_ORDER),
+  /** The answers of the messages that the group has run, until their senders have closed them. */
+  RECEIPTS(13, Access.IN_ORDER),
+  /** What the group has heard from each group with which it exchanges messages. */
+  CONTACTS(14, Access.BY_KEY),
   /** The index by due time: for each {@link DueKind} and part, a queue of IDs and values. */
   DUE(7, Access.IN_ORDER),
   /** For each such queue that has rows, how many, and a time before which none is due. */

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.Decision;
 import dev.semel.app.json.ValueJson;
+import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An effect that was emitted. Answering it runs its outcome handler, and closes it. A body over 64
@@ -22,6 +24,12 @@ public final class Call {
 
   private final String key;
 
+  /**
+   * What its command answered, if it is a message that has run. Its outcome handler may have thrown
+   * since.
+   */
+  @Nullable ServiceAnswer delivered;
+
   Call(Sandbox sandbox, String key, Decision.Emitted effect, Set<Store.Name> kept) {
     this.kept = kept;
     this.sandbox = sandbox;
@@ -34,10 +42,12 @@ public final class Call {
     return key;
   }
 
+  /** A message's destination is its application. */
   public String destination() {
     return effect.destination();
   }
 
+  /** A message's path is its command. */
   public String path() {
     return effect.intent().path();
   }
@@ -54,6 +64,19 @@ public final class Call {
 
   public String text() {
     return new String(body(byte[].class), UTF_8);
+  }
+
+  /** The key that a message is for. A call has none. */
+  public Optional<String> targetKey() {
+    return Optional.ofNullable(effect.target()).map(AppKey::key);
+  }
+
+  /**
+   * Runs the command of a message to the sandbox's own application, and answers with its reply or
+   * refusal.
+   */
+  public void deliver() {
+    sandbox.deliver(this);
   }
 
   /** Answers 200 with an empty object. */

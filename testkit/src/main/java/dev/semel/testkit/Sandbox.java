@@ -114,19 +114,33 @@ public final class Sandbox {
 
   /**
    * Hands each open call to a script that must answer it, then those that follow, until none is
-   * open. Returns them all in that order.
+   * open. Returns them all in that order. Messages to this application are delivered instead.
    */
   public List<Call> settle(Consumer<Call> script) {
     List<Call> answered = new ArrayList<>();
     while (!open.isEmpty()) {
       Call call = open.getFirst();
-      script.accept(call);
+      if (isOwnMessage(call)) {
+        deliver(call);
+      } else {
+        script.accept(call);
+      }
       if (open.contains(call)) {
         throw new AssertionError("the script did not answer " + call);
       }
       answered.add(call);
     }
     return answered;
+  }
+
+  /**
+   * Delivers the messages to this application, oldest first, and those that follow, until none is
+   * open.
+   */
+  public void deliverMessages() {
+    while (open.stream().anyMatch(this::isOwnMessage)) {
+      calls().stream().filter(this::isOwnMessage).forEach(this::deliver);
+    }
   }
 
   /** The timers that have yet to fire, soonest first. */
@@ -192,6 +206,38 @@ public final class Sandbox {
     }
     open.remove(call);
     expire();
+  }
+
+  /** What would leave the message stuck on a node is thrown here, and leaves it open. */
+  void deliver(Call message) {
+    if (!isOwnMessage(message) || !open.contains(message)) {
+      throw new IllegalStateException(
+          message
+              + " is no open message to this application; answer others with succeed or refuse");
+    }
+    if (message.delivered == null) {
+      String key = message.targetKey().orElseThrow();
+      Handlers.Command<?> command =
+          found(handlers.command(message.path()), "command", message.path());
+      try {
+        Run run =
+            start(key, ValueJson.normalize(message.body(byte[].class)), command.destinations());
+        Decision<Store.Name> decision = decide(run, command::run);
+        apply(key, Set.of(), decision);
+        message.delivered = ServiceAnswer.ofStatus(200, decision.reply(), false);
+      } catch (Refusal refusal) {
+        message.delivered =
+            ServiceAnswer.ofStatus(
+                refusal.status(), toJson(Map.of("detail", refusal.detail())), false);
+      }
+    }
+    answer(message, message.delivered);
+  }
+
+  private boolean isOwnMessage(Call call) {
+    return call.targetKey()
+        .filter(key -> handlers.appKey(key).app().equals(call.destination()))
+        .isPresent();
   }
 
   static byte[] toJson(Object value) {

@@ -35,6 +35,7 @@ final class ActionKeys {
   // The kinds of root.
   private static final int COMMAND = 1;
   private static final int COMMAND_OF_OLDER_DATA = 2;
+  private static final int MESSAGE = 4;
   private static final int TIMER = 3;
 
   private static final byte[] NOTHING = new byte[0];
@@ -97,7 +98,14 @@ final class ActionKeys {
     for (int i = 0; i < effects.size(); i++) {
       Emitted effect = effects.get(i);
       handlers += effect.intent().hasHandler() ? 1 : 0;
-      if (!effect.intent().hasChosenKey()
+      AppKey target = effect.target();
+      if (target != null) {
+        // The key's length keeps it apart from the command's name.
+        String path = target.key().length() + ":" + target.key() + effect.intent().path();
+        countOf[i] =
+            count(hashOfCall(chain, followsOutcome, target.app(), path, effect.intent().body()));
+        calls++;
+      } else if (!effect.intent().hasChosenKey()
           && Objects.requireNonNull(outbox.queue(effect.destination())).kind()
               == DestinationKind.IDEMPOTENCY_KEY) {
         Intent intent = effect.intent();
@@ -178,6 +186,15 @@ final class ActionKeys {
   long drawForTimer(int index) {
     Count count = Objects.requireNonNull(countOf[effects.size() + index]);
     return count.hash + count.next++;
+  }
+
+  /**
+   * The root of the chain that a message's command begins. The sender has drawn the message's key
+   * as it does a call's.
+   */
+  static Lineage rootOfMessage(long sendersRoot, long call, boolean forked) {
+    return root(new ByteWriter().int8(MESSAGE).int64(sendersRoot).int64(call))
+        .with(forked, NO_HASHES, Lineage.NO_CALL);
   }
 
   /** The chain that an outcome goes on with. */

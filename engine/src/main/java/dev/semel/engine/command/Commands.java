@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Commands {
   private static final int OK = 200;
-  private static final String SHORT_OF_ROOM = "the primary is short of memory or disk";
+  static final String TOO_MANY_TIMERS = "this group has as many timers as timer-quota allows";
+  static final String SHORT_OF_ROOM = "the primary is short of memory or disk";
 
   /** A client that waits for effects waits far longer than one that waits for a commit. */
   private static final int SETTLEMENTS_PER_WAITING_REQUEST = 8;
@@ -65,6 +66,7 @@ final class Commands {
       PendingState pending,
       Outbox outbox,
       HandlerRun.Factory runs,
+      DecisionWriter writer,
       SettlementWaits settlements,
       Answers answers,
       HandlerFailures failures) {
@@ -78,7 +80,7 @@ final class Commands {
     this.pending = pending;
     this.outbox = outbox;
     this.runs = runs;
-    this.writer = new DecisionWriter(log, clock, pending, outbox);
+    this.writer = writer;
     this.settlements = settlements;
     this.answers = answers;
     this.failures = failures;
@@ -203,11 +205,16 @@ final class Commands {
             when ports.shortOfRoom() && lacksRoom(writer.makesRoom(decision)) ->
             answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Returned(var decision) when runs.timers().exceedsQuota(decision.timers()) ->
-            answers.refuse("this group has as many timers as timer-quota allows", then);
+            answers.refuse(TOO_MANY_TIMERS, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(
                 recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
         case HandlerRun.Returned(var decision) -> {
+          String overload = writer.overload(decision);
+          if (overload != null) {
+            answers.refuse(overload, then);
+            return;
+          }
           long commandId = nextCommandId(decision.needsKeys());
           ActionKeys keys = null;
           if (decision.needsKeys()) {
@@ -283,7 +290,7 @@ final class Commands {
    * Why a new command must be refused now, or null. Repeats are not checked, since they write
    * nothing.
    */
-  private @Nullable String overload(Handlers.Command<?> declared) {
+  @Nullable String overload(Handlers.Command<?> declared) {
     if (log.isAheadOfBackups()) {
       return "this group's replicas are behind";
     }

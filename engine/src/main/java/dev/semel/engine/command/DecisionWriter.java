@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.Decision.Touched;
+import dev.semel.engine.message.GroupMessages;
 import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
@@ -25,7 +26,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies handlers' decisions to a primary's pending state and outbox, which log them. */
-record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
+record DecisionWriter(
+    DecisionLog log,
+    GroupClock clock,
+    PendingState pending,
+    Outbox outbox,
+    GroupMessages messages) {
   /** Outcome handlers mostly read the records that the run before them used: its first few. */
   private static final int MOST_EXPECTED_ROWS = 4;
 
@@ -47,9 +53,20 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
     return deletes && grownBytes < 0 && !decision.needsKeys();
   }
 
+  /** Why the messages of a client's command cannot be taken now, or null. */
+  @Nullable String overload(Decision<RowRef> decision) {
+    for (Emitted effect : decision.effects()) {
+      String why = effect.target() == null ? null : messages.overload(effect.target());
+      if (why != null) {
+        return why;
+      }
+    }
+    return null;
+  }
+
   /**
-   * Adds the writes and effects to the open entry, and returns the effects. It may seal that entry
-   * first, so nothing that must commit with them may have been added yet.
+   * Adds the writes and effects to the open entry, and returns the effects that are calls. It may
+   * seal that entry first, so nothing that must commit with them may have been added yet.
    */
   List<OpenEffect> write(
       HandlerRun run,
@@ -93,13 +110,20 @@ record DecisionWriter(DecisionLog log, GroupClock clock, PendingState pending, O
         Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention());
     run.writeTimers(decision, keys, followOns);
     List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
-    for (Emitted effect : decision.effects()) {
-      DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
-      Fields<EffectField> own = fields.get(effects.size());
+    for (int i = 0; i < fields.size(); i++) {
+      Emitted effect = decision.effects().get(i);
+      Fields<EffectField> own =
+          run.hops() == 0 ? fields.get(i) : fields.get(i).with(EffectField.HOPS, run.hops());
       EffectRow row =
           new EffectRow(commandId, run.appKey, effect.intent(), EffectProgress.PLAIN)
               .withFields(
                   effect.intent().hasHandler() ? own.with(EffectField.KEPT, kept.encode()) : own);
+      if (effect.target() != null) {
+        messages.send(
+            effect.target(), followOns == null ? row : followOns.beginMessage(row), keys.chain());
+        continue;
+      }
+      DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
       effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
       if (effect.intent().hasHandler()) {
         effects.getLast().prepareHandler(rowHashes, keys.chain());

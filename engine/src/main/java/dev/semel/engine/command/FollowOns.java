@@ -59,6 +59,14 @@ record FollowOns(
             doubts.sinceMillis(plain), clock.millis(), doubts.origin(plain, destination)));
   }
 
+  /** The same for a message. Only its target can tell whether another history's copy has run. */
+  EffectRow beginMessage(EffectRow plain) {
+    long millis = earliestMillis();
+    return millis == 0
+        ? doubts.cleared(plain)
+        : plain.withFields(plain.fields().with(EffectField.TWIN_MILLIS, millis));
+  }
+
   /** Removes the first call like this one from the ledger, so that each answers only one effect. */
   private @Nullable EffectProgress takeFate(RowRef ledger, String destination, EffectRow row) {
     byte[] stored = pending.read(ledger);

@@ -14,6 +14,7 @@ import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.LedgerCall;
@@ -21,7 +22,7 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
@@ -120,7 +121,12 @@ final class HandlerRun extends WriteSet<RowRef> {
   private final long waitedBeforeNanos;
 
   /** The effect whose outcome the run handles, or null if the run begins a chain. */
-  private @Nullable OpenEffect parent;
+  private @Nullable EffectRow parent;
+
+  private @Nullable LiveChain live;
+
+  /** Those of the message whose command began the chain, or 0. */
+  private int hops;
 
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
@@ -203,10 +209,8 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (parent != null
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.needsKeys()) {
-      Lineage chain = primary.chainOf(parent.row());
-      keys =
-          new ActionKeys(
-              primary.pending, primary.outbox, appKey, chain, parent.chain(), true, decision);
+      Lineage chain = primary.chainOf(parent);
+      keys = new ActionKeys(primary.pending, primary.outbox, appKey, chain, live, true, decision);
     }
     RowRef missing = missingRow();
     if (missing != null) {
@@ -219,8 +223,19 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
-  void follows(OpenEffect effect) {
+  void follows(EffectRow effect, @Nullable LiveChain chain) {
     parent = effect;
+    live = chain;
+    hops = (int) effect.fields().number(EffectField.HOPS);
+  }
+
+  /** Makes this the run of a message's command. */
+  void receives(int messageHops) {
+    hops = messageHops;
+  }
+
+  int hops() {
+    return hops;
   }
 
   /** The keys of the effects that an outcome handler has emitted, or null if there are none. */
@@ -234,7 +249,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     for (Touched<RowRef> record : records()) {
       rowKeys.add(record.row().key);
     }
-    return (parent == null ? KeptNames.NONE : KeptNames.of(parent.row())).with(appKey, rowKeys);
+    return (parent == null ? KeptNames.NONE : KeptNames.of(parent)).with(appKey, rowKeys);
   }
 
   @Nullable Pins pins() {

@@ -4,6 +4,7 @@ import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
 import dev.semel.engine.bars.Bars;
+import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.timer.DueChains;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
@@ -45,6 +46,7 @@ public final class HandlerRunner {
   private final Answers answers;
   private final Commands commands;
   private final Outcomes outcomes;
+  private final MessageRuns messageRuns;
   private final Timers timers;
 
   public HandlerRunner(
@@ -58,6 +60,7 @@ public final class HandlerRunner {
       GroupClock clock,
       PendingState pending,
       Outbox outbox,
+      GroupMessages messages,
       Turn turn,
       Bars bars,
       TimerTable timerTable,
@@ -77,7 +80,8 @@ public final class HandlerRunner {
             bars,
             apps,
             new TimerWriter(ports, limits, log, pending, outbox, timerTable));
-    settlements = new SettlementWaits(ports, log, outbox);
+    settlements = new SettlementWaits(ports, log, outbox, messages);
+    DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     failures = new HandlerFailures(group, ports, counters);
     answers =
         new Answers(group.group(), primaryLog.view(), limits, counters, memory, log, settlements);
@@ -92,11 +96,27 @@ public final class HandlerRunner {
             pending,
             outbox,
             runs,
+            writer,
             settlements,
             answers,
             failures);
-    outcomes = new Outcomes(log, pending, outbox, turn, apps, runs, settlements, failures);
-    timers = new Timers(ports, counters, runs, failures, timerTable);
+    outcomes = new Outcomes(log, pending, outbox, turn, apps, runs, writer, settlements, failures);
+    messageRuns =
+        new MessageRuns(
+            ports,
+            log,
+            clock,
+            pending,
+            outbox,
+            messages,
+            apps,
+            runs,
+            writer,
+            commands::overload,
+            outcomes,
+            settlements,
+            failures);
+    timers = new Timers(ports, counters, runs, writer, failures, timerTable);
     outbox.watermark().add(new DueChains(timerTable, runs.timers(), clock));
   }
 
@@ -121,6 +141,10 @@ public final class HandlerRunner {
 
   public void runOutcomes(BooleanSupplier hasTime) {
     outcomes.run(hasTime);
+  }
+
+  public void runMessages(BooleanSupplier hasTime) {
+    messageRuns.run(hasTime);
   }
 
   /** Runs the handler of an effect that an operator has resolved, at once if it can. */

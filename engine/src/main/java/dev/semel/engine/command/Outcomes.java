@@ -9,6 +9,7 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
@@ -16,7 +17,9 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes outcomes from the outbox and runs their handlers. A handler's decisions and its effect's
@@ -25,6 +28,17 @@ import java.util.function.Function;
 final class Outcomes {
   /** What more outcomes than this need would not stay in the cache. */
   private static final int MOST_READ_AHEAD = 512;
+
+  /** Hears how a run of an outcome handler has ended. */
+  interface Ending {
+    /** The run must be repeated when this row has come, and the others kept until then. */
+    void onMissing(RowRef row, List<RowRef> keep);
+
+    void onFailed(String why);
+
+    /** The entry with the decision is still open. */
+    void onDecided(List<OpenEffect> calls);
+  }
 
   private final DecisionLog log;
   private final PendingState pending;
@@ -46,6 +60,7 @@ final class Outcomes {
       Turn turn,
       GroupApplications apps,
       HandlerRun.Factory runs,
+      DecisionWriter writer,
       SettlementWaits settlements,
       HandlerFailures failures) {
     this.log = log;
@@ -54,7 +69,7 @@ final class Outcomes {
     this.turn = turn;
     this.apps = apps;
     this.runs = runs;
-    this.writer = new DecisionWriter(log, runs.clock(), pending, outbox);
+    this.writer = writer;
     this.settlements = settlements;
     this.failures = failures;
   }
@@ -102,41 +117,74 @@ final class Outcomes {
   }
 
   private void run(OpenEffect effect, Restarts restarts) {
-    EffectRow row = effect.row();
-    ServiceAnswer answer = effect.answer();
+    runHandler(
+        effect.row(),
+        effect.answer(),
+        effect.chain(),
+        restarts,
+        new Ending() {
+          @Override
+          public void onMissing(RowRef row, List<RowRef> keep) {
+            await(row, keep, effect, restarts);
+          }
+
+          @Override
+          public void onFailed(String why) {
+            outbox.queueOf(effect).postpone(effect, why);
+            log.sealIfFull();
+          }
+
+          @Override
+          public void onDecided(List<OpenEffect> calls) {
+            DestinationQueue queue = outbox.queueOf(effect);
+            if (queue.isDraining()) {
+              calls.forEach(each -> queue.feeds(outbox.queueOf(each)));
+            }
+            close(effect);
+          }
+        });
+  }
+
+  /** Runs the outcome handler of a call or a message. */
+  void runHandler(
+      EffectRow row,
+      ServiceAnswer answer,
+      @Nullable LiveChain chain,
+      Restarts restarts,
+      Ending ending) {
+    Consumer<Throwable> fail =
+        cause -> {
+          failures.failed(row.appKey().app(), row.intent().handler(), cause);
+          ending.onFailed("the outcome handler " + row.intent().handler() + " failed: " + cause);
+        };
     Handlers app = apps.get(row.appKey().app());
     Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
     if (handler == null) {
       String why =
           apps.lacks(row.appKey().app(), "outcome handler", row.intent().handler()).detail();
-      fail(effect, new IllegalStateException(why));
+      fail.accept(new IllegalStateException(why));
       return;
     }
     FollowOns followOns = runs.followOnsOf(row);
     List<RowRef> ledger =
         followOns == null ? List.of() : List.of(requireNonNull(followOns.ledger()));
     if (!ledger.isEmpty() && !ledger.getFirst().isLoaded()) {
-      await(ledger.getFirst(), ledger, effect, restarts);
+      ending.onMissing(ledger.getFirst(), ledger);
       return;
     }
     HandlerRun run =
         runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
-    run.follows(effect);
-    switch (run.run(
-        "outcome handler", row.intent().handler(), handler, cause -> fail(effect, cause))) {
-      case HandlerRun.NeedsRow(RowRef ref) -> await(ref, run.rowsWith(ledger), effect, restarts);
-      case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
-      case HandlerRun.Refused(var refusal, _) -> fail(effect, refusal);
+    run.follows(row, chain);
+    switch (run.run("outcome handler", row.intent().handler(), handler, fail)) {
+      case HandlerRun.NeedsRow(RowRef ref) -> ending.onMissing(ref, run.rowsWith(ledger));
+      case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
+      case HandlerRun.Refused(var refusal, _) -> fail.accept(refusal);
       case HandlerRun.Returned(var decision) -> {
         List<OpenEffect> next = writer.write(run, decision, row.commandId(), run.keys(), followOns);
-        if (effect.chain() != null) {
-          effect.chain().onHandled();
+        if (chain != null) {
+          chain.onHandled();
         }
-        DestinationQueue queue = outbox.queueOf(effect);
-        if (queue.isDraining()) {
-          next.forEach(each -> queue.feeds(outbox.queueOf(each)));
-        }
-        close(effect);
+        ending.onDecided(next);
       }
     }
   }
@@ -161,14 +209,6 @@ final class Outcomes {
     if (outbox.close(effect)) {
       settlements.check(effect.commandId);
     }
-    log.sealIfFull();
-  }
-
-  private void fail(OpenEffect effect, Throwable cause) {
-    EffectRow row = effect.row();
-    String handler = row.intent().handler();
-    failures.failed(row.appKey().app(), handler, cause);
-    outbox.queueOf(effect).postpone(effect, "the outcome handler " + handler + " failed: " + cause);
     log.sealIfFull();
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.engine.message.GroupMessages;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
@@ -53,7 +54,7 @@ final class SettlementWaits {
       committed = true;
       if (log.isStopped()) {
         giveUp();
-      } else if (outbox.isSettled(commandId)) {
+      } else if (isSettled(commandId)) {
         log.await(this);
       } else {
         byCommandId.computeIfAbsent(commandId, _ -> new ArrayList<>(1)).add(this);
@@ -80,11 +81,13 @@ final class SettlementWaits {
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final Outbox outbox;
+  private final GroupMessages messages;
   private final Long2ObjectMap<List<Wait>> byCommandId = new Long2ObjectOpenHashMap<>();
   private int count;
   private long sweepNanos;
 
-  SettlementWaits(PrimaryPorts ports, DecisionLog log, Outbox outbox) {
+  SettlementWaits(PrimaryPorts ports, DecisionLog log, Outbox outbox, GroupMessages messages) {
+    this.messages = messages;
     this.ports = ports;
     this.log = log;
     this.outbox = outbox;
@@ -101,7 +104,7 @@ final class SettlementWaits {
   }
 
   void check(long commandId) {
-    if (count > 0 && byCommandId.containsKey(commandId) && outbox.isSettled(commandId)) {
+    if (count > 0 && byCommandId.containsKey(commandId) && isSettled(commandId)) {
       List<Wait> waits = byCommandId.remove(commandId);
       addToCount(-waits.size());
       waits.forEach(log::await);
@@ -126,6 +129,10 @@ final class SettlementWaits {
 
   void giveUpAll() {
     giveUp(_ -> true);
+  }
+
+  private boolean isSettled(long commandId) {
+    return outbox.isSettled(commandId) && messages.isSettled(commandId);
   }
 
   private void addToCount(int change) {

@@ -71,6 +71,7 @@ public final class Timers {
       PrimaryPorts ports,
       Counters counters,
       HandlerRun.Factory runs,
+      DecisionWriter writer,
       HandlerFailures failures,
       TimerTable table) {
     this.ports = ports;
@@ -80,7 +81,7 @@ public final class Timers {
     this.table = table;
     log = runs.log();
     apps = runs.apps();
-    writer = new DecisionWriter(log, runs.clock(), runs.pending(), runs.outbox());
+    this.writer = writer;
   }
 
   /** Whether one could fire now. The first call starts to load them. */

@@ -1,6 +1,7 @@
 package dev.semel.engine.operator;
 
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.message.MessageOperations;
 import dev.semel.engine.timer.TimerOperations;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.destination.Hold;
@@ -44,6 +45,7 @@ public final class Operations {
   private final DecisionLog log;
   private final ArchiveGate gate;
   private final Outbox outbox;
+  private final MessageOperations messages;
   private final HandlerRunner runner;
   private final TimerOperations timers;
 
@@ -57,6 +59,7 @@ public final class Operations {
       DecisionLog log,
       ArchiveGate gate,
       Outbox outbox,
+      MessageOperations messages,
       HandlerRunner runner,
       TimerTable timerTable) {
     this.group = group;
@@ -65,6 +68,7 @@ public final class Operations {
     this.log = log;
     this.gate = gate;
     this.outbox = outbox;
+    this.messages = messages;
     this.runner = runner;
     timers = new TimerOperations(group.group(), ports, log, timerTable);
   }
@@ -72,6 +76,7 @@ public final class Operations {
   public void serve(GroupRequest.Operation operation, Consumer<GroupReply> caller) {
     boolean reads =
         operation instanceof GroupRequest.ListEffects
+            || operation instanceof GroupRequest.ListMessages
             || operation instanceof GroupRequest.ShowEffect
             || operation instanceof GroupRequest.ListTimers;
     Consumer<GroupReply> then = reads ? caller : gate.onceArchived(caller);
@@ -82,6 +87,8 @@ public final class Operations {
       }
       case GroupRequest.ListEffects list -> list(list, then);
       case GroupRequest.TimerOperation onTimers -> timers.serve(onTimers, then);
+      case GroupRequest.ListMessages list -> messages.list(list, then);
+      case GroupRequest.ChangeMessage change -> messages.change(change, then);
       case GroupRequest.BarOperation onBars -> runner.bars().serve(onBars, then);
       case GroupRequest.ShowEffect show -> show(show.id(), then);
       case GroupRequest.EffectChange change -> fetchAndChange(change, then);
@@ -96,6 +103,7 @@ public final class Operations {
    * stopped or the majority is lost.
    */
   public void abandon() {
+    messages.abandon();
     List<Consumer<GroupReply>> waiting = List.copyOf(reading);
     reading.clear();
     timers.abandon();

@@ -25,4 +25,5 @@ public record Cut(
     boolean drill,
     Attachment attachment,
     Duration idempotencyRetention,
-    List<byte[]> obsoleteRows) {}
+    List<byte[]> obsoleteRows,
+    MessageCut messages) {}

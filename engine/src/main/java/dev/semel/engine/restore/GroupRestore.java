@@ -33,9 +33,11 @@ public final class GroupRestore {
    * What a group was restored to.
    *
    * @param wallMillis the time of the last entry that was kept, or 0 if it has none
+   * @param messageGaps how many other groups have lost messages or answers that this one has heard
    * @param highestView among all the entries that were read
    */
-  public record Result(long wallMillis, long openEffects, long droppedCommands, long highestView) {}
+  public record Result(
+      long wallMillis, long openEffects, long droppedCommands, int messageGaps, long highestView) {}
 
   /** The state once the last entry to be kept has been stored. */
   private record AfterCut(HistoryStart start, RestoreLedger ledger) {}
@@ -94,7 +96,12 @@ public final class GroupRestore {
     GroupMetadata restored = after.start.restored();
     after.start.write(after.ledger, cut.complete() && !droppedAny && proved == null, proved);
     long open = restored.destinations().stream().mapToLong(it -> it.sequences().open()).sum();
-    return new Result(restored.time().wallMillis(), open, droppedCommands, highestView);
+    return new Result(
+        restored.time().wallMillis(),
+        open,
+        droppedCommands,
+        after.start.messageGaps(),
+        highestView);
   }
 
   private boolean isKept(Entry entry) {

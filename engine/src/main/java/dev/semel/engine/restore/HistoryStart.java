@@ -42,6 +42,7 @@ final class HistoryStart {
   private final Consumer<List<Entry>> store;
   private final EntryWriter writer;
   private long op;
+  private int messageGaps;
 
   HistoryStart(Cut cut, Rows rows, GroupMetadata restored, Consumer<List<Entry>> store) {
     this.cut = cut;
@@ -56,6 +57,11 @@ final class HistoryStart {
   /** The metadata before these entries. */
   GroupMetadata restored() {
     return restored;
+  }
+
+  /** See {@link MessageCut#write}. */
+  int messageGaps() {
+    return messageGaps;
   }
 
   /** Stores the idempotency record that answers the retry of a dropped command. */
@@ -125,6 +131,7 @@ final class HistoryStart {
         .rows()
         .forEach(
             (key, row) -> entry().put(key.bytes(), row.toArray(), Row.PERMANENT, Row.PERMANENT));
+    messageGaps = cut.messages().write(rows, restored, this::entry);
     entry().groupField(GroupField.ATTACHMENT, cut.attachment().encode());
     cut.obsoleteRows().forEach(key -> entry().delete(key, Row.PERMANENT));
     seal();

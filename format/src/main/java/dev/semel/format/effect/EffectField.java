@@ -15,6 +15,8 @@ public enum EffectField implements Fields.Field {
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */
   DOUBTS_CLEARED(8),
+  /** The hops of the message whose command began this chain, if one did. */
+  HOPS(16),
   /**
    * If its chain began after a restore, and a lost history may have begun that chain too, the
    * earliest wall time at which it can have.

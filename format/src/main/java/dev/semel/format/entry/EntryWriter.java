@@ -181,6 +181,24 @@ public final class EntryWriter implements Version1.Target {
     begin(Step.GROUP_FIELD, field.tag()).bytes(value);
   }
 
+  /**
+   * Keeps later primaries from drawing this command ID again. {@link #emit} does that by itself.
+   */
+  public void useCommandId(long commandId) {
+    lastCommandId = Math.max(lastCommandId, commandId);
+  }
+
+  /** No sealed entry has a later hybrid clock, and every coming one has. */
+  public long hybridClock() {
+    return time.hybrid();
+  }
+
+  public void advanceHybridClock(long hybrid) {
+    if (hybrid > time.hybrid()) {
+      time = new EntryTime(time.wallMillis(), hybrid);
+    }
+  }
+
   public void featureLevel(int level) {
     begin(Step.FEATURE_LEVEL, level);
     featureLevel = level;

@@ -15,6 +15,7 @@ import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.NodeLoad;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.report.TimerStatus;
 import dev.semel.vsr.log.Member;
@@ -193,7 +194,8 @@ class BalancerTest {
             false,
             false,
             "");
-    return new PrimaryReport(0, 1, true, 0, 0, 0, 0, List.of(pay), Map.of(), TimerStatus.NONE);
+    return new PrimaryReport(
+        0, 1, true, 0, 0, 0, 0, MessageCounts.NONE, List.of(pay), Map.of(), TimerStatus.NONE);
   }
 
   private void node(int id, int groups) {

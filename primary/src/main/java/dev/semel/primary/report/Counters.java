@@ -25,6 +25,8 @@ public final class Counters {
     ANSWER_LOGGED,
     /** A service refused an effect that has no outcome handler to hear of it. */
     UNHANDLED_REFUSAL,
+    MESSAGE_SENT,
+    MESSAGE_CLOSED,
     TIMER_FIRED,
     /** A timer's command refused, which used the timer up. */
     TIMER_REFUSED,

@@ -20,11 +20,13 @@ public record PrimaryReport(
     long commands,
     int waitingRequests,
     long pendingOutcomes,
+    MessageCounts messages,
     List<DestinationReport> destinations,
     Map<String, Integer> barredKeys,
     TimerStatus timers) {
   /** A node of an earlier release says nothing of timers. */
   public PrimaryReport {
+    messages = Objects.requireNonNullElse(messages, MessageCounts.NONE);
     timers = Objects.requireNonNullElse(timers, TimerStatus.NONE);
   }
 }

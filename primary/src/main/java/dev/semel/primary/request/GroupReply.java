@@ -3,6 +3,8 @@ package dev.semel.primary.request;
 import dev.semel.format.effect.EffectId;
 import dev.semel.primary.report.BarReport;
 import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.MessageCounts;
+import dev.semel.primary.report.MessageReport;
 import dev.semel.primary.report.TimerReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,9 @@ public sealed interface GroupReply {
 
   /** The bars that an operation listed or changed. */
   record BarList(List<BarReport> bars) implements GroupReply {}
+
+  /** The messages that an operation listed or changed, and how many the group has in all. */
+  record MessageList(MessageCounts counts, List<MessageReport> messages) implements GroupReply {}
 
   /**
    * How a claim to a chosen key stands, now committed.

@@ -3,6 +3,8 @@ package dev.semel.primary.request;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.message.MessageId;
+import dev.semel.format.message.MessageState;
 import dev.semel.primary.report.EffectReport;
 import java.util.Map;
 import java.util.UUID;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Something asked of one group's primary. Any of these may end in a {@link GroupReply.Failure}. */
 public sealed interface GroupRequest {
   /** The application that holds the cluster's map. No client can call it, or use its name. */
-  String MAP_APP = "semel";
+  String MAP_APP = AppKey.MAP_APP;
 
   /**
    * Answered by {@link GroupReply.Done}.
@@ -171,4 +173,40 @@ public sealed interface GroupRequest {
 
   /** From the node that holds the run which caused the bar. */
   record ReportRun(String id, boolean hasEnded) implements BarOperation {}
+
+  /**
+   * A page of the messages that the group has sent, by target group and sequence. Answered by
+   * {@link GroupReply.MessageList}.
+   *
+   * @param after the last ID of the page before, or null
+   */
+  record ListMessages(MessageState state, @Nullable MessageId after, int limit)
+      implements Operation {}
+
+  /**
+   * A ruling on one message. Answered by a {@link GroupReply.MessageList} of it as it was.
+   *
+   * @param answer only for {@link Verb#RESOLVE}
+   */
+  record ChangeMessage(MessageId id, Verb verb, @Nullable ServiceAnswer answer)
+      implements Operation {
+    /** What is to be done, to a message in one state. */
+    public enum Verb {
+      CANCEL(MessageState.STUCK),
+      DISCARD_OUTCOME(MessageState.OUTCOME_PENDING),
+      DISCARD_REFUSAL(MessageState.REFUSED),
+      REPEAT(MessageState.UNKNOWN),
+      RESOLVE(MessageState.UNKNOWN);
+
+      private final MessageState state;
+
+      Verb(MessageState state) {
+        this.state = state;
+      }
+
+      public MessageState state() {
+        return state;
+      }
+    }
+  }
 }

@@ -180,6 +180,16 @@ public final class DecisionLog {
     return primaryLog.lastOp() + (entryOpen ? 1 : 0);
   }
 
+  /** See {@link EntryWriter#hybridClock}. */
+  public long hybridClock() {
+    return writer.hybridClock();
+  }
+
+  /** Puts the open entry and all later ones after this reading of another group's hybrid clock. */
+  public void advanceHybridClock(long hybrid) {
+    writer.advanceHybridClock(hybrid);
+  }
+
   public boolean isCommitted(long op) {
     return op <= primaryLog.commit();
   }

@@ -112,6 +112,7 @@ public final class AdminRoutes {
       case GroupReply.NotPrimary _,
           GroupReply.Effects _,
           GroupReply.OfClaim _,
+          GroupReply.MessageList _,
           GroupReply.BarList _,
           GroupReply.TimerList _ ->
           Problem.NOT_PRIMARY.response("this node does not lead the map's group; try again");

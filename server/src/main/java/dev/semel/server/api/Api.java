@@ -52,6 +52,7 @@ public final class Api {
     new AppRoutes(gateway).addTo(router);
     new OperatorRoutes(gateway).addTo(router);
     new BarRoutes(gateway).addTo(router);
+    new MessageRoutes(gateway).addTo(router);
     new TimerRoutes(gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);

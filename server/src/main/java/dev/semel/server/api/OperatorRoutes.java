@@ -120,6 +120,13 @@ final class OperatorRoutes {
   private static GroupRequest resolve(EffectId id, RouteRequest request) {
     Map<String, String> parameters =
         request.parametersAmong(List.of("outcome", "status", "expect", "repeats"));
+    ServiceAnswer answer = answerIn(request, parameters);
+    String expected = parameters.get("expect");
+    return new GroupRequest.ResolveEffect(
+        id, answer, expected == null ? null : state(expected), repeats(parameters));
+  }
+
+  static ServiceAnswer answerIn(RouteRequest request, Map<String, String> parameters) {
     boolean succeeded =
         switch (parameters.getOrDefault("outcome", "")) {
           case "succeeded" -> true;
@@ -131,12 +138,8 @@ final class OperatorRoutes {
       throw Problem.TOO_LARGE.raise(
           "an outcome's body may have at most " + ServiceAnswer.MAX_BODY_BYTES + " bytes");
     }
-    ServiceAnswer answer =
-        new ServiceAnswer(
-            succeeded, RouteRequest.number("status", status, 200, 599), request.body());
-    String expected = parameters.get("expect");
-    return new GroupRequest.ResolveEffect(
-        id, answer, expected == null ? null : state(expected), repeats(parameters));
+    return new ServiceAnswer(
+        succeeded, RouteRequest.number("status", status, 200, 599), request.body());
   }
 
   private static GroupRequest discard(EffectId id, RouteRequest request) {
@@ -169,7 +172,7 @@ final class OperatorRoutes {
    * A caller who adds a condition such as {@code expect} would assume that it was checked, so every
    * parameter is refused.
    */
-  private static void refuseParameters(RouteRequest request) {
+  static void refuseParameters(RouteRequest request) {
     if (!request.parameters().isEmpty()) {
       throw Problem.MALFORMED.raise("this path takes no parameters");
     }

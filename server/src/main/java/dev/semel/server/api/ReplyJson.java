@@ -46,6 +46,7 @@ final class ReplyJson {
       case GroupReply.Done done -> done(done);
       case GroupReply.Effects effects -> ok(effects);
       case GroupReply.BarList bars -> ok(bars);
+      case GroupReply.MessageList messages -> ok(messages);
       case GroupReply.TimerList timers -> ok(timers);
       case GroupReply.OfClaim _ -> throw new IllegalStateException("no route makes a claim");
       case GroupReply.Failure failure -> prepared(failure);

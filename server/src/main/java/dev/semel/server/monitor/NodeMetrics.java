@@ -1,10 +1,12 @@
 package dev.semel.server.monitor;
 
+import dev.semel.format.message.MessageState;
 import dev.semel.format.timer.TimerPause;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.report.TimerStatus;
 import dev.semel.server.admin.NodeStatus;
@@ -116,6 +118,7 @@ final class NodeMetrics implements MultiCollector {
     List<MetricSnapshot> all = new ArrayList<>(node(now));
     all.addAll(groups(now, led, primaries));
     all.addAll(destinations(primaries));
+    all.addAll(messages(primaries.stream().map(PrimaryReport::messages).toList()));
     all.addAll(timers(primaries.stream().map(PrimaryReport::timers).toList()));
     all.addAll(archive(now.archive()));
     all.add(events());
@@ -249,6 +252,20 @@ final class NodeMetrics implements MultiCollector {
       metrics.add(gauges("destination_" + column.name, column.help, "destination", values));
     }
     return metrics;
+  }
+
+  private static List<MetricSnapshot> messages(List<MessageCounts> groups) {
+    Map<String, Long> states = new HashMap<>();
+    for (MessageState state : MessageState.values()) {
+      states.put(state.label(), groups.stream().mapToLong(it -> it.in(state)).sum());
+    }
+    return List.of(
+        gauges(
+            "messages", "Messages that the groups led here have sent and keep.", "state", states),
+        gauge(
+            "oldest_message_seconds",
+            "The age of the oldest command with an open message.",
+            groups.stream().mapToLong(MessageCounts::oldestSeconds).max().orElse(0)));
   }
 
   private MetricSnapshot events() {

@@ -3,6 +3,7 @@ package dev.semel.server.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.engine.restore.Finding;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.server.map.StatusJson;
@@ -29,7 +30,9 @@ final class FindingsFile implements Closeable {
 
   void add(Finding finding) {
     Map<String, Object> line = new LinkedHashMap<>();
-    line.put("why", finding.kind() == Finding.Kind.DROPPED ? "dropped" : "unproved-outcome");
+    String dropped =
+        finding.row().fields().number(EffectField.HOPS) > 0 ? "dropped-message" : "dropped";
+    line.put("why", finding.kind() == Finding.Kind.DROPPED ? dropped : "unproved-outcome");
     line.put("id", finding.id().toString());
     line.put("destination", finding.destination());
     line.put("app", finding.row().appKey().app());

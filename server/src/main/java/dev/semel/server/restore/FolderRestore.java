@@ -46,6 +46,7 @@ public final class FolderRestore {
       int groups,
       long openEffects,
       long droppedCommands,
+      int messageGaps,
       long findings,
       String findingsFile) {}
 
@@ -134,6 +135,9 @@ public final class FolderRestore {
           groups.size(),
           groups.stream().mapToLong(GroupRestore.Result::openEffects).sum(),
           groups.stream().mapToLong(GroupRestore.Result::droppedCommands).sum(),
+          plan.whyIncomplete() == null
+              ? 0
+              : groups.stream().mapToInt(GroupRestore.Result::messageGaps).sum(),
           findings.count(),
           findingsFile.toString());
     }

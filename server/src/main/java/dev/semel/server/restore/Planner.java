@@ -269,6 +269,8 @@ public final class Planner {
   private Group sourceOf(int group, Step step) throws IOException {
     if (step.plan != null && !hasCheckpoint(step, group)) {
       Group again = step.plan.groups().get(group);
+      // This group may hold messages that another one lost in that restore.
+      var _ = trusts(step.plan.whyIncomplete() == null, "its source was");
       boolean complete =
           isComplete(step, group, null) && trusts(again.complete(), "its source was");
       return new Group(

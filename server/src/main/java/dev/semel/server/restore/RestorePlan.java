@@ -1,5 +1,6 @@
 package dev.semel.server.restore;
 
+import dev.semel.engine.restore.MessageCut;
 import dev.semel.server.map.ClusterMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,23 @@ public record RestorePlan(
 
   /** A group's entries in one history. */
   public record Log(String history, long endOp) {}
+
+  /** How the other groups' restored logs fit this one's. */
+  MessageCut messageCutOf(int group) {
+    String history = groups.get(group).source().history();
+    return new MessageCut(
+        groups.stream()
+            .allMatch(it -> it.complete() && it.atMillis() == null && it.later().isEmpty()),
+        groups.stream().map(it -> wholeOp(it, history)).toList());
+  }
+
+  private long wholeOp(Group other, String history) {
+    if (!other.source().history().equals(history)) {
+      // The ops of two histories do not compare.
+      return whyIncomplete == null ? Long.MAX_VALUE : 0;
+    }
+    return other.complete() ? Long.MAX_VALUE : other.provedOp();
+  }
 
   /** The folder of the archive that holds what restores have noted about a history. */
   static String folderOf(String history) {

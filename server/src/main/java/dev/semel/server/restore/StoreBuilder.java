@@ -234,7 +234,8 @@ public final class StoreBuilder {
               plan.map().drill(),
               attachment,
               Duration.ofSeconds(plan.request().idempotencyRetentionSeconds()),
-              MapAuthority.rowKeys());
+              MapAuthority.rowKeys(),
+              plan.messageCutOf(number));
       restore = new GroupRestore(cut, store.rows(number), this::apply, findings);
     }
 

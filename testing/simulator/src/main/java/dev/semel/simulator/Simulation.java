@@ -162,8 +162,9 @@ public final class Simulation {
   }
 
   /**
-   * Runs a seed. Every eighth has a {@link RestoreRun} as well, and every sixteenth a {@link
-   * PacingRun}. The trace, if there is one, gets a line for each thing that happens.
+   * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
+   * sixteenth a {@link PacingRun}. The trace, if there is one, gets a line for each thing that
+   * happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -171,8 +172,8 @@ public final class Simulation {
     Violation violation = null;
     try {
       new Simulation(world, seed % 3 == 0).play();
-      if (seed % 8 == 1) {
-        new RestoreRun(restores).play();
+      if (seed % 4 == 1) {
+        new RestoreRun(restores, seed % 8 == 5).play();
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
       }

@@ -1,6 +1,7 @@
 package dev.semel.server.apps.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
@@ -8,12 +9,14 @@ import dev.semel.app.json.Verbatim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One effect of a {@link Transact}, with those that depend on it.
  *
  * @param name under which its outcome can be read, or null if nobody will ask
+ * @param key with {@code transact}, makes it a message to that key, in place of a call
  * @param body sent as JSON
  * @param text sent as it is, in place of {@code body}: a form, say
  * @param idempotencyKey for the provider, or null for one that Semel draws
@@ -23,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record ChainedCall(
     @Nullable String name,
-    String destination,
+    @Nullable String destination,
+    @Nullable String key,
+    @Nullable Verbatim transact,
     @Nullable String path,
     @Nullable Verbatim body,
     @Nullable String text,
@@ -31,14 +36,25 @@ record ChainedCall(
     @Nullable List<ChainedCall> then,
     @Nullable List<ChainedCall> otherwise) {
 
+  static final String APP = "outbox";
+  static final String COMMAND = "transact";
+
   ChainedCall {
-    if (body != null && text != null) {
+    if (key != null || transact != null) {
+      if (key == null
+          || transact == null
+          || Stream.of(destination, path, body, text, idempotencyKey).anyMatch(Objects::nonNull)) {
+        throw new IllegalArgumentException(
+            "a message has a key and a transact, and no destination, path, body, text or idempotencyKey");
+      }
+    } else if (destination == null) {
+      throw new IllegalArgumentException("destination is required, or else a key and a transact");
+    } else if (body != null && text != null) {
       throw new IllegalArgumentException("an effect has a body or a text, not both");
     }
     // A bad path or key must refuse the command, even in an effect that would be emitted much
     // later.
-    var _ =
-        new Effect(destination, Objects.requireNonNullElse(path, ""), "", null, "", idempotencyKey);
+    var _ = new Effect("", Objects.requireNonNullElse(path, ""), "", null, "", idempotencyKey);
   }
 
   /** These calls and all that can follow from them. */
@@ -64,8 +80,16 @@ record ChainedCall(
   }
 
   Effect effect() {
+    if (key != null) {
+      return Effect.send(APP, key, COMMAND, requireNonNull(transact).bytes());
+    }
     byte[] bytes = body != null ? body.bytes() : text != null ? text.getBytes(UTF_8) : new byte[0];
     return new Effect(
-        destination, Objects.requireNonNullElse(path, ""), bytes, null, "", idempotencyKey);
+        requireNonNull(destination),
+        Objects.requireNonNullElse(path, ""),
+        bytes,
+        null,
+        "",
+        idempotencyKey);
   }
 }

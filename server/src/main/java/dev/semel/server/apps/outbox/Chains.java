@@ -32,9 +32,7 @@ final class Chains {
    */
   void start(Transaction tx, String prefix, List<ChainedCall> calls) {
     for (ChainedCall call : ChainedCall.withFollowers(calls)) {
-      if (call.idempotencyKey() != null) {
-        tx.check(call.effect()); // A follower whose key is refused must fail the command.
-      }
+
       if (call.name() != null) {
         if (tx.get(outcomeRecord(call.name()), byte[].class).isPresent()) {
           throw Refusal.conflict("this key already has an effect named " + call.name());

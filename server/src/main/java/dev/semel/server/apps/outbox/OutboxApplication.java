@@ -18,9 +18,9 @@ import java.util.Map;
  * transact} raises by one, so a client can read, decide and write without a lock.
  */
 public final class OutboxApplication implements Application {
-  public static final String NAME = "outbox";
+  public static final String NAME = ChainedCall.APP;
 
-  private static final String TRANSACT = "transact";
+  private static final String TRANSACT = ChainedCall.COMMAND;
   private static final String VERSION = "v";
   private static final String RECORD_PREFIX = "r";
 
@@ -54,8 +54,7 @@ public final class OutboxApplication implements Application {
 
   private static Version transact(
       Transaction tx, Transact input, AllowedCalls allowed, Chains chains) {
-    ChainedCall.withFollowers(input.calls()).forEach(allowed::check);
-    checkScheduled(tx, input, allowed);
+    check(tx, input, allowed);
     long version = version(tx);
     if (input.expectedVersion() != null && input.expectedVersion() != version) {
       throw Refusal.conflict("the version is " + version + ", not " + input.expectedVersion());
@@ -73,18 +72,29 @@ public final class OutboxApplication implements Application {
   }
 
   /** A mistake in what is to run later must fail this command, while its client can mend it. */
-  private static void checkScheduled(Transaction tx, Transact input, AllowedCalls allowed) {
-    for (var timer : input.scheduled().entrySet()) {
-      try {
-        Transact later = ValueJson.readInput(timer.getValue().transact().bytes(), Transact.class);
-        for (ChainedCall call : ChainedCall.withFollowers(later.calls())) {
-          allowed.check(call);
-          tx.check(call.effect());
-        }
-        checkScheduled(tx, later, allowed);
-      } catch (MalformedInput wrong) {
-        throw new MalformedInput("schedule." + timer.getKey() + ".transact: " + wrong.getMessage());
+  private static void check(Transaction tx, Transact input, AllowedCalls allowed) {
+    for (ChainedCall call : ChainedCall.withFollowers(input.calls())) {
+      Verbatim sent = call.transact();
+      if (sent == null) {
+        allowed.check(call);
+      } else {
+        checkNested(tx, "a message's transact", sent, allowed);
       }
+      tx.check(call.effect());
+    }
+    input
+        .scheduled()
+        .forEach(
+            (name, later) ->
+                checkNested(tx, "schedule." + name + ".transact", later.transact(), allowed));
+  }
+
+  private static void checkNested(
+      Transaction tx, String place, Verbatim json, AllowedCalls allowed) {
+    try {
+      check(tx, ValueJson.readInput(json.bytes(), Transact.class), allowed);
+    } catch (MalformedInput wrong) {
+      throw new MalformedInput(place + ": " + wrong.getMessage());
     }
   }
 

@@ -269,4 +269,41 @@ class OutboxApplicationTest {
   private String read(String query, String name) {
     return semel.query("key", query, Map.of("name", name)).json().replace('"', '\'');
   }
+
+  @Test
+  void aMessageTransactsAtAnotherKeyAndItsRefusalFollowsOtherwise() {
+    String take =
+        "{'effects': [{'name': 'NAME', 'key': 'seat', 'transact': {'expectedVersion': 0, 'put': {'price': 0.10}},"
+            + " 'otherwise': [{'key': 'waitlist', 'transact': {}}]}]}";
+    transact(take.replace("NAME", "first"));
+    transact(take.replace("NAME", "second"));
+    semel.deliverMessages();
+
+    assertThat(read("outcome", "first"))
+        .isEqualTo("{'state':'succeeded','status':200,'body':{'version':1}}");
+    assertThat(read("outcome", "second")).contains("'refused'", "409", "the version is 1, not 0");
+    assertThat(semel.query("seat", "record", Map.of("name", "price")).json()).contains("0.10");
+    assertThat(semel.query("waitlist", "version").json()).contains("1");
+  }
+
+  @Test
+  void aMessageThatCouldNeverRunRefusesItsCommand() {
+    Map.of(
+            "{'key': 'a'}", "a message has a key and a transact",
+            "{'key': 'a', 'transact': {}, 'path': '/x'}", "and no destination, path",
+            "{'key': '', 'transact': {}}", "a key has 1 to 1024 characters",
+            "{'key': 'a', 'transact': {'putt': {}}}", "putt is not a known field",
+            "{'key': 'a', 'transact': {'effects': [{'destination': 'vault'}]}}",
+                "may not call vault")
+        .forEach(
+            (message, why) ->
+                assertThatThrownBy(
+                        () ->
+                            transact(
+                                "{'effects': [{'destination': 'mail', 'then': ["
+                                    + message
+                                    + "]}]}"))
+                    .hasMessageContaining(why));
+    assertThat(semel.calls()).isEmpty();
+  }
 }

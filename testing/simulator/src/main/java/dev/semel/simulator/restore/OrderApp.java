@@ -60,12 +60,14 @@ record OrderApp(Catalogues catalogues, List<Order> orders) implements Applicatio
 
   private int call(Transaction transaction, int step) {
     EmittedEffect call = orders.get(Integer.parseInt(transaction.key())).calls.get(step);
+    transaction.emit(effectOf(call, catalogues).then(OUTCOMES, ""));
+    return step;
+  }
+
+  static Effect effectOf(EmittedEffect call, Catalogues catalogues) {
     byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
     Effect effect = Effect.call(call.provider().destination(), call.path(), body);
     String key = EmittedEffect.chosenKey(call.provider(), call.number());
-    transaction.emit(
-        (key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number()))
-            .then(OUTCOMES, ""));
-    return step;
+    return key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number());
   }
 }

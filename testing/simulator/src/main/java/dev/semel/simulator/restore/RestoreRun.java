@@ -22,6 +22,7 @@ import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.service.ServiceTrouble;
 import dev.semel.simulator.world.FakeArchive;
+import dev.semel.simulator.world.FakeNetwork;
 import dev.semel.simulator.world.FakeProcess;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
@@ -56,6 +57,8 @@ public final class RestoreRun {
   private final FakeArchive archive;
   private final AcrossHistories checker = new AcrossHistories();
   private final List<Order> orders = new ArrayList<>();
+  private final boolean messages;
+  private final Errands errands;
   private final long startMillis;
   private Cluster cluster;
   private Users users;
@@ -64,13 +67,24 @@ public final class RestoreRun {
   private @Nullable Users stragglers;
 
   private boolean exact = true;
+  private boolean complete = true;
 
-  public RestoreRun(World world) {
+  /**
+   * With {@code messages}, the load is of {@link Errands} in place of orders, and the network has
+   * faults too.
+   */
+  public RestoreRun(World world, boolean messages) {
+    this.messages = messages;
     this.world = world;
     prng = world.prng();
-    shape = ClusterShape.draw(prng);
+    shape =
+        Stream.generate(() -> ClusterShape.draw(prng))
+            .filter(it -> !messages || it.groups() > 1)
+            .findFirst()
+            .orElseThrow();
     history = new History(world);
     history.add(checker);
+    errands = new Errands(world, history, catalogues, shape.groups(), this::newCall);
     services = new FakeServices(world, history, catalogues);
     archive = new FakeArchive(world, prng.chance(0.8), RETENTION);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
@@ -101,6 +115,24 @@ public final class RestoreRun {
       poll();
     }
     checker.compare(orders);
+    if (messages) {
+      awaitErrands();
+    }
+  }
+
+  /**
+   * The keys are read at different moments, so only readings that never come to fit prove a fault.
+   */
+  private void awaitErrands() {
+    int polls = 0;
+    for (List<String> left = errands.outstanding(users);
+        !left.isEmpty();
+        left = errands.outstanding(users)) {
+      poll();
+      if (++polls == POLLS_TO_SETTLE) {
+        throw new Violation("each message runs, and its sender hears the answer", left.toString());
+      }
+    }
   }
 
   private Stream<Order> unfinished() {
@@ -113,12 +145,19 @@ public final class RestoreRun {
       if (prng.chance(0.15)) {
         world.after(prng.millis(100, 3_000), beginFault());
       }
+      if (messages && prng.chance(0.3)) {
+        world.after(prng.millis(100, 3_000), beginFaultBetweenGroups());
+      }
       poll();
     }
   }
 
   private void addOrders() {
     for (int count = prng.between(0, 4); count > 0; count--) {
+      if (messages) {
+        errands.add();
+        break;
+      }
       orders.add(
           new Order(
               orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList()));
@@ -174,7 +213,31 @@ public final class RestoreRun {
     return () -> services.end(trouble);
   }
 
+  /** Returns what ends the fault. */
+  private Runnable beginFaultBetweenGroups() {
+    Machine machine = prng.pick(cluster.machines());
+    if (prng.chance(0.2)) {
+      machine.setWallError(prng.between(-100, 100));
+      return () -> {};
+    }
+    FakeNetwork.Route route =
+        prng.nextBoolean()
+            ? (_, _, channel) -> channel >= 0
+            : (from, to, _) -> from == machine.node() || to == machine.node();
+    return cluster
+        .network()
+        .add(
+            new FakeNetwork.Hazard(
+                route,
+                prng.oneOf(FakeNetwork.Harm.values()),
+                prng.oneOf(0.1, 0.5, 1.0),
+                prng.millis(5, 2000)));
+  }
+
   private void poll() {
+    if (messages) {
+      errands.poll(users);
+    }
     users.pollOrders();
     if (stragglers != null) {
       stragglers.pollOrders();
@@ -227,6 +290,7 @@ public final class RestoreRun {
     cluster.archiveTo(archive);
     cluster.machines().forEach(Machine::start);
     exact &= atMillis == null;
+    errands.onRestored(complete);
     orders.forEach(order -> order.mayBeLost = !archive.effectsWait());
     users = new Users(world, history, cluster, services.ledger(), orders, exact);
     world.reached(survives ? Rare.RUNNING_CLUSTER_TAKEN_OVER : Rare.DESTROYED_CLUSTER_RESTORED);
@@ -277,6 +341,7 @@ public final class RestoreRun {
             checker.checkCompleteness(plan);
           }
           exact = false;
+          complete = false;
         }
       }
       return next;
@@ -293,7 +358,7 @@ public final class RestoreRun {
 
   private Engine newEngine() {
     return new Engine(
-        List.of(new OrderApp(catalogues, orders), new MapAuthority()),
+        List.of(new OrderApp(catalogues, orders), errands.app, new MapAuthority()),
         Map.of(),
         services.configure(shape.destinations()),
         shape.limits().withIdempotencyRetention(RETENTION));

@@ -139,7 +139,7 @@ final class Users {
   }
 
   /** Asks every node that takes itself for the group's primary. */
-  private void ask(int group, GroupRequest request, Consumer<GroupReply> then) {
+  void ask(int group, GroupRequest request, Consumer<GroupReply> then) {
     for (Machine machine : cluster.machines()) {
       var host = machine.process() == null ? null : machine.process().host();
       if (host != null && host.primary(group) == machine.node()) {

@@ -1,0 +1,225 @@
+package dev.semel.engine.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.app.Decision;
+import dev.semel.app.HandlerLimits;
+import dev.semel.app.Handlers;
+import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.ValueJson;
+import dev.semel.engine.message.GroupMessages;
+import dev.semel.engine.message.IncomingMessages;
+import dev.semel.engine.message.Notice;
+import dev.semel.engine.message.OpenMessage;
+import dev.semel.format.CommandId;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Lineage;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.LiveChain;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the commands of the messages that come to a group, and the outcome handlers of those that it
+ * has sent.
+ */
+record MessageRuns(
+    PrimaryPorts ports,
+    DecisionLog log,
+    GroupClock clock,
+    PendingState pending,
+    Outbox outbox,
+    GroupMessages messages,
+    GroupApplications apps,
+    HandlerRun.Factory runs,
+    DecisionWriter writer,
+    Function<Handlers.Command<?>, @Nullable String> overloadOf,
+    Outcomes outcomes,
+    SettlementWaits settlements,
+    HandlerFailures failures) {
+
+  private static final ServiceAnswer CANCELLED =
+      refusal(410, "an operator has cancelled this message");
+  private static final ServiceAnswer TOO_DEEP =
+      refusal(
+          508,
+          "commands may pass a message on at most "
+              + HandlerLimits.MESSAGE_HOPS
+              + " times in a row; look for a loop");
+
+  /** Outcomes and commands take turns, so that neither kind starves the other. */
+  void run(BooleanSupplier hasTime) {
+    if (!messages.hasWork()) {
+      return;
+    }
+    messages.readBatches();
+    boolean ran;
+    do {
+      ran = runNextOutcome();
+      ran |= runNextCommand();
+    } while (ran && hasTime.getAsBoolean());
+  }
+
+  private boolean runNextOutcome() {
+    OpenMessage message = log.hasRoom() ? messages.outgoing().takeAnswered() : null;
+    if (message != null) {
+      runOutcome(message, new Restarts());
+    }
+    return message != null;
+  }
+
+  private boolean runNextCommand() {
+    Notice.Message message = log.hasRoom() ? messages.incoming().take() : null;
+    if (message != null) {
+      runCommand(message, new Restarts());
+    }
+    return message != null;
+  }
+
+  private void runCommand(Notice.Message message, Restarts restarts) {
+    IncomingMessages incoming = messages.incoming();
+    if (!incoming.isDue(message)) {
+      return;
+    } else if (!log.hasRoom()) {
+      incoming.putBack(message);
+      return;
+    } else if (message.cancelled() || message.hops() > HandlerLimits.MESSAGE_HOPS) {
+      answer(message, message.cancelled() ? CANCELLED : TOO_DEEP);
+      return;
+    }
+    String appName = message.target().app();
+    Handlers app = apps.get(appName);
+    Handlers.Command<?> declared = app == null ? null : app.command(message.command());
+    if (declared == null) {
+      incoming.fail(message, apps.lacks(appName, "command", message.command()).detail());
+      return;
+    }
+    String overload = overloadOf.apply(declared);
+    if (overload != null) {
+      incoming.fail(message, overload);
+      return;
+    }
+    Consumer<Throwable> fail =
+        cause -> {
+          failures.failed(appName, message.command(), cause);
+          incoming.fail(message, "the command failed: " + cause);
+        };
+    HandlerRun run =
+        runs.begin(
+            message.target(),
+            ValueJson.normalize(message.input()),
+            declared.destinations(),
+            restarts);
+    run.receives(message.hops());
+    switch (run.run("command", message.command(), declared::run, fail)) {
+      case HandlerRun.NeedsRow(RowRef ref) ->
+          pending.whenLoaded(
+              ref, run.rowsWith(List.of()), () -> runCommand(message, restarts), null);
+      // The next jar may know the field, so this is no refusal.
+      case HandlerRun.Threw(MalformedInput malformed) ->
+          incoming.fail(message, "the input does not fit: " + malformed.getMessage());
+      case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
+      case HandlerRun.Refused(var refusal, byte[] reply) ->
+          answer(message, ServiceAnswer.ofStatus(refusal.status(), reply, false));
+      case HandlerRun.Returned(var decision) -> decide(message, run, decision);
+    }
+  }
+
+  private void decide(Notice.Message message, HandlerRun run, Decision<RowRef> decision) {
+    if (ports.shortOfRoom() && !writer.makesRoom(decision)) {
+      messages.incoming().fail(message, Commands.SHORT_OF_ROOM);
+      return;
+    } else if (runs.timers().exceedsQuota(decision.timers())) {
+      messages.incoming().fail(message, Commands.TOO_MANY_TIMERS);
+      return;
+    } else if (messages.isFull()
+        && decision.effects().stream().anyMatch(it -> it.target() != null)) {
+      messages
+          .incoming()
+          .fail(message, "the command sends messages, and its group keeps too many already");
+      return;
+    }
+    if (decision.needsKeys()) {
+      long commandId = clock.nextCommandId();
+      Lineage root =
+          ActionKeys.rootOfMessage(message.root(), message.ticket().call(), message.forked());
+      writer.write(
+          run,
+          decision,
+          commandId,
+          new ActionKeys(pending, outbox, run.appKey, root, new LiveChain(), false, decision),
+          message.handling() == Notice.Handling.RUN ? null : runs.followOnsSince(partingMillis()));
+    } else {
+      writer.write(run, decision, CommandId.NONE, null, null);
+    }
+    answer(message, ServiceAnswer.ofStatus(200, decision.reply(), false));
+  }
+
+  /** No lost history ran anything of its own in this group before this wall time. */
+  private long partingMillis() {
+    return Math.max(
+        1,
+        outbox.doubts().all().stream().mapToLong(RestoreDoubts.Doubt::sinceMillis).min().orElse(0));
+  }
+
+  private void answer(Notice.Message message, ServiceAnswer answer) {
+    messages.incoming().answer(message, answer);
+    log.sealIfFull();
+  }
+
+  private void runOutcome(OpenMessage message, Restarts restarts) {
+    EffectRow row = message.row().effect();
+    if (message.isDropped()) {
+      return;
+    } else if (!log.hasRoom()) {
+      messages.outgoing().putBack(message);
+      return;
+    } else if (!row.intent().hasHandler()) {
+      close(message);
+      return;
+    }
+    outcomes.runHandler(
+        row,
+        message.answer(),
+        message.chain(),
+        restarts,
+        new Outcomes.Ending() {
+          @Override
+          public void onMissing(RowRef missing, List<RowRef> keep) {
+            pending.whenLoaded(missing, keep, () -> runOutcome(message, restarts), null);
+          }
+
+          @Override
+          public void onFailed(String why) {
+            messages.outgoing().postpone(message, why);
+            log.sealIfFull();
+          }
+
+          @Override
+          public void onDecided(List<OpenEffect> calls) {
+            close(message);
+          }
+        });
+  }
+
+  private void close(OpenMessage message) {
+    messages.outgoing().close(message);
+    settlements.check(message.row().effect().commandId());
+    log.sealIfFull();
+  }
+
+  private static ServiceAnswer refusal(int status, String detail) {
+    return new ServiceAnswer(false, status, ("{\"detail\":\"" + detail + "\"}").getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,247 @@
+package dev.semel.engine.message;
+
+import dev.semel.base.KeyGroups;
+import dev.semel.format.AppKey;
+import dev.semel.format.GroupField;
+import dev.semel.format.SystemTable;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.message.Contact;
+import dev.semel.format.message.MessageRow;
+import dev.semel.format.message.MessageState;
+import dev.semel.format.message.Ticket;
+import dev.semel.outbox.effect.LiveChain;
+import dev.semel.primary.due.DueIndex;
+import dev.semel.primary.expiry.ExpiryWatermark;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.MessageCounts;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.MemoryAccount;
+import dev.semel.primary.state.MemoryBudget;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Row;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's messages between keys, in both directions. A group that has never had one pays
+ * nothing.
+ */
+public final class GroupMessages {
+  // The quotas, in windows of effects: 131,072, 262,144 and 1,048,576 messages by default.
+  private static final int WINDOWS_FOR_A_TARGET = 8;
+  private static final int WINDOWS_FOR_CLIENTS = 16;
+  private static final int WINDOWS_AT_MOST = 64;
+
+  private record Arrived(int group, byte[] batch) {}
+
+  private final GroupId group;
+  private final PrimaryPorts ports;
+  private final Limits limits;
+  private final Counters counters;
+  private final DecisionLog log;
+  private final GroupClock clock;
+  private final PendingState pending;
+  private final MemoryAccount account;
+  private final MessageTable table;
+  private final NoticeSender sender;
+  private final OutgoingMessages outgoing;
+  private final IncomingMessages incoming;
+  private final MessageOperations operations;
+  private final ArrayDeque<Arrived> arrived = new ArrayDeque<>();
+  private long arrivedBytes;
+  private boolean inUse;
+
+  public GroupMessages(
+      GroupId group,
+      PrimaryPorts ports,
+      Limits limits,
+      Counters counters,
+      MemoryBudget memory,
+      DecisionLog log,
+      GroupClock clock,
+      PendingState pending,
+      DueIndex index,
+      ExpiryWatermark watermark) {
+    this.group = group;
+    this.ports = ports;
+    this.limits = limits;
+    this.counters = counters;
+    this.log = log;
+    this.clock = clock;
+    this.pending = pending;
+    account = new MemoryAccount(memory);
+    byte[] receipts = SystemTable.RECEIPTS.key().toArray();
+    table =
+        new MessageTable(group, index.ordered(SystemTable.MESSAGES.key().toArray()), log, clock);
+    sender = new NoticeSender(ports, log);
+    outgoing = new OutgoingMessages(ports, limits, counters, memory, log, table, sender);
+    incoming = new IncomingMessages(ports, limits, index.ordered(receipts), sender);
+    operations = new MessageOperations(ports, log, clock, watermark, table, outgoing, this::counts);
+    watermark.add(table);
+    inUse = log.groupFields().number(GroupField.USES_MESSAGES) != 0;
+    if (inUse) {
+      table.countInherited(outgoing::onInherited);
+      incoming.load(receipts, log::requestFlush);
+    }
+  }
+
+  public OutgoingMessages outgoing() {
+    return outgoing;
+  }
+
+  public IncomingMessages incoming() {
+    return incoming;
+  }
+
+  public MessageOperations operations() {
+    return operations;
+  }
+
+  /** Adds a message to the open entry. */
+  public void send(AppKey target, EffectRow effect, @Nullable LiveChain chain) {
+    noteUse();
+    counters.count(Counters.Event.MESSAGE_SENT);
+    if (chain != null && effect.intent().hasHandler()) {
+      chain.onEmitted();
+    }
+    outgoing.add(
+        new MessageRow(table.nextId(groupOf(target)), target, effect, MessageRow.Ruling.NONE, ""),
+        chain);
+  }
+
+  /** Why a client's command that would send to this key must be refused now, or null. */
+  public @Nullable String overload(AppKey target) {
+    if (table.size() >= (long) WINDOWS_FOR_CLIENTS * limits.window()) {
+      return "this group keeps too many messages; see `semel messages list`";
+    }
+    long quota = (long) WINDOWS_FOR_A_TARGET * limits.window();
+    return table.size() >= quota && table.waitingFor(groupOf(target)) >= quota
+        ? "too many messages of this group wait for group " + groupOf(target)
+        : null;
+  }
+
+  /**
+   * Whether even the commands of messages must send no more, as when each sends several and none
+   * stops.
+   */
+  public boolean isFull() {
+    return table.size() >= (long) WINDOWS_AT_MOST * limits.window();
+  }
+
+  /**
+   * Whether every message that this command led to here is closed, counting uncommitted decisions.
+   */
+  public boolean isSettled(long commandId) {
+    return !table.mayHoldCommand(commandId);
+  }
+
+  /**
+   * Queues a batch for the next turn. If too many wait it is dropped, and its notices come again.
+   */
+  public void receive(int fromGroup, byte[] batch) {
+    if (arrivedBytes < limits.uncommittedBytes()) {
+      arrivedBytes += batch.length;
+      arrived.add(new Arrived(fromGroup, batch));
+      log.requestFlush();
+    }
+  }
+
+  /** Whether a turn could read a batch or run a handler now. */
+  public boolean hasWork() {
+    return (hasBatches() || incoming.hasQueued() || outgoing.hasAnswered()) && log.hasRoom();
+  }
+
+  /** Turns the batches that have come into messages and answers that await their handlers. */
+  public void readBatches() {
+    while (hasBatches() && log.hasRoom()) {
+      read(arrived.remove());
+    }
+  }
+
+  public void onProgress() {
+    sender.release();
+  }
+
+  public void tick() {
+    if (inUse) {
+      long nowNanos = ports.nanos();
+      outgoing.tick(nowNanos);
+      incoming.tick(nowNanos);
+      sender.tick(nowNanos);
+      account.set(arrivedBytes + table.heapBytes() + outgoing.heapBytes() + incoming.heapBytes());
+    }
+  }
+
+  /** Gives the memory back to the node. Called once, when the primary stops. */
+  public void stop() {
+    account.close();
+  }
+
+  public MessageCounts counts() {
+    if (!inUse) {
+      return MessageCounts.NONE;
+    }
+    return new MessageCounts(
+        table.size(MessageState.WAITING),
+        table.size(MessageState.STUCK),
+        table.size(MessageState.OUTCOME_PENDING),
+        table.size(MessageState.REFUSED),
+        table.size(MessageState.UNKNOWN),
+        Math.max(0, clock.seconds() - table.oldestCountedSeconds()),
+        incoming.receipts());
+  }
+
+  private boolean hasBatches() {
+    return !arrived.isEmpty() && incoming.isLoaded();
+  }
+
+  private void read(Arrived next) {
+    RowRef row = pending.find(Contact.rowKey(next.group()));
+    if (!row.isLoaded()) {
+      pending.whenLoaded(row, List.of(row), () -> read(next), null);
+      return;
+    }
+    noteUse();
+    arrivedBytes -= next.batch().length;
+    NoticeBatch batch = NoticeBatch.decode(next.batch());
+    // So a restore to any time that keeps what follows from this batch also keeps what caused it.
+    log.advanceHybridClock(batch.hybrid());
+    Contact contact = Contact.decode(pending.read(row));
+    if (batch.op() > contact.heardOp()) {
+      pending.write(row, new Contact(batch.op(), contact.hasGap()).encode(), Row.PERMANENT);
+    }
+    for (Notice notice : batch.notices()) {
+      switch (notice) {
+        // A later batch may have closed it, and taken its receipt away. If not, it comes again.
+        case Notice.Message _ when batch.op() < contact.heardOp() -> {}
+        case Notice.Message message -> incoming.onMessage(message, contact);
+        case Notice.Closed(Ticket ticket) -> incoming.onClosed(ticket);
+        case Notice.Answer answer -> outgoing.onAnswer(answer);
+        case Notice.Failure failure -> outgoing.onFailure(failure);
+        case Notice.Reminder(Ticket ticket) -> {
+          if (table.isClosed(ticket.sequence())) {
+            sender.send(next.group(), new Notice.Closed(ticket));
+          }
+        }
+      }
+      log.sealIfFull();
+    }
+  }
+
+  private void noteUse() {
+    if (!inUse) {
+      inUse = true;
+      log.setGroupFields(log.groupFields().with(GroupField.USES_MESSAGES, 1));
+    }
+  }
+
+  private int groupOf(AppKey target) {
+    return KeyGroups.groupOf(target.key(), group.groupCount());
+  }
+}

@@ -1,0 +1,197 @@
+package dev.semel.engine.message;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.format.CommandId;
+import dev.semel.format.RowKey;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.message.MessageId;
+import dev.semel.format.message.MessageRow;
+import dev.semel.primary.expiry.ExpiryWatermark;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.MessageCounts;
+import dev.semel.primary.report.MessageReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.ViewFailures;
+import dev.semel.primary.state.Waiter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Shows a group's messages to operators, and takes their rulings. A ruling applies only to the
+ * state that it names.
+ */
+public final class MessageOperations {
+  private static final int SHOWN_BYTES = 1024;
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final GroupClock clock;
+  private final ExpiryWatermark watermark;
+  private final MessageTable table;
+  private final OutgoingMessages outgoing;
+  private final Supplier<MessageCounts> counts;
+
+  /** The callbacks of operations that wait for a read of the store. */
+  private final List<Consumer<GroupReply>> reading = new ArrayList<>();
+
+  MessageOperations(
+      PrimaryPorts ports,
+      DecisionLog log,
+      GroupClock clock,
+      ExpiryWatermark watermark,
+      MessageTable table,
+      OutgoingMessages outgoing,
+      Supplier<MessageCounts> counts) {
+    this.counts = counts;
+    this.watermark = watermark;
+    this.ports = ports;
+    this.log = log;
+    this.clock = clock;
+    this.table = table;
+    this.outgoing = outgoing;
+  }
+
+  public void list(GroupRequest.ListMessages request, Consumer<GroupReply> then) {
+    byte[] prefix = request.state().key().toArray();
+    MessageId after = request.after();
+    reading.add(then);
+    listFrom(
+        after == null ? prefix : RowKey.after(after.rowKey(request.state())),
+        RowKey.afterAll(prefix),
+        request.limit(),
+        then);
+  }
+
+  public void change(GroupRequest.ChangeMessage change, Consumer<GroupReply> then) {
+    if (!table.isCounted()) {
+      then.accept(
+          new GroupReply.Failure(
+              GroupReply.Problem.OVERLOADED,
+              "the group's messages are still being read; try again"));
+      return;
+    }
+    byte[] key = change.id().rowKey(change.verb().state());
+    reading.add(then);
+    table.scan(
+        key,
+        RowKey.after(key),
+        1,
+        page -> {
+          if (!reading.remove(then)) {
+            return;
+          } else if (page.rows().isEmpty()) {
+            String why = "there is no " + change.verb().state().label() + " message " + change.id();
+            log.await(
+                Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.NOT_FOUND, why), then));
+            return;
+          }
+          GroupReply before = describe(page.rows());
+          apply(change, page.rows().getFirst());
+          ports.warn("an operator ruled " + change.verb() + " on message " + change.id(), null);
+          log.await(Waiter.ofWrite(before, then));
+          log.sealIfFull();
+        });
+  }
+
+  /** Answers "not primary" to the operations that wait for the store. */
+  public void abandon() {
+    while (!reading.isEmpty()) {
+      reading.removeLast().accept(ViewFailures.NOT_PRIMARY);
+    }
+  }
+
+  private void apply(GroupRequest.ChangeMessage change, MessageRow row) {
+    // The row may move behind a scan that looks for the records to keep.
+    MessageTable.chainOf(row).forEach(watermark::onContinued);
+    switch (change.verb()) {
+      // A copy may still be on its way, so only the target can say that it has not run.
+      case CANCEL ->
+          outgoing.replace(
+              row,
+              new MessageRow(
+                  row.id(),
+                  row.target(),
+                  row.effect(),
+                  MessageRow.Ruling.CANCELLED,
+                  row.failure()));
+      case DISCARD_OUTCOME, DISCARD_REFUSAL -> outgoing.replace(row, null);
+      case REPEAT -> {
+        // Under a new sequence, the ruling holds only until the next restore.
+        outgoing.replace(row, null);
+        outgoing.add(
+            new MessageRow(
+                table.nextId(row.id().targetGroup()),
+                row.target(),
+                row.effect().with(EffectProgress.PLAIN),
+                MessageRow.Ruling.REPEATED,
+                ""),
+            null);
+      }
+      case RESOLVE -> {
+        EffectProgress answered = new EffectProgress.Answered(requireNonNull(change.answer()));
+        outgoing.replace(
+            row,
+            row.effect().intent().hasHandler()
+                ? row.with(answered, "its outcome handler is about to run")
+                : null);
+      }
+    }
+  }
+
+  /** A page may be short, and only an empty one is the last. */
+  private void listFrom(byte[] from, byte[] until, int limit, Consumer<GroupReply> then) {
+    table.scan(
+        from,
+        until,
+        limit,
+        page -> {
+          byte[] next = page.next();
+          if (page.rows().isEmpty() && next != null) {
+            listFrom(next, until, limit, then);
+          } else if (reading.remove(then)) {
+            log.await(Waiter.ofRead(describe(page.rows()), then));
+          }
+        });
+  }
+
+  private GroupReply describe(List<MessageRow> rows) {
+    return new GroupReply.MessageList(counts.get(), rows.stream().map(this::describe).toList());
+  }
+
+  private MessageReport describe(MessageRow row) {
+    EffectRow effect = row.effect();
+    String why =
+        switch (row.state()) {
+          case WAITING -> outgoing.whyWaiting(row);
+          case REFUSED -> {
+            ServiceAnswer answer = requireNonNull(row.answer());
+            yield answer.status() + " " + startOf(answer.body());
+          }
+          case STUCK, OUTCOME_PENDING, UNKNOWN -> row.failure();
+        };
+    return new MessageReport(
+        row.id().toString(),
+        row.state().label(),
+        effect.appKey().app(),
+        effect.appKey().key(),
+        row.target().app(),
+        row.target().key(),
+        effect.intent().path(),
+        startOf(effect.intent().body()),
+        Math.max(0, clock.seconds() - CommandId.seconds(row.id().sequence())),
+        why);
+  }
+
+  private static String startOf(byte[] json) {
+    return new String(json, 0, Math.min(json.length, SHOWN_BYTES), UTF_8);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.semel.engine.message;
+
+import dev.semel.format.AppKey;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.message.Ticket;
+
+/** What one group tells another about one message. */
+public sealed interface Notice {
+  Ticket ticket();
+
+  /**
+   * How a target is to treat a message for which it has no receipt. The order is part of the wire
+   * format.
+   */
+  enum Handling {
+    RUN,
+    /** A lost history may have run it, and made the calls that it leads to. */
+    RUN_IN_DOUBT,
+    /**
+     * The same; and the target's own state may hold that run, if the sender has lost a part of its
+     * log.
+     */
+    RUN_UNLESS_GAP
+  }
+
+  /**
+   * To the target: the message itself.
+   *
+   * @param root with the ticket's call, it names the message in every history
+   * @param forked as in {@link dev.semel.format.effect.Lineage}
+   * @param hops 1, and 1 more for each message whose command has led to this one
+   * @param cancelled whether an operator wants it refused, unless it has run
+   */
+  record Message(
+      Ticket ticket,
+      AppKey target,
+      String command,
+      byte[] input,
+      long root,
+      boolean forked,
+      int hops,
+      Handling handling,
+      boolean cancelled)
+      implements Notice {}
+
+  /** To the sender: the command's reply or refusal, which is final. */
+  record Answer(Ticket ticket, ServiceAnswer answer) implements Notice {}
+
+  /** To the sender: this attempt did not run the command. If it is {@code unknown}, none will. */
+  record Failure(Ticket ticket, String why, boolean unknown) implements Notice {}
+
+  /** To the target: the sender has logged the answer, so the receipt can go. */
+  record Closed(Ticket ticket) implements Notice {}
+
+  /** To the sender: the target has long kept this receipt, and may have missed its closing. */
+  record Reminder(Ticket ticket) implements Notice {}
+}

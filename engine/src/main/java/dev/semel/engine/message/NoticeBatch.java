@@ -1,0 +1,84 @@
+package dev.semel.engine.message;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.format.AppKey;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.message.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The notices that one group sends another at one moment.
+ *
+ * @param op the sender's log is committed and archived this far, and its messages here were then
+ *     unanswered
+ * @param hybrid the sender's hybrid clock, which is at or above that of every entry behind the
+ *     notices
+ */
+record NoticeBatch(long op, long hybrid, List<Notice> notices) {
+  private static final Notice.Handling[] HANDLINGS = Notice.Handling.values();
+
+  /** {@code notices} are what {@link #write} has made. */
+  static byte[] encode(long op, long hybrid, ByteWriter notices) {
+    ByteWriter out = new ByteWriter(notices.size() + 20).varint(op).int64(hybrid);
+    return out.raw(notices.array(), 0, notices.size()).toArray();
+  }
+
+  static NoticeBatch decode(byte[] batch) {
+    ByteReader in = new ByteReader(batch);
+    NoticeBatch decoded = new NoticeBatch(in.varint(), in.int64(), new ArrayList<>(4));
+    while (in.hasMore()) {
+      decoded.notices.add(read(in));
+    }
+    return decoded;
+  }
+
+  static void write(Notice notice, ByteWriter out) {
+    Ticket ticket = notice.ticket();
+    out.varint(ticket.group()).varint(ticket.sequence()).int64(ticket.call());
+    switch (notice) {
+      case Notice.Message message -> {
+        out.int8(0).bytes(message.target().prefix()).text(message.command()).bytes(message.input());
+        out.int64(message.root()).bool(message.forked()).varint(message.hops());
+        out.int8(message.handling().ordinal()).bool(message.cancelled());
+      }
+      case Notice.Answer answer -> writeAnswer(answer.answer(), out.int8(1));
+      case Notice.Failure failure -> out.int8(2).text(failure.why()).bool(failure.unknown());
+      case Notice.Closed _ -> out.int8(3);
+      case Notice.Reminder _ -> out.int8(4);
+    }
+  }
+
+  /** A receipt's row has the same layout. */
+  static ByteWriter writeAnswer(ServiceAnswer answer, ByteWriter out) {
+    return out.varint(answer.status()).bytes(answer.body()).bool(answer.truncated());
+  }
+
+  static ServiceAnswer readAnswer(ByteReader in) {
+    return ServiceAnswer.ofStatus(in.varint32(), in.bytes(), in.bool());
+  }
+
+  private static Notice read(ByteReader in) {
+    Ticket ticket = new Ticket(in.varint32(), in.varint(), in.int64());
+    int tag = in.int8();
+    return switch (tag) {
+      case 0 ->
+          new Notice.Message(
+              ticket,
+              AppKey.parse(in.bytes()),
+              in.text(),
+              in.bytes(),
+              in.int64(),
+              in.bool(),
+              in.varint32(),
+              in.oneOf(HANDLINGS),
+              in.bool());
+      case 1 -> new Notice.Answer(ticket, readAnswer(in));
+      case 2 -> new Notice.Failure(ticket, in.text(), in.bool());
+      case 3 -> new Notice.Closed(ticket);
+      case 4 -> new Notice.Reminder(ticket);
+      default -> throw new ByteReader.Malformed("unknown notice of a message: " + tag);
+    };
+  }
+}

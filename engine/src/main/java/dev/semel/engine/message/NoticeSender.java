@@ -1,0 +1,115 @@
+package dev.semel.engine.message;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Holds each notice until all that was decided before it may leave, and then posts one batch to
+ * each group. So no group learns anything that a fail-over or a restore could take from another.
+ */
+final class NoticeSender {
+  /** A batch this large goes at once. */
+  private static final int FULL_BYTES = 64 << 10;
+
+  /** Nobody waits for a closing, so it waits up to this long to share a batch. */
+  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record Held(long op, int group, Notice notice, BooleanSupplier isWanted) {}
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+  /** By group, the notices that may leave. */
+  private final Int2ObjectMap<ByteWriter> batches = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The groups whose batches are about to go. */
+  private final IntArrayList due = new IntArrayList();
+
+  /** The groups whose next batches should try another way. */
+  private final IntSet unanswered = new IntOpenHashSet();
+
+  /** The last entry that any notice which has left may rest on. */
+  private long releasedOp;
+
+  private long lingeredNanos;
+
+  NoticeSender(PrimaryPorts ports, DecisionLog log) {
+    this.ports = ports;
+    this.log = log;
+    lingeredNanos = ports.nanos();
+  }
+
+  long send(int group, Notice notice) {
+    return send(group, notice, () -> true);
+  }
+
+  /** Returns the op that the notice waits for. It is dropped if it is no longer wanted by then. */
+  long send(int group, Notice notice, BooleanSupplier isWanted) {
+    held.add(new Held(log.tipOp(), group, notice, isWanted));
+    log.requestFlush();
+    return log.tipOp();
+  }
+
+  void tryAnotherWay(int group) {
+    unanswered.add(group);
+  }
+
+  /**
+   * Whether a notice that was given at this tip of the log is still here. Repeating it would only
+   * fill the memory, for as long as the archive or the majority is out of reach.
+   */
+  boolean holds(long op) {
+    return !log.mayLeave(op);
+  }
+
+  /** Posts what may leave. */
+  void release() {
+    while (!held.isEmpty() && !holds(held.element().op())) {
+      Held next = held.remove();
+      // An entry that only logs the clock need not be in the archive.
+      releasedOp = Math.min(next.op(), log.decidedOp());
+      if (next.isWanted().getAsBoolean()) {
+        ByteWriter batch = batches.computeIfAbsent(next.group(), _ -> new ByteWriter(256));
+        NoticeBatch.write(next.notice(), batch);
+        if (batch.size() >= FULL_BYTES) {
+          post(next.group());
+        } else if (!(next.notice() instanceof Notice.Closed)) {
+          due.add(next.group());
+        }
+      }
+    }
+    while (!due.isEmpty()) {
+      post(due.popInt());
+    }
+  }
+
+  void tick(long nowNanos) {
+    release();
+    if (nowNanos - lingeredNanos >= LINGER_NANOS) {
+      lingeredNanos = nowNanos;
+      for (int group : batches.keySet().toIntArray()) {
+        post(group);
+      }
+    }
+  }
+
+  private void post(int group) {
+    ByteWriter notices = batches.remove(group);
+    if (notices != null) {
+      ports.post(
+          group,
+          NoticeBatch.encode(releasedOp, log.hybridClock(), notices),
+          unanswered.remove(group));
+    }
+  }
+}

@@ -1,0 +1,350 @@
+package dev.semel.engine.message;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.format.GroupField;
+import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Lineage;
+import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.format.message.MessageRow;
+import dev.semel.format.message.MessageState;
+import dev.semel.format.message.Ticket;
+import dev.semel.outbox.effect.LiveChain;
+import dev.semel.primary.due.ScanPage;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.MemoryBudget;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers a group's stored messages, and collects their answers. Each target group has a stream,
+ * whose backlog stays on disk. A message that fails leaves its stream, so it holds up no other, and
+ * a sweep tries it again.
+ */
+public final class OutgoingMessages {
+  /** At a round trip of 20 ms, this lets one pair of groups exchange 100,000 messages a second. */
+  private static final int LARGEST_WINDOW = 2048;
+
+  private static final int ROWS_PER_SWEEP = 128;
+  private static final long SWEEP_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Each retry that fails delays the sweep by this much, and all of them by at most the longest.
+   */
+  private static final long FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int LONGEST_FAILURE = 500;
+
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final MemoryBudget memory;
+  private final DecisionLog log;
+  private final MessageTable table;
+  private final NoticeSender sender;
+  private final int window;
+
+  /**
+   * The messages through this sequence were open at a restore after which another history may have
+   * gone on.
+   */
+  private final long doubtedSequence;
+
+  private final Int2ObjectMap<MessageStream> streams = new Int2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<OpenMessage> inMemory = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<OpenMessage> answered = new ArrayDeque<>();
+  private long heapBytes;
+
+  /** Where the sweep goes on, or null while it is reading. */
+  private byte @Nullable [] sweepKey = MessageState.STUCK.key().toArray();
+
+  private long sweepNanos;
+
+  OutgoingMessages(
+      PrimaryPorts ports,
+      Limits limits,
+      Counters counters,
+      MemoryBudget memory,
+      DecisionLog log,
+      MessageTable table,
+      NoticeSender sender) {
+    this.ports = ports;
+    this.counters = counters;
+    this.memory = memory;
+    this.log = log;
+    this.table = table;
+    this.sender = sender;
+    window = Math.min(LARGEST_WINDOW, limits.window());
+    doubtedSequence = log.groupFields().number(GroupField.DOUBTED_MESSAGES);
+    sweepNanos = ports.nanos();
+  }
+
+  /**
+   * A message that has its answer, or null. The caller must close it, postpone it or put it back.
+   */
+  public @Nullable OpenMessage takeAnswered() {
+    return answered.poll();
+  }
+
+  public void putBack(OpenMessage message) {
+    answered.add(message);
+  }
+
+  /** Ends a message, in the same entry as what its handler has just decided. */
+  public void close(OpenMessage message) {
+    MessageRow row = message.row();
+    if (message.answer().succeeded()
+        || row.effect().intent().hasHandler()
+        || row.ruling() == MessageRow.Ruling.CANCELLED) {
+      counters.count(Counters.Event.MESSAGE_CLOSED);
+      replace(row, null);
+    } else {
+      replace(row, row.with(new EffectProgress.Answered(message.answer()), ""));
+    }
+  }
+
+  /**
+   * Logs the answer of a message whose outcome handler has failed, for the sweep to run it again.
+   */
+  public void postpone(OpenMessage message, String why) {
+    fail(message.row(), new EffectProgress.Answered(message.answer()), why);
+  }
+
+  boolean hasAnswered() {
+    return !answered.isEmpty();
+  }
+
+  /** Stores a new message, and delivers it unless others wait before it. */
+  void add(MessageRow row, @Nullable LiveChain chain) {
+    table.insert(row);
+    MessageStream stream = streamTo(row.id().targetGroup());
+    if (stream.backlog == null && !tryLoad(row, chain)) {
+      stream.backlog = row.key();
+    }
+  }
+
+  /** Changes or deletes a stored message, which leaves memory. */
+  void replace(MessageRow row, @Nullable MessageRow next) {
+    table.delete(row);
+    if (next != null) {
+      table.insert(next);
+    }
+    if (row.state().isUnanswered() && (next == null || !next.state().isUnanswered())) {
+      sender.send(row.id().targetGroup(), new Notice.Closed(ticketOf(row, lineageOf(row))));
+    }
+    drop(row);
+  }
+
+  /** The table has been counted, and has waiting messages for this group. */
+  void onInherited(int target) {
+    MessageStream stream = streamTo(target);
+    stream.backlog = MessageState.WAITING.key().int32(target).toArray();
+    refill(stream);
+  }
+
+  void onAnswer(Notice.Answer notice) {
+    // Answers can be far larger than their messages. One that is dropped comes again.
+    OpenMessage message = isShortOfMemory() && hasAnswered() ? null : hear(notice.ticket());
+    if (message != null) {
+      message.onAnswer(notice.answer());
+      heapBytes += notice.answer().body().length;
+      answered.add(message);
+    }
+  }
+
+  void onFailure(Notice.Failure notice) {
+    OpenMessage message = hear(notice.ticket());
+    if (message != null) {
+      fail(
+          message.row(),
+          notice.unknown() ? new EffectProgress.Unknown("") : EffectProgress.PLAIN,
+          notice.why());
+    }
+  }
+
+  void tick(long nowNanos) {
+    streams.values().removeIf(MessageStream::isIdle);
+    for (MessageStream stream : streams.values()) {
+      stream.probeIfSilent(nowNanos);
+      refill(stream);
+    }
+    byte[] from = sweepKey;
+    if (table.size(MessageState.STUCK) + table.size(MessageState.OUTCOME_PENDING) == 0) {
+      sweepNanos = nowNanos + SWEEP_GAP_NANOS;
+    } else if (from != null && table.isCounted() && nowNanos - sweepNanos >= 0) {
+      sweepKey = null;
+      sweepNanos = nowNanos;
+      table.scan(from, MessageState.REFUSED.key().toArray(), ROWS_PER_SWEEP, this::retry);
+    }
+  }
+
+  /** What a waiting message waits for. */
+  String whyWaiting(MessageRow row) {
+    int target = row.id().targetGroup();
+    long seconds = TimeUnit.NANOSECONDS.toSeconds(streamTo(target).silentNanos(ports.nanos()));
+    if (seconds == 0) {
+      return "it is on its way to group " + target;
+    }
+    return log.mayLeave(streamTo(target).oldestOp())
+        ? "group " + target + " has not answered for " + seconds + " s"
+        : "it waits for the archive";
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  private @Nullable OpenMessage hear(Ticket ticket) {
+    OpenMessage message = inMemory.get(ticket.sequence());
+    if (message == null || !message.awaitsAnswer()) {
+      return null;
+    }
+    streamTo(message.row().id().targetGroup()).onHeard(message, ports.nanos());
+    return message;
+  }
+
+  private void fail(MessageRow row, EffectProgress progress, String why) {
+    String reason = why.substring(0, Math.min(why.length(), LONGEST_FAILURE));
+    MessageRow next = row.with(progress, reason);
+    if (row.state() != MessageState.WAITING && sweepNanos - ports.nanos() < LONGEST_REST_NANOS) {
+      sweepNanos += FAILURE_NANOS;
+    }
+    if (next.state() == row.state() && reason.equals(row.failure())) {
+      drop(row);
+    } else {
+      replace(row, next);
+    }
+  }
+
+  private void retry(ScanPage<MessageRow> page) {
+    page.rows().forEach(row -> tryLoad(row, null));
+    sweepKey = page.next();
+    if (sweepKey == null) {
+      sweepKey = MessageState.STUCK.key().toArray();
+      sweepNanos += SWEEP_GAP_NANOS;
+    }
+  }
+
+  /** Reads more of a backlog, once half of the window is free. */
+  private void refill(MessageStream stream) {
+    byte[] from = stream.backlog;
+    if (from == null || stream.isLoading) {
+      return;
+    }
+    int room = stream.room(MessageState.WAITING, window());
+    if (2 * room >= window() || stream.room(MessageState.WAITING, 1) > 0) {
+      stream.isLoading = true;
+      byte[] until = MessageState.WAITING.key().int32(stream.target + 1).toArray();
+      table.scan(from, until, room, page -> onBacklog(stream, from, page));
+    }
+  }
+
+  private void onBacklog(MessageStream stream, byte[] from, ScanPage<MessageRow> page) {
+    stream.isLoading = false;
+    // The backlog starts earlier if the inherited messages have been counted meanwhile.
+    if (Arrays.equals(from, stream.backlog)) {
+      stream.backlog = page.next();
+      for (MessageRow row : page.rows()) {
+        if (!tryLoad(row, null)) {
+          stream.backlog = row.key();
+          break;
+        }
+      }
+    }
+    if (table.isCounted() && stream.untried() == table.waitingFor(stream.target)) {
+      stream.backlog = null;
+    }
+    refill(stream);
+  }
+
+  /**
+   * Brings a message into memory and sets it going, unless it is there. False if there is no room.
+   */
+  private boolean tryLoad(MessageRow row, @Nullable LiveChain chain) {
+    MessageStream stream = streamTo(row.id().targetGroup());
+    if (inMemory.containsKey(row.id().sequence())) {
+      return true;
+    } else if (stream.room(row.state(), window()) <= 0) {
+      return false;
+    }
+    OpenMessage message = new OpenMessage(row, chain);
+    inMemory.put(row.id().sequence(), message);
+    heapBytes += message.heapBytes();
+    stream.count(message, 1);
+    if (message.awaitsAnswer()) {
+      stream.send(message, ports.nanos());
+    } else {
+      answered.add(message);
+      log.requestFlush();
+    }
+    return true;
+  }
+
+  private void drop(MessageRow row) {
+    OpenMessage message = inMemory.remove(row.id().sequence());
+    if (message != null) {
+      message.onDropped();
+      heapBytes -= message.heapBytes();
+      MessageStream stream = streamTo(row.id().targetGroup());
+      stream.count(message, -1);
+      refill(stream);
+    }
+  }
+
+  private int window() {
+    return isShortOfMemory() ? 1 : window;
+  }
+
+  private boolean isShortOfMemory() {
+    return heapBytes > memory.partBytes() && memory.isTight();
+  }
+
+  private MessageStream streamTo(int target) {
+    return streams.computeIfAbsent(target, _ -> new MessageStream(target, sender, this::noticeOf));
+  }
+
+  private Notice noticeOf(MessageRow row) {
+    EffectRow effect = row.effect();
+    Lineage lineage = lineageOf(row);
+    return new Notice.Message(
+        ticketOf(row, lineage),
+        row.target(),
+        effect.intent().path(),
+        effect.intent().body(),
+        lineage.rootHigh(),
+        lineage.forked(),
+        1 + (int) effect.fields().number(EffectField.HOPS),
+        handlingOf(row),
+        row.ruling() == MessageRow.Ruling.CANCELLED);
+  }
+
+  private Notice.Handling handlingOf(MessageRow row) {
+    if (row.id().sequence() <= doubtedSequence) {
+      return Notice.Handling.RUN_UNLESS_GAP;
+    } else if (row.ruling() == MessageRow.Ruling.REPEATED) {
+      return Notice.Handling.RUN_IN_DOUBT;
+    }
+    return RestoreDoubts.twinMillis(row.effect()) != 0
+        ? Notice.Handling.RUN_UNLESS_GAP
+        : Notice.Handling.RUN;
+  }
+
+  private static Lineage lineageOf(MessageRow row) {
+    return requireNonNull(Lineage.of(row.effect().fields()));
+  }
+
+  private static Ticket ticketOf(MessageRow row, Lineage lineage) {
+    return new Ticket(row.id().group(), row.id().sequence(), lineage.call());
+  }
+}
