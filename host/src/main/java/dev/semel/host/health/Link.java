@@ -14,7 +14,7 @@ final class Link {
   static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(1_400);
 
   /** A shorter gap would not lengthen any timeout. */
-  private static final long SHORTEST_GAP_NANOS = 3 * FailureDetector.HEARTBEAT_NANOS;
+  private static final long SHORTEST_GAP_NANOS = MILLISECONDS.toNanos(200);
 
   private record Gap(long nanos, long endNanos) {}
 

@@ -7,10 +7,15 @@ import static dev.semel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.HostStatus;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.ScriptedLoad.Tally;
 import dev.semel.simulator.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +143,31 @@ class LoadScriptsTest {
     long handOvers = handOvers();
     assertThat(load.run(25 * SECOND).done).isPositive();
     assertThat(handOvers()).isEqualTo(handOvers);
+  }
+
+  @Test
+  void anOverloadIsRefusedWithoutAViewChangeAndNoRefusedCommandRuns() {
+    load.setRate(1);
+    load.sendOnlyTo(1);
+    Machine primary = semel.primary(0);
+    requireNonNull(primary.process()).slowDown(400 * MICRO, 8 * SECOND);
+    List<GroupReply> replies = new ArrayList<>();
+    int commands = 12_000;
+    for (int sent = 0; sent < commands; sent++) {
+      GroupRequest command =
+          new GroupRequest.Command("ballast", "counter", "count", "n" + sent, new byte[] {'1'}, 0);
+      semel.world.after(
+          sent * 400 * MICRO, () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
+    }
+    for (int step = 0; step < 100; step++) {
+      load.run(100 * MILLI);
+      assertThat(forwardsTo(primary, 0)).isEqualTo(primary.node());
+    }
+
+    long done = replies.stream().filter(GroupReply.Done.class::isInstance).count();
+    assertThat(replies).hasSize(commands);
+    assertThat(replies.contains(GroupLoops.BUSY)).isTrue();
+    assertThat(semel.count(0)).isEqualTo(done + 1);
   }
 
   @Test

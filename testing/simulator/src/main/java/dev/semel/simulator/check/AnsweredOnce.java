@@ -1,6 +1,5 @@
 package dev.semel.simulator.check;
 
-import dev.semel.host.loop.GroupLoops;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;
@@ -79,11 +78,7 @@ public final class AnsweredOnce implements Checker {
 
   private void onFailure(Attempt attempt, GroupReply.Failure failure) {
     switch (failure.problem()) {
-      case OVERLOADED ->
-          world.reached(
-              failure.equals(GroupLoops.BUSY)
-                  ? Rare.REFUSED_FOR_WANT_OF_TIME
-                  : Rare.OVERLOAD_REFUSED);
+      case OVERLOADED -> world.reached(Rare.OVERLOAD_REFUSED);
       case KEY_REUSED -> world.reached(Rare.KEY_REUSE_REFUSED);
       case NO_MAJORITY -> {}
       default -> {

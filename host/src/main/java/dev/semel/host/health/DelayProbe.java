@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Times the three things that a request waits for at this node, whatever its load: a processor for
  * its loop, the disk, and the links to a majority. It runs on the control loop.
  */
-public final class Probe {
+public final class DelayProbe {
   final OutlierDetector processor = new OutlierDetector(Health.LAGGING_NANOS, NodeHealth::lagNanos);
   final OutlierDetector disk = new OutlierDetector(Health.SLOW_NANOS, NodeHealth::diskNanos);
   final OutlierDetector links = new OutlierDetector(Health.SLOW_NANOS, NodeHealth::roundTripNanos);
@@ -45,7 +45,7 @@ public final class Probe {
   /** When reads and checkpoints were last both seen to get on. */
   private long progressNanos;
 
-  public Probe(
+  public DelayProbe(
       NodeLog log, TimedTasks reads, Ticker clock, LongSupplier nanoTime, LongSupplier cpuNanos) {
     this.log = log;
     this.reads = reads;
