@@ -140,11 +140,17 @@ final class RowIndex {
       append(recent, ref, null, Change.NOTHING, op);
     } else if (!isSmallAndPermanent(ref, value, bucket)) {
       append(recent, ref, value, bucket, op);
-    } else if (holdsPermanent[ref.pageId] && ref.tryOverwrite(value)) {
+    } else if (holdsPermanent[ref.pageId] && isCurrent(ref) && ref.tryOverwrite(value)) {
       page(ref.pageId).lastOp = op;
     } else {
       append(permanent, ref, value, bucket, op);
     }
+  }
+
+  /** False once the row has moved, as it may when it is found through another reference. */
+  private boolean isCurrent(RowRef ref) {
+    long cell = cells.get(slotOf(ref));
+    return ref.pointsAt(RowCells.pageId(cell), RowCells.offset(cell));
   }
 
   /** Sets a row to what the store has, which is nothing if {@code row} is null. */

@@ -78,6 +78,10 @@ public final class RowRef {
     return true;
   }
 
+  boolean pointsAt(int id, int row) {
+    return pageId == id && valueStart == RowPage.valueStart(row, key);
+  }
+
   void pointAt(int id, byte[] page, int row) {
     pageId = id;
     valueStart = RowPage.valueStart(row, key);

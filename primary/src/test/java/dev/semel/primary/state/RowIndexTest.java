@@ -70,6 +70,21 @@ class RowIndexTest {
   }
 
   @Test
+  void aWriteIsKeptThoughAnotherReferenceHasMovedItsRow() {
+    index.put(ref(1), new byte[] {1}, Row.PERMANENT, 1);
+    index.evict(0, 0, 0, 0, 0);
+    RowRef first = ref(1);
+    index.find(first);
+    index.evict(0, 0, 0, 0, 0);
+    index.find(ref(1));
+    index.put(first, new byte[] {2}, Row.PERMANENT, 2);
+
+    RowRef later = ref(1);
+    index.find(later);
+    assertThat(later.copyValue()).containsExactly(2);
+  }
+
+  @Test
   void aRecentRowStaysForItsTimeWhateverTheLimit() {
     index.put(ref(1), new byte[8], 64, 1);
     index.evict(0, ALL_STORED, 0, 100, 0);
