@@ -10,7 +10,6 @@ import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.StoredEffect;
-import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
@@ -19,7 +18,6 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
-import dev.semel.rows.RowHash;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +25,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -220,22 +217,45 @@ class ApplierTest {
   }
 
   @Test
-  void permanentRowsComeInKeyOrderWhateverTheirKeysShare() {
-    MemoryRows rows = new MemoryRows();
-    EntryWriter writer = new EntryWriter(GroupMetadata.read(rows), RowHash.UNKEYED);
-    TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    for (int i = 0; i < 20_000; i++) {
-      byte[] key = new byte[1 + random.nextInt(16)];
-      key[0] = 2;
-      for (int at = 1; at < key.length; at++) {
-        key[at] = (byte) (random.nextInt(8) == 0 ? random.nextInt(3) - 1 : 0);
+  void aDictionaryShortensEntriesAndOutlastsViewsAndCheckpoints() {
+    TestGroup group = new TestGroup(1).newView();
+    int[] bytes = new int[3];
+    for (int round = 0; round < bytes.length; round++) {
+      int before = group.log.size();
+      for (int i = 0; i < 1000; i++) {
+        group.order(orderId(round, i));
+        if (i == 10) {
+          bytes[round] =
+              group.log.subList(before, group.commit).stream()
+                  .mapToInt(entry -> entry.body().length)
+                  .sum();
+        }
       }
-      keys.add(key);
-      writer.put(key, key, Row.PERMANENT, Row.PERMANENT);
+      group.checkpoint(group.commit - 100 * round);
+      assertThat(group.newView().read(orderId(round, 999))).isEqualTo("\"paid\"");
     }
-    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
-    List<Change> changes = Engine.apply(rows, List.of(entry)).changes().permanent();
-    assertThat(changes.stream().skip(1).map(Change::key).toArray()).isEqualTo(keys.toArray());
+    assertThat(bytes[1]).isLessThan(bytes[0]);
+    assertThat(bytes[2]).isLessThan(bytes[0]);
+  }
+
+  @Test
+  void aGroupTakesUpTheDictionaryThatAnotherOnItsNodeTrained() {
+    TestGroup busy = new TestGroup(1).newView();
+    TestGroup quiet = new TestGroup(2);
+    quiet.sharedEngine = busy.engine;
+    quiet.newView();
+    for (int i = 0; i < 1000; i++) {
+      busy.order("from-the-spring-catalogue-" + i);
+    }
+    quiet.order("first");
+    quiet.order("second");
+    busy.checkpoint();
+    quiet.checkpoint();
+
+    assertThat(GroupMetadata.read(quiet.rows).dictionary())
+        .isNotEmpty()
+        .isEqualTo(GroupMetadata.read(busy.rows).dictionary());
+    assertThat(quiet.newView().read("second")).isEqualTo("\"paid\"");
   }
 
   @Test

@@ -61,7 +61,8 @@ final class MemoryRows implements Rows {
     Function<Long, TreeMap<byte[], Row>> bucket =
         number -> buckets.computeIfAbsent(number, _ -> new TreeMap<>(Arrays::compareUnsigned));
     rows.forEach((key, row) -> bucket.apply(row.bucket()).put(key, row));
-    assertThat(changes.permanent()).map(Change::key).isSortedAccordingTo(Arrays::compareUnsigned);
+
+    assertThat(changes.permanent()).map(it -> new RowKey(it.key())).doesNotHaveDuplicates();
     for (Change change : changes.permanent()) {
       set(bucket.apply(Row.PERMANENT), change.key(), change.value(), Row.PERMANENT);
     }

@@ -1,5 +1,6 @@
 package dev.semel.format;
 
+import dev.semel.rows.Row;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -7,7 +8,7 @@ import java.util.Arrays;
 public final class RowKey implements Comparable<RowKey> {
   static final byte METADATA = 0;
   public static final byte EFFECT = 1;
-  public static final byte APP_KEY = 2;
+  public static final byte APP_KEY = Row.APPLICATION;
   public static final byte SYSTEM = 3;
 
   private static final int EFFECT_LENGTH = 1 + Integer.BYTES + Long.BYTES;
@@ -25,7 +26,7 @@ public final class RowKey implements Comparable<RowKey> {
   }
 
   public static byte[] ofRecentEffects() {
-    return new byte[] {METADATA, EFFECT};
+    return Row.transientKey();
   }
 
   /** A destination's effects sort by sequence. */

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one group's stored rows, from any thread. While a checkpoint is being written, each row
- * reads as it was before or after it, and the permanent rows change last and all at once. A row
- * whose bucket is at or below that checkpoint's expiry watermark is never returned.
+ * reads as it was before or after it, and the permanent rows that are no application's change all
+ * at once. A row whose bucket is at or below that checkpoint's expiry watermark is never returned.
  */
 public interface Rows {
   /** What {@link #peek} returns when it would have to read the disk. Compare it by identity. */
@@ -31,7 +31,8 @@ public interface Rows {
 
   /**
    * The first {@code limit} permanent rows with {@code from <= key < until}, in key order. It may
-   * end early, with the row that brings them to {@link #PAGE_BYTES}.
+   * end early, with the row that brings them to {@link #PAGE_BYTES}. The range must hold no
+   * application's row, and not the transient one.
    */
   List<Row> scan(byte[] from, byte[] until, int limit);
 

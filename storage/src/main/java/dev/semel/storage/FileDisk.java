@@ -36,6 +36,8 @@ public final class FileDisk implements Disk, Closeable {
   /** A new file is synced in pieces, or the log's own syncs would queue behind all of it. */
   private static final int FILL_SYNC_BYTES = 1 << 20;
 
+  private static final int READ_BYTES = 256 << 10;
+
   /** A call that may be repeated, since it names its offset. */
   private interface Call {
     void on(FileChannel file) throws IOException;
@@ -117,7 +119,9 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public byte[] read(String name, long offset, int length) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(length);
-    while (buffer.hasRemaining()) {
+    while (buffer.position() < length) {
+      // The JDK reads through a native buffer of the same size, and each thread keeps its largest.
+      buffer.limit(Math.min(length, buffer.position() + READ_BYTES));
       use(
           name,
           file -> {

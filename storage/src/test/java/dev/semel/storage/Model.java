@@ -118,9 +118,10 @@ public final class Model {
       assertThat(show(stored.peek(key(number)))).isIn(expected, "not in memory");
       assertThat(show(stored.get(key(number)))).isEqualTo(expected);
     }
+    assertThat(show(stored.get(Row.transientKey()))).isEqualTo(show(rows.get(Row.transientKey())));
     assertThat(show(store.allRows(group))).isEqualTo(show(rows()));
-    checkScan(stored, new byte[0], END, KEYS);
-    checkScan(stored, key((int) (op % KEYS)), END, 1 + (int) (op % 20));
+    checkScan(stored, new byte[] {3}, END, KEYS);
+    checkScan(stored, key((int) (op % KEYS) / FAMILIES * FAMILIES + 3), END, 1 + (int) (op % 20));
     checkExpiringKeys(stored, family((int) (op % FAMILIES)), op + 1 + op % 13);
   }
 
@@ -148,6 +149,7 @@ public final class Model {
       for (int changes = random.nextInt(40); changes > 0; changes--) {
         change(random, permanent, writers);
       }
+      changeTransientRow(random, permanent);
       String dictionary = op / 3 % 3 > 0 ? ("dictionary " + op / 3).repeat(4) : "";
       BlockCompressor compressor = new BlockCompressor(dictionary.getBytes(UTF_8));
       writers.forEach((bucket, writer) -> blocks.add(writer.seal(op, bucket, compressor)));
@@ -172,6 +174,16 @@ public final class Model {
     if (!deletes) {
       rows.put(key, new Row(key, value, bucket));
       record(new Change(key, value, bucket), permanent, blocks);
+    }
+  }
+
+  private void changeTransientRow(Random random, Map<byte[], Change> permanent) {
+    byte[] key = Row.transientKey();
+    byte[] value =
+        random.nextInt(4) == 0 ? null : ("at " + op).repeat(random.nextInt(60)).getBytes(UTF_8);
+    if (random.nextInt(4) > 0) {
+      rows.compute(key, (_, _) -> value == null ? null : new Row(key, value, Row.PERMANENT));
+      permanent.put(key, new Change(key, value, Row.PERMANENT));
     }
   }
 
@@ -216,7 +228,9 @@ public final class Model {
   }
 
   private static byte[] family(int number) {
-    return new byte[] {2, 1, 'a', 1, (byte) (number * 60), 'r'};
+    return new byte[] {
+      (byte) (number < 3 ? Row.APPLICATION : 3), 1, 'a', 1, (byte) (number * 60), 'r'
+    };
   }
 
   private static List<String> show(List<Row> rows) {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code semel backup status} prints. */
@@ -82,7 +81,8 @@ public final class ArchiveSummary {
       long latest =
           reader.streamEnds().values().stream().mapToLong(StreamEnd::wallMillis).max().orElse(0);
       long bytes = 0;
-      List<Shortfall> shortfalls = history.shortfalls(Stream.ofNullable(detached).toList());
+      List<Shortfall> shortfalls =
+          history.shortfalls(detached == null ? List.of() : List.of(detached));
       String shortfall = null;
       List<Integer> incomplete = new ArrayList<>();
       for (int group = 0; group < reader.manifest().description().groups(); group++) {

@@ -7,9 +7,8 @@ import dev.semel.format.SystemTable;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,7 @@ final class PermanentChanges {
   /** A row's last change, and whether its first one found it absent. */
   private record Net(Change change, boolean wasAbsent) {}
 
-  private final Map<RowKey, Net> changes = new HashMap<>();
+  private final Map<RowKey, Net> changes = new LinkedHashMap<>();
 
   /** The keys in tables that are loaded whole, so that a new primary need not search for them. */
   private final Set<RowKey> ofSmallTables = new HashSet<>();
@@ -62,8 +61,8 @@ final class PermanentChanges {
   }
 
   /**
-   * In key order, for a store that reflects none of these entries. A row that they both inserted
-   * and deleted is left out, and so costs the store neither a write nor a tombstone.
+   * For a store that reflects none of these entries. A row that they both inserted and deleted is
+   * left out, and so costs the store neither a write nor a tombstone.
    */
   List<Change> forStore() {
     List<Change> needed = new ArrayList<>(changes.size());
@@ -72,7 +71,7 @@ final class PermanentChanges {
         needed.add(net.change);
       }
     }
-    needed.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
+
     return needed;
   }
 

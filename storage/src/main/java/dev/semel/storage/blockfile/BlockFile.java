@@ -3,6 +3,7 @@ package dev.semel.storage.blockfile;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.RowHash;
+import java.util.List;
 
 /**
  * What a checkpoint knows of one file. The file holds {@code length} bytes of frames, and then its
@@ -30,6 +31,13 @@ public record BlockFile(
     return name.matches("[0-9]{1,18}\\" + SUFFIX)
         ? Long.parseLong(name, 0, name.length() - SUFFIX.length(), 10)
         : -1;
+  }
+
+  /** Those of some files that are not among others, at any length. */
+  public static List<BlockFile> without(List<BlockFile> files, List<BlockFile> others) {
+    return files.stream()
+        .filter(file -> others.stream().noneMatch(it -> it.id == file.id))
+        .toList();
   }
 
   String name() {

@@ -49,7 +49,8 @@ public final class BlockFolder implements FileBytes {
     }
   }
 
-  private static final int KEPT_BUFFERS = 4;
+  /** Each writer uses one for every bucket that a checkpoint adds to. */
+  private static final int KEPT_BUFFERS = 16;
 
   private final Disk disk;
   private final Long2ObjectOpenHashMap<Usage> files = new Long2ObjectOpenHashMap<>();
@@ -75,7 +76,7 @@ public final class BlockFolder implements FileBytes {
     bytes = found;
   }
 
-  static CorruptStore damage(BlockFile file, String what) {
+  public static CorruptStore damage(BlockFile file, String what) {
     return new CorruptStore("the state store's file " + file.name() + " " + what);
   }
 
@@ -129,16 +130,37 @@ public final class BlockFolder implements FileBytes {
 
   /** Writes a buffer durably, and takes it back. */
   void write(long id, int offset, ByteWriter buffer) {
-    String name = BlockFile.nameOf(id);
-    int length = buffer.size();
-    change(() -> disk.write(name, offset, buffer.array(), length));
+    write(id, offset, buffer.array(), buffer.size());
     buffer.truncate(0);
     buffers.offerFirst(buffer);
+  }
+
+  private void write(long id, int offset, byte[] array, int length) {
+    String name = BlockFile.nameOf(id);
+    change(() -> disk.write(name, offset, array, length));
     await(done -> disk.sync(name, done));
     synchronized (this) {
       Usage usage = files.get(id);
       resize(usage, Math.max(usage.bytes, (long) offset + length));
     }
+  }
+
+  /** Adds bytes that are no frames to a file, durably, and describes it with the given figures. */
+  public BlockFile append(BlockFile file, byte[] bytes, int length, long digest, int keys) {
+    for (int at = 0; at < length; at += FileAppender.PIECE_BYTES) {
+      int piece = Math.min(FileAppender.PIECE_BYTES, length - at);
+      if (at == 0) {
+        write(file.id(), file.length(), bytes, piece);
+      } else {
+        write(file.id(), file.length() + at, takeBuffer().raw(bytes, at, piece));
+      }
+    }
+    return new BlockFile(
+        file.id(), file.bucket(), file.rowHash(), file.length() + length, digest, keys, 0);
+  }
+
+  public long freeBytes() {
+    return call(disk::freeBytes);
   }
 
   public void syncNames() {

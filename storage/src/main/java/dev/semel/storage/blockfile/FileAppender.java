@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds frames to an open file, for one checkpoint or one install. For one thread at a time. */
 public final class FileAppender {
   /** Each piece is synced as it is written, so that a sync of the log never waits behind more. */
-  private static final int PIECE_BYTES = 896 << 10;
+  static final int PIECE_BYTES = 896 << 10;
 
   /** With the limit on bytes, these bound an open file's index at about 2 MB. */
   private static final int MOST_KEYS = 96_000;

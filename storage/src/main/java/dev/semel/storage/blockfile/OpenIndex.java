@@ -142,14 +142,38 @@ public final class OpenIndex implements FileIndex {
 
   /** The bytes of the file's {@link SortedIndex}. */
   public synchronized byte[] sorted() {
-    long[] entries = allEntries();
-    Arrays.sort(entries);
+    long[] entries = sort(allEntries());
     int[] offsets = new int[entries.length];
     for (int i = 0; i < entries.length; i++) {
       offsets[i] = offsetOf(entries[i]);
       entries[i] = hashOf(entries[i]);
     }
     return SortedIndex.encode(entries, offsets, dictionaries);
+  }
+
+  /** Hashes are spread evenly, so dealing them out by their first bits leaves little to compare. */
+  private static long[] sort(long[] entries) {
+    int bits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(entries.length / 2), 1, 16);
+    int[] ends = new int[(1 << bits) + 1];
+    for (long entry : entries) {
+      ends[pileOf(entry, bits) + 1]++;
+    }
+    for (int pile = 1; pile < ends.length; pile++) {
+      ends[pile] += ends[pile - 1];
+    }
+    long[] sorted = new long[entries.length];
+    for (long entry : entries) {
+      sorted[ends[pileOf(entry, bits)]++] = entry;
+    }
+    for (int from = 0, until; from < sorted.length; from = until) {
+      until = ends[pileOf(sorted[from], bits)];
+      Arrays.sort(sorted, from, until);
+    }
+    return sorted;
+  }
+
+  private static int pileOf(long entry, int bits) {
+    return (int) ((entry ^ Long.MIN_VALUE) >>> -bits);
   }
 
   private long[] allEntries() {

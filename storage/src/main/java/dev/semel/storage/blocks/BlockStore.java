@@ -18,6 +18,8 @@ import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileAppender;
 import dev.semel.storage.blockfile.FrameCursor;
 import dev.semel.storage.blockfile.SortedIndex;
+import dev.semel.storage.hot.HotFiles;
+import dev.semel.storage.hot.HotRows;
 import dev.semel.vsr.log.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,19 +52,24 @@ public final class BlockStore implements StateStore {
    * @param fileBytes a file is sealed at this length. Replicas share files only if they agree on
    *     it.
    * @param keyMapBytes the heap for the maps that say which keys are absent, and for the indexes of
-   *     open files
+   *     open files and row logs
    * @param bootCheckBytes how much of the store a boot verifies, beside the open files
    * @param scrubPauseNanos the time between two passes over all files
    */
   public record Settings(
       int fileBytes, long keyMapBytes, long bootCheckBytes, long scrubPauseNanos) {
     public static final Settings DEFAULT =
-        new Settings(FileAppender.MOST_FILE_BYTES, 512 << 20, 256 << 20, HOURS.toNanos(6));
+        new Settings(FileAppender.MOST_FILE_BYTES, 640 << 20, 256 << 20, HOURS.toNanos(6));
 
     public Settings {
       if (fileBytes > FileAppender.MOST_FILE_BYTES) {
         throw new IllegalArgumentException("an index cannot address " + fileBytes + " bytes");
       }
+    }
+
+    /** A group's row log is about this long at most, since cleaning reads it into the heap. */
+    int rowLogBytes() {
+      return Math.clamp(keyMapBytes / 16, 0, Math.min(2 * fileBytes, HotRows.MOST_LOG_BYTES));
     }
 
     public Settings withKeyMapBytes(long bytes) {
@@ -161,7 +168,9 @@ public final class BlockStore implements StateStore {
 
   @Override
   public void write(int group, Checkpoint checkpoint, GroupChanges changes) {
-    change(() -> group(group).write(checkpoint, changes, settings.fileBytes()));
+    change(
+        () ->
+            group(group).write(checkpoint, changes, settings.fileBytes(), settings.rowLogBytes()));
   }
 
   @Override
@@ -318,7 +327,35 @@ public final class BlockStore implements StateStore {
         .filter(Objects::nonNull)
         .flatMap(state -> state.files().stream())
         .forEach(file -> checks.add(new FileCheck(file.bytes(), () -> verify(file))));
+    groups
+        .values()
+        .forEach(
+            group -> {
+              GroupState state = group.committed();
+              if (state != null && !state.hot().equals(HotFiles.NONE)) {
+                checks.add(
+                    new FileCheck(
+                        state.hot().all().stream().mapToLong(BlockFile::bytes).sum(),
+                        () -> verifyHotFiles(group)));
+              }
+            });
     return checks;
+  }
+
+  private void verifyHotFiles(StoredGroup group) {
+    HotFiles hot =
+        group.whileStill(
+            state -> {
+              HotFiles present = state == null ? HotFiles.NONE : state.hot();
+              folder.hold(present.all());
+              return present;
+            });
+    try {
+      hot.all().forEach(folder::dropCached);
+      HotRows.load(hot, folder);
+    } finally {
+      folder.release(hot.all());
+    }
   }
 
   private void verify(BlockFile file) {

@@ -60,11 +60,12 @@ final class BucketWriter {
     if (sealsAll) {
       buckets.values().forEach(Growing::seal);
     }
-    List<Bucket> written = buckets.values().stream().map(Growing::finish).toList();
-    if (createdFiles) {
-      folder.syncNames();
-    }
-    return written;
+    return buckets.values().stream().map(Growing::finish).toList();
+  }
+
+  /** If so, the caller must sync their names. */
+  boolean createdFiles() {
+    return createdFiles;
   }
 
   /** The files that the group no longer needs. */

@@ -7,6 +7,7 @@ import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.storage.hot.HotFiles;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +30,8 @@ record GroupState(
     long watermarkSeconds,
     List<Bucket> buckets,
     List<RowHash> rowHashes,
-    @Nullable BlockFilter blockFilter) {
+    @Nullable BlockFilter blockFilter,
+    HotFiles hot) {
 
   static GroupState of(
       int generation,
@@ -41,7 +43,8 @@ record GroupState(
         buckets.stream().sorted(Comparator.comparingLong(Bucket::seconds).reversed()).toList();
     List<RowHash> rowHashes = filesOf(sorted).stream().map(BlockFile::rowHash).distinct().toList();
     BlockFilter filter = mapped ? new BlockFilter(sorted, rowHashes) : null;
-    return new GroupState(generation, checkpoint, watermarkSeconds, sorted, rowHashes, filter);
+    return new GroupState(
+        generation, checkpoint, watermarkSeconds, sorted, rowHashes, filter, HotFiles.NONE);
   }
 
   /** A state that is not mapped. Each bucket's files must be in order. */
@@ -63,18 +66,22 @@ record GroupState(
     Checkpoint checkpoint = Checkpoint.readFrom(in);
     long watermarkSeconds = in.varint();
     List<BlockFile> files = in.list(BlockFile::readFrom);
+    HotFiles hot = HotFiles.readFrom(in);
     folder.hold(files);
+    folder.hold(hot.all());
     return of(
-        generation,
-        checkpoint,
-        watermarkSeconds,
-        files.stream().map(file -> IndexedFile.open(folder, file)).toList());
+            generation,
+            checkpoint,
+            watermarkSeconds,
+            files.stream().map(file -> IndexedFile.open(folder, file)).toList())
+        .withHot(hot);
   }
 
   byte[] toRecord() {
     ByteWriter out = new ByteWriter().varint(generation);
     checkpoint.writeTo(out);
-    return out.varint(watermarkSeconds).list(files(), BlockFile::writeTo).toArray();
+    hot.writeTo(out.varint(watermarkSeconds).list(files(), BlockFile::writeTo));
+    return out.toArray();
   }
 
   static List<BlockFile> filesOf(List<Bucket> buckets) {
@@ -96,7 +103,12 @@ record GroupState(
   GroupState withMaps(boolean wanted) {
     UnaryOperator<Bucket> change = wanted ? Bucket::mapped : Bucket::unmapped;
     List<Bucket> changed = buckets.stream().map(change).toList();
-    return of(generation, checkpoint, watermarkSeconds, changed, wanted);
+    return of(generation, checkpoint, watermarkSeconds, changed, wanted).withHot(hot);
+  }
+
+  GroupState withHot(HotFiles next) {
+    return new GroupState(
+        generation, checkpoint, watermarkSeconds, buckets, rowHashes, blockFilter, next);
   }
 
   long openIndexBytes() {

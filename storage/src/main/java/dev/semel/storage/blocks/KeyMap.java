@@ -16,8 +16,8 @@ import dev.semel.storage.blockfile.ShortHash;
  */
 final class KeyMap {
   private static final int CELL_BYTES = Character.BYTES + Byte.BYTES;
-  private static final double MOST_LOAD = 0.8;
-  private static final double FIRST_LOAD = 0.6;
+  private static final double MOST_LOAD = 0.85;
+  private static final double FIRST_LOAD = 0.5;
 
   private static final int POSITIONS = 128;
 
@@ -34,7 +34,7 @@ final class KeyMap {
   @SuppressWarnings("UnusedVariable")
   private int prefetched;
 
-  /** Has room for a third more than this many keys, and bounds for twice this many files. */
+  /** Has room for 70% more than this many keys, and bounds for twice this many files. */
   KeyMap(long expectedKeys, int presentFiles) {
     stride = 1 + 2 * presentFiles / POSITIONS;
     marks = new char[Math.toIntExact(bytesFor(expectedKeys) / CELL_BYTES)];

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Chooses the groups that have key maps and a key filter. While there is room all do, so that a new
@@ -15,7 +17,8 @@ import java.util.Map;
  * the others.
  *
  * <p>The indexes of open files come out of the same budget first, since no group can do without
- * them. If they take over half of it, the groups with the largest seal their files early.
+ * them. If they take over half of it, the groups with the largest seal their files early. The
+ * indexes of row logs may take a quarter.
  */
 final class KeyMapBudget {
   /** A group counts as led for this long after a peek. */
@@ -38,7 +41,18 @@ final class KeyMapBudget {
 
   /** Drops what no longer fits, takes at most one long step, and says whether it did. */
   boolean review(Collection<StoredGroup> groups, long nowNanos) {
-    long room = budgetBytes - limitOpenIndexes(groups);
+    long room =
+        budgetBytes
+            - limit(
+                groups,
+                budgetBytes / 2,
+                StoredGroup::openIndexBytes,
+                StoredGroup::sealOpenFilesSoon)
+            - limit(
+                groups,
+                budgetBytes / 4,
+                StoredGroup::rowLogIndexBytes,
+                StoredGroup::emptyRowLogSoon);
     // Of two equal claims the one that has its maps keeps them, so that they never take turns.
     List<Claim> claims =
         groups.stream()
@@ -67,13 +81,15 @@ final class KeyMapBudget {
     return step != null;
   }
 
-  /** Returns the bytes that the open indexes will take. */
-  private long limitOpenIndexes(Collection<StoredGroup> groups) {
-    long bytes = groups.stream().mapToLong(StoredGroup::openIndexBytes).sum();
-    while (bytes > budgetBytes / 2) {
-      Collections.max(groups, Comparator.comparingLong(StoredGroup::openIndexBytes))
-          .sealOpenFilesSoon();
-      bytes = groups.stream().mapToLong(StoredGroup::openIndexBytes).sum();
+  /** Has the largest indexes of one kind freed, and returns the bytes that the others take. */
+  private static long limit(
+      Collection<StoredGroup> groups,
+      long mostBytes,
+      ToLongFunction<StoredGroup> size,
+      Consumer<StoredGroup> free) {
+    long bytes;
+    while ((bytes = groups.stream().mapToLong(size).sum()) > mostBytes) {
+      free.accept(Collections.max(groups, Comparator.comparingLong(size)));
     }
     return bytes;
   }

@@ -14,8 +14,10 @@ import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ final class SnapshotSender implements StateStore.Snapshot {
 
   /** The file that is being sent. */
   private @Nullable FrameCursor frames;
+
+  /** The hot rows, once the ordered store's have all been read. They replace some of those. */
+  private @Nullable Iterator<Change> hotRows;
 
   private boolean ended;
   private boolean closed;
@@ -69,6 +74,7 @@ final class SnapshotSender implements StateStore.Snapshot {
     unsent.removeIf(file -> filesOnly && !file.isSealed());
     rows = firstRow == null ? null : permanent.openCursor(state.generation(), firstRow);
     folder.hold(state.files());
+    folder.hold(state.hot().all());
   }
 
   @Override
@@ -140,6 +146,7 @@ final class SnapshotSender implements StateStore.Snapshot {
         rows.close();
       }
       folder.release(state.files());
+      folder.release(state.hot().all());
     }
   }
 
@@ -169,8 +176,13 @@ final class SnapshotSender implements StateStore.Snapshot {
   private void addRows(OrderedStore.Cursor rows, int plainBytes, ByteWriter out) {
     ByteWriter plain = new ByteWriter();
     while (plain.size() < plainBytes && !ended) {
-      if (rows.next()) {
+      if (hotRows == null && rows.next()) {
         plain.bytes(PermanentRows.rowKey(rows)).bytes(rows.value());
+      } else if (hotRows == null) {
+        hotRows = state.hot().rows(folder).iterator();
+      } else if (hotRows.hasNext()) {
+        Change row = hotRows.next();
+        plain.bytes(row.key()).bytes(Objects.requireNonNull(row.value()));
       } else {
         ended = true;
       }

@@ -8,21 +8,24 @@ import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.OrderedStore;
+import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileBytes;
+import dev.semel.storage.hot.HotRows;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One group in the store. Changes hold this object's monitor. Each publishes its new state and then
- * commits its batch of permanent rows. A read takes no lock, unless a change overlapped it in a way
- * that leaves its answer in doubt; it is then made again under the monitor.
+ * commits its batch of permanent rows. A read takes no lock, unless a change overlapped it; it is
+ * then made again under the monitor.
  */
 @SuppressWarnings("ReferenceEquality") // States are compared to see whether a change came between.
 final class StoredGroup implements Rows {
@@ -37,11 +40,15 @@ final class StoredGroup implements Rows {
     void pin();
   }
 
+  /** Its multiples spread evenly between whole numbers. */
+  private static final double GOLDEN_RATIO = 1.618034;
+
   private final int number;
   private final BlockFolder folder;
   private final PermanentRows permanent;
   private final PermanentKeys keys;
   private final BlockSearch search;
+  private final FileBytes cachedFiles;
   private final BlockSearch cachedSearch;
 
   /** The snapshots that keep up with writes. One may leave while it is told of a write. */
@@ -52,6 +59,14 @@ final class StoredGroup implements Rows {
 
   /** The same as {@link #state}, once the batch that goes with it is in the ordered store. */
   private volatile @Nullable GroupState committed;
+
+  /**
+   * It changes after the batch that goes with it, since it hides older rows of the ordered store.
+   */
+  private volatile HotRows hot;
+
+  /** Whether the next write must empty the row log, to free the memory of its index. */
+  private volatile boolean evictsNext;
 
   /** Whether the next write must seal the open files, to free the memory of their indexes. */
   private volatile boolean sealsNext;
@@ -66,9 +81,11 @@ final class StoredGroup implements Rows {
     this.permanent = permanent;
     keys = new PermanentKeys(permanent);
     search = new BlockSearch(folder);
-    cachedSearch = new BlockSearch(folder::readCached);
+    cachedFiles = folder::readCached;
+    cachedSearch = new BlockSearch(cachedFiles);
     state = stored;
     committed = stored;
+    hot = stored == null ? HotRows.NONE : HotRows.load(stored.hot(), folder);
   }
 
   @Nullable GroupState committed() {
@@ -82,24 +99,45 @@ final class StoredGroup implements Rows {
     return was;
   }
 
-  synchronized void write(Checkpoint checkpoint, GroupChanges changes, int fileBytes) {
+  synchronized void write(
+      Checkpoint checkpoint, GroupChanges changes, int fileBytes, int rowLogBytes) {
     GroupState before = state;
     if (before == null) {
       before = GroupState.of(permanent.takeGeneration(), checkpoint, 0, List.of());
     }
-    followers.forEach(follower -> follower.beforeWrite(changes.permanent()));
-    // The rows come first, while they are still in the processor's cache.
-    keys.add(changes.permanent());
-    OrderedStore.Batch batch = permanent.batchOf(before.generation(), changes.permanent());
+    int generation = before.generation();
+    int logBytes = evictsNext ? 0 : rowLogBytes;
+    evictsNext = false;
+    HotRows.Next next =
+        hot.cleaned(
+                folder,
+                logBytes,
+                number * GOLDEN_RATIO % 1,
+                rows -> batchOf(generation, rows).commit())
+            .write(changes.permanent(), folder, logBytes);
+    OrderedStore.Batch batch = batchOf(generation, next.ordered());
     long watermark = Math.max(before.watermarkSeconds(), changes.watermarkSeconds());
     BucketWriter writer = new BucketWriter(folder, fileBytes, before);
     List<Bucket> buckets = writer.write(changes.blocks(), watermark, sealsNext);
     sealsNext = false;
+    List<BlockFile> had = before.hot().all();
+    List<BlockFile> has = next.rows().files().all();
+    if (writer.createdFiles() || !BlockFile.without(has, had).isEmpty()) {
+      folder.syncNames();
+    }
     GroupState after =
-        GroupState.of(before.generation(), checkpoint, watermark, buckets, before.mapped());
-    commit(after, batch);
+        GroupState.of(generation, checkpoint, watermark, buckets, before.mapped())
+            .withHot(next.rows().files());
+    commit(after, batch, next);
     followers.forEach(follower -> follower.afterWrite(after));
     folder.release(writer.unneeded());
+    folder.release(BlockFile.without(had, has));
+  }
+
+  private OrderedStore.Batch batchOf(int generation, List<Change> changes) {
+    followers.forEach(follower -> follower.beforeWrite(changes));
+    keys.add(changes);
+    return permanent.batchOf(generation, changes);
   }
 
   /** Takes over the caller's hold on the new state's files. Null drops the group. */
@@ -107,9 +145,10 @@ final class StoredGroup implements Rows {
     GroupState before = state;
     followers.forEach(Follower::pin);
     keys.reset();
-    commit(next, permanent.newBatch());
+    commit(next, permanent.newBatch(), new HotRows.Next(HotRows.NONE, List.of(), () -> {}));
     if (before != null) {
       folder.release(before.files());
+      folder.release(before.hot().all());
     }
   }
 
@@ -135,6 +174,15 @@ final class StoredGroup implements Rows {
 
   void sealOpenFilesSoon() {
     sealsNext = true;
+  }
+
+  /** The heap that the index of its row log takes, unless that is about to be emptied. */
+  long rowLogIndexBytes() {
+    return evictsNext ? 0 : hot.heapBytes();
+  }
+
+  void emptyRowLogSoon() {
+    evictsNext = true;
   }
 
   boolean isMapped() {
@@ -187,37 +235,42 @@ final class StoredGroup implements Rows {
     if (seen == null) {
       return null;
     }
-    // Both filters are asked before either answer is used, so that their cache misses overlap.
-    boolean mayBePermanent = keys.mayContain(key);
-    BlockFilter blocks = seen.blockFilter();
-    boolean mayBeInBlock = blocks == null ? !seen.buckets().isEmpty() : blocks.mayName(key);
-    Row row = mayBePermanent ? permanent.peek(seen.generation(), key) : null;
-    if (row != null) {
-      return row;
+    // The hot rows change a moment after the ordered store, which says how far the group has come.
+    if (committed != seen) {
+      return NOT_IN_MEMORY;
     }
-    if (!mayBeInBlock) {
-      return state == seen ? null : NOT_IN_MEMORY;
-    }
-    return blocks == null ? NOT_IN_MEMORY : peekInBlocks(seen, key);
-  }
-
-  /**
-   * Reading a block from the page cache costs less than waking a reader. Every doubt is left to
-   * {@link #get}, and that includes a row that is not found, which is rare.
-   */
-  private Row peekInBlocks(GroupState seen, byte[] key) {
     try {
-      Row row = cachedSearch.find(seen, key);
-      return row != null && state == seen ? row : NOT_IN_MEMORY;
+      Row row = peekAt(seen, key);
+      return state == seen ? row : NOT_IN_MEMORY;
     } catch (FileBytes.NotCached | CorruptStore miss) {
       return NOT_IN_MEMORY;
     }
   }
 
+  /**
+   * Reading from the page cache costs less than waking a reader. Every doubt is left to {@link
+   * #get}, and that includes a row that is not found, which is rare.
+   */
+  private @Nullable Row peekAt(GroupState seen, byte[] key) {
+    // The filter is asked first, so that its cache miss overlaps with that of the hot rows.
+    boolean mayBeOrdered = keys.mayContain(key);
+    byte[] value = hot.find(key, cachedFiles);
+    if (value != null) {
+      return new Row(key, value, Row.PERMANENT);
+    }
+    Row row = mayBeOrdered ? permanent.peek(seen.generation(), key) : null;
+    BlockFilter blocks = seen.blockFilter();
+    if (row != null || (blocks == null ? seen.buckets().isEmpty() : !blocks.mayName(key))) {
+      return row;
+    }
+    row = blocks == null ? null : cachedSearch.find(seen, key);
+    return row == null ? NOT_IN_MEMORY : row;
+  }
+
   /** A row that moves between a block and the permanent rows may be in neither for a moment. */
   @Override
   public @Nullable Row get(byte[] key) {
-    return read(seen -> seen == null ? null : find(seen, key), row -> row == null);
+    return read(seen -> seen == null ? null : find(seen, key), /* needsWhole= */ true);
   }
 
   @Override
@@ -230,7 +283,7 @@ final class StoredGroup implements Rows {
   public List<Row> scan(byte[] from, byte[] until, int limit) {
     return read(
         seen -> seen == null ? List.of() : permanent.scan(seen.generation(), from, until, limit),
-        _ -> false);
+        /* needsWhole= */ false);
   }
 
   @Override
@@ -241,7 +294,7 @@ final class StoredGroup implements Rows {
             seen == null
                 ? new KeyPage(List.of(), null)
                 : search.keysOf(seen, family, throughSeconds, cursor, limit),
-        _ -> false);
+        /* needsWhole= */ false);
   }
 
   synchronized List<Row> allRows() {
@@ -249,7 +302,16 @@ final class StoredGroup implements Rows {
     if (seen == null) {
       return List.of();
     }
-    List<Row> rows = new ArrayList<>(permanent.all(seen.generation()));
+    TreeMap<byte[], Row> kept = new TreeMap<>(Arrays::compareUnsigned);
+    permanent.all(seen.generation()).forEach(row -> kept.put(row.key(), row));
+    seen.hot()
+        .rows(folder)
+        .forEach(
+            it ->
+                kept.put(
+                    it.key(),
+                    new Row(it.key(), Objects.requireNonNull(it.value()), Row.PERMANENT)));
+    List<Row> rows = new ArrayList<>(kept.values());
     for (Bucket bucket : seen.buckets()) {
       search.forEachRow(bucket, (key, value) -> rows.add(new Row(key, value, bucket.seconds())));
     }
@@ -257,14 +319,20 @@ final class StoredGroup implements Rows {
     return rows;
   }
 
-  private void commit(@Nullable GroupState next, OrderedStore.Batch batch) {
+  private void commit(@Nullable GroupState next, OrderedStore.Batch batch, HotRows.Next hotRows) {
     GroupState before = state;
     state = next;
     permanent.commit(number, before, next, batch);
+    hot = hotRows.rows();
+    hotRows.publish().run();
     committed = next;
   }
 
   private @Nullable Row find(GroupState seen, byte[] key) {
+    byte[] value = hot.find(key, folder);
+    if (value != null) {
+      return new Row(key, value, Row.PERMANENT);
+    }
     Row row = keys.mayContain(key) ? permanent.get(seen.generation(), key) : null;
     return row != null ? row : search.find(seen, key);
   }
@@ -280,15 +348,15 @@ final class StoredGroup implements Rows {
   /**
    * Reads without the monitor if it can.
    *
-   * @param doubtful whether an answer could be wrong if the state's batch had not been committed
+   * @param needsWhole whether the answer could be wrong if the state's batch had not been committed
    */
   private <T extends @Nullable Object> T read(
-      Function<@Nullable GroupState, T> action, Predicate<T> doubtful) {
+      Function<@Nullable GroupState, T> action, boolean needsWhole) {
     GroupState seen = state;
     boolean whole = committed == seen;
     try {
       T answer = action.apply(seen);
-      if (state == seen && (whole || !doubtful.test(answer))) {
+      if (state == seen && (whole || !needsWhole)) {
         return answer;
       }
     } catch (CorruptStore damage) {

@@ -27,14 +27,11 @@ import org.rocksdb.WriteOptions;
 final class RocksTuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
-  /**
-   * Follows the heap, as a node's other limits do. It is 128 MiB for a heap of 4 GB. A round at
-   * peak writes about half of that, and must fit: a second file each round doubles the compactions.
-   */
-  private static final long MEMTABLE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  /** Follows the heap, as a node's other limits do. It is 64 MiB for a heap of 4 GB. */
+  private static final long MEMTABLE_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   /** Indexes and filters live in this cache too, so with two memtables it bounds native memory. */
-  private static final long CACHE_BYTES = 3 * MEMTABLE_BYTES;
+  private static final long CACHE_BYTES = 6 * MEMTABLE_BYTES;
 
   private static final long DELETED_BYTES_PER_SECOND = 256 * MIB;
 
@@ -49,10 +46,7 @@ final class RocksTuning implements AutoCloseable {
    */
   static final int LEVEL_0_FILES = 24;
 
-  /**
-   * The size of the base level. Level 0 is also merged once it is this large, and at peak four
-   * fifths of it are old versions of the groups' recent effects.
-   */
+  /** The size of the base level. Level 0 is also merged once it is this large. */
   private static final long BASE_BYTES = 1024 * MIB;
 
   /** The limit of a compaction below the base level. */

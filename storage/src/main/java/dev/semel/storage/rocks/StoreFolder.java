@@ -33,8 +33,8 @@ public final class StoreFolder implements Closeable {
   /** Says which layout the folder has. Every release reads this file first. */
   static final String CATALOG = "catalog";
 
-  /** Versions 3 and 4 have one layout. The 4 keeps out releases that cannot read the rows. */
-  static final int VERSION = 4;
+  /** Versions 3 to 5 have one layout. Each keeps out releases that cannot read all the rows. */
+  static final int VERSION = 5;
 
   /** Up to this version, the folder has the layout of {@link OldStore}. */
   private static final int LAST_OLD_VERSION = 2;

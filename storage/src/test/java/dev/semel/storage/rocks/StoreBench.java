@@ -1,5 +1,7 @@
 package dev.semel.storage.rocks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.rows.Block;
 import dev.semel.rows.Change;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
  */
 final class StoreBench {
   private static final int GROUPS = 16;
-  private static final int CUSTOMERS = 140_000;
+  private static final int CUSTOMERS = Integer.getInteger("customers", 140_000);
   private static final int ORDERS_A_BLOCK = 6;
   private static final int ORDER_BYTES = 420;
   private static final long BUCKET = 1_000_000;
@@ -67,7 +69,10 @@ final class StoreBench {
         nanos += threadNanos();
         // Zipf 0.9, scattered over the keys.
         IntStream buyers =
-            IntStream.generate(() -> (int) Math.pow(1 + 2.27 * RANDOM.nextDouble(), 10))
+            IntStream.generate(
+                    () ->
+                        (int)
+                            Math.pow(1 + (Math.pow(CUSTOMERS, 0.1) - 1) * RANDOM.nextDouble(), 10))
                 .map(rank -> (int) (rank * 7_919L % CUSTOMERS))
                 .limit(part.equals("blocks") ? 0 : orders);
         GroupChanges changes =
@@ -125,8 +130,18 @@ final class StoreBench {
     return numbers
         .sorted()
         .distinct()
-        .mapToObj(number -> ByteBuffer.allocate(24).putInt(18, number).array())
-        .map(key -> new Change(key, randomBytes(17), Row.PERMANENT))
+        .mapToObj(number -> ByteBuffer.allocate(30).put((byte) 2).putInt(18, number).array())
+        .map(
+            key ->
+                new Change(
+                    key,
+                    ("{\"version\":"
+                            + RANDOM.nextInt(99)
+                            + ",\"orders\":"
+                            + RANDOM.nextInt(99)
+                            + "}")
+                        .getBytes(UTF_8),
+                    Row.PERMANENT))
         .toList();
   }
 

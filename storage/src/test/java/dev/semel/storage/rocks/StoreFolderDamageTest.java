@@ -56,6 +56,7 @@ class StoreFolderDamageTest {
         opened.store().flush();
       }
     }
+    open(intact).close(); // A boot deletes the files that no checkpoint needs.
   }
 
   @Test

@@ -108,7 +108,8 @@ class StoreFolderTest {
           long seen = ByteBuffer.wrap(store.rows(0).get(Model.key(i)).value()).getLong();
           assertThat(seen).isGreaterThanOrEqualTo(latest);
           latest = seen;
-          assertThat(store.rows(0).scan(new byte[0], new byte[] {-1}, keys).size()).isIn(0, keys);
+          assertThat(store.rows(0).scan(new byte[] {3}, new byte[] {4}, keys).size())
+              .isIn(0, keys * 2 / 5);
         }
       } finally {
         writer.join();

@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +51,12 @@ public final class GroupImage implements Rows {
       throw new Violation("the expiry watermark only rises", watermarkSeconds + " to " + seconds);
     }
     List<Row> next = new ArrayList<>(rows);
-    byte[] previous = new byte[0];
+    Set<byte[]> changed = new TreeSet<>(Arrays::compareUnsigned);
     for (Change change : changes.permanent()) {
-      if (Arrays.compareUnsigned(previous, change.key()) >= 0) {
-        throw new Violation("changes are sorted", HexFormat.of().formatHex(change.key()));
+      if (!changed.add(change.key())) {
+        throw new Violation("a key has one change", HexFormat.of().formatHex(change.key()));
       }
-      previous = change.key();
+
       set(next, change.key(), change.value(), Row.PERMANENT);
     }
     for (Block block : changes.blocks()) {
