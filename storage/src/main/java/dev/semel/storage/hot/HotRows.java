@@ -117,7 +117,7 @@ public final class HotRows {
     for (Change change : changes) {
       byte[] key = change.key();
       byte[] value = change.value();
-      if (log != null && Row.isOfApplication(key)) {
+      if (Row.isOfApplication(key)) {
         if (value != null
             && RowBytes.lengthOf(key, value) <= Math.min(RowBytes.MOST_BYTES, room - out.size())) {
           RowBytes.write(key, value, out);
