@@ -10,7 +10,6 @@ import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.StoredEffect;
-import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
 import dev.semel.format.page.RecentEffects;
@@ -214,48 +213,6 @@ class ApplierTest {
     assertThat(Engine.apply(group.rows, group.log).changes().permanent())
         .as("the group metadata")
         .hasSize(1);
-  }
-
-  @Test
-  void aDictionaryShortensEntriesAndOutlastsViewsAndCheckpoints() {
-    TestGroup group = new TestGroup(1).newView();
-    int[] bytes = new int[3];
-    for (int round = 0; round < bytes.length; round++) {
-      int before = group.log.size();
-      for (int i = 0; i < 1000; i++) {
-        group.order(orderId(round, i));
-        if (i == 10) {
-          bytes[round] =
-              group.log.subList(before, group.commit).stream()
-                  .mapToInt(entry -> entry.body().length)
-                  .sum();
-        }
-      }
-      group.checkpoint(group.commit - 100 * round);
-      assertThat(group.newView().read(orderId(round, 999))).isEqualTo("\"paid\"");
-    }
-    assertThat(bytes[1]).isLessThan(bytes[0]);
-    assertThat(bytes[2]).isLessThan(bytes[0]);
-  }
-
-  @Test
-  void aGroupTakesUpTheDictionaryThatAnotherOnItsNodeTrained() {
-    TestGroup busy = new TestGroup(1).newView();
-    TestGroup quiet = new TestGroup(2);
-    quiet.sharedEngine = busy.engine;
-    quiet.newView();
-    for (int i = 0; i < 1000; i++) {
-      busy.order("from-the-spring-catalogue-" + i);
-    }
-    quiet.order("first");
-    quiet.order("second");
-    busy.checkpoint();
-    quiet.checkpoint();
-
-    assertThat(GroupMetadata.read(quiet.rows).dictionary())
-        .isNotEmpty()
-        .isEqualTo(GroupMetadata.read(busy.rows).dictionary());
-    assertThat(quiet.newView().read("second")).isEqualTo("\"paid\"");
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.rows.Block;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockWriter;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Row;
@@ -25,16 +27,16 @@ import java.util.stream.Stream;
 /**
  * Prices one replica's store, with rows of Larkfield's number and size: {@code StoreBench PART
  * ROUNDS ORDERS}. Each round writes that many orders to each of 16 groups, which hold a quarter of
- * the 9 million customers. The part is {@code blocks}, {@code permanent} or {@code both}.
+ * the 9 million customers. The part is {@code blocks}, {@code permanent} or {@code both}. Nothing
+ * expires, and each fifth of the rounds is priced by itself.
  */
 final class StoreBench {
-  private static final int GROUPS = 16;
+  private static final int GROUPS = Integer.getInteger("groups", 16);
   private static final int CUSTOMERS = Integer.getInteger("customers", 140_000);
   private static final int ORDERS_A_BLOCK = 6;
-  private static final int ORDER_BYTES = 420;
+  private static final int ORDER_BYTES = 320;
   private static final long BUCKET = 1_000_000;
   private static final RowHash HASH = new RowHash(1, -1);
-  private static final byte[] NO_DICTIONARY = new byte[0];
 
   private static final SplittableRandom RANDOM = new SplittableRandom(1);
 
@@ -51,9 +53,10 @@ final class StoreBench {
         List<Change> all = customers(IntStream.range(0, CUSTOMERS));
         store.write(group, Model.checkpoint(0), new GroupChanges(all, List.of(), 0));
       }
-      write(store, args[0], 1, rounds / 4, orders);
-      double nanos = write(store, args[0], rounds / 4 + 1, rounds, orders);
-      System.out.printf("%s: %.2f us an order%n", args[0], nanos / 1e3 / rounds / GROUPS / orders);
+      for (int fifth = rounds / 5, op = 1; op + fifth <= rounds + 1; op += fifth) {
+        double nanos = write(store, args[0], op, fifth, orders);
+        System.out.printf("%s: %.2f us an order%n", args[0], nanos / 1e3 / fifth / GROUPS / orders);
+      }
       peek(store);
       copy(store, empty.store());
     } finally {
@@ -145,21 +148,21 @@ final class StoreBench {
         .toList();
   }
 
-  /** The store never opens these, so their payloads are noise. Half of the hashes come twice. */
+  /** An order has three rows, and writes the smallest in five blocks. */
   private static List<Block> blocks(int orders, int op) {
     List<Block> blocks = new ArrayList<>();
-    for (int first = 0; first < orders; first += ORDERS_A_BLOCK) {
-      // A bucket lasts four rounds, as at a retention of 60 s. The last one gets a few rewrites.
-      long bucket = BUCKET + op / 4 - (first % 100 == 0 ? 1 : 0);
-      int keys = 6 * ORDERS_A_BLOCK;
-      int payload = ORDER_BYTES * ORDERS_A_BLOCK;
-      byte[] bytes = randomBytes(keys * Long.BYTES + payload);
-      if (!blocks.isEmpty()) {
-        int half = keys * Long.BYTES / 2;
-        System.arraycopy(blocks.getLast().bytes(), half, bytes, 0, half);
+    List<byte[]> rewritten = new ArrayList<>();
+    BlockWriter block = new BlockWriter(HASH);
+    for (int order = 0; order < orders; order++) {
+      block.add(randomBytes(16), randomBytes(ORDER_BYTES));
+      block.add(randomBytes(16), randomBytes(16));
+      rewritten.add(randomBytes(16));
+      for (int at = order; at >= Math.max(0, order - 4 * ORDERS_A_BLOCK); at -= ORDERS_A_BLOCK) {
+        block.add(rewritten.get(at), new byte[32]);
       }
-      blocks.add(
-          new Block(0, bucket, HASH, NO_DICTIONARY, bytes, 0, keys, keys * Long.BYTES, payload));
+      if (order % ORDERS_A_BLOCK == 0) {
+        blocks.add(block.seal(op, BUCKET, BlockCompressor.PLAIN));
+      }
     }
     return blocks;
   }
