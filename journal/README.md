@@ -65,6 +65,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A store that keeps blocks as they are](block-store.md)
 - [One index for a primary's rows](rows-in-memory.md)
 - [Recent effects stay in their tails](recent-effects.md)
+- [Hot rows stay out of RocksDB](hot-rows.md)
 - [Expiry without deletes](expiry.md). *Its rule for open effects was replaced* by the next page's.
 - [Keeping only what a chain has used](kept-records.md)
 - [Disks that fill, and sectors that cannot be read](full-disks.md)
