@@ -202,7 +202,7 @@ class FailingBacklogTest {
     gatherBadOnes("bad" + "x".repeat(10_000));
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(BAD * 2 / 3);
     failOverWithGoodOnesBehind();
-    assertThat(group.engine.memoryBytes()).isLessThan(BAD / 3 * 10_000);
+    assertThat(group.engine.memoryBytes()).isLessThan(group.limits.memoryBytes());
     group.runSeconds(5);
 
     assertThat(pay.actions).hasSize(GOOD);
