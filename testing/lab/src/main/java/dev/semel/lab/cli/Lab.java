@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       ServeCommand.class,
       BenchCommand.class,
       AblateCommand.class,
+      TimerBenchCommand.class,
       ChaosCommand.class,
       InterfaceBenchCommand.class,
       ServicesCommand.class,

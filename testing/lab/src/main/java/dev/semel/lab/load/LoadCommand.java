@@ -2,7 +2,6 @@ package dev.semel.lab.load;
 
 import dev.semel.lab.record.RunDescription.Phase;
 import dev.semel.server.map.Address;
-import dev.semel.server.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -71,20 +70,13 @@ public final class LoadCommand implements Callable<Integer> {
     }
     System.out.println("Seed " + workload.seed);
     var address = Address.parse(records).resolve();
-    try (Load load = new Load(workload, part - 1, parts, target(), folder, address)) {
+    try (Load load =
+        new Load(workload, part - 1, parts, Target.of(nodes, certificates), folder, address)) {
       load.run(awaitAudit || parts > 1, phase -> System.out.println(describe(phase)));
     } catch (CompletionException e) {
       throw new IOException("the load cannot go on: " + e.getMessage(), e);
     }
     return 0;
-  }
-
-  private Target target() throws IOException {
-    if (certificates == null) {
-      return new Target(nodes, null, null);
-    }
-    Credentials credentials = new Credentials(certificates);
-    return new Target(nodes, credentials.clientTls(), credentials.clientToken());
   }
 
   private String describe(Phase phase) {

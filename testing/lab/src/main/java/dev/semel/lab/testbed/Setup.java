@@ -2,6 +2,7 @@ package dev.semel.lab.testbed;
 
 import dev.semel.lab.load.Workload;
 import dev.semel.processes.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,11 @@ public final class Setup {
   /** Starts whatever serves the nodes' addresses in the cluster file, and waits until it does. */
   public interface Starter {
     void start(LocalCluster cluster) throws Exception;
+  }
+
+  /** Gives the nodes' jars. It may write some into the testbed's folder. */
+  public interface Jars {
+    List<Path> from(Path larkfield, Path folder) throws IOException;
   }
 
   public static final String THIRD_PARTY =
@@ -84,6 +90,11 @@ public final class Setup {
 
   /** Whether the notification service is a third party that takes no key. */
   public boolean notifiesAtMostOnce;
+
+  public Jars jars = (larkfield, _) -> List.of(larkfield);
+
+  /** Further tables for the cluster file. */
+  public final List<String> tables = new ArrayList<>();
 
   /** The zones that the nodes are dealt into, in turn; 0 for none. */
   public int zones;

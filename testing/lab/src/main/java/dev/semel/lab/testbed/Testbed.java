@@ -1,9 +1,12 @@
 package dev.semel.lab.testbed;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import dev.semel.client.SemelClient;
 import dev.semel.http.Tls;
 import dev.semel.lab.faults.FaultFiles;
+import dev.semel.lab.load.Target;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.services.Service;
 import dev.semel.processes.JavaProcess;
@@ -149,6 +152,11 @@ public final class Testbed implements AutoCloseable {
     return process;
   }
 
+  /** A client of the nodes, for the caller to close. */
+  public SemelClient newClient() throws IOException {
+    return Target.of(cluster.urls(), certificates()).client().build();
+  }
+
   @Nullable Path certificates() {
     return setup.tls ? folder.resolve(CERTS) : null;
   }
@@ -195,11 +203,14 @@ public final class Testbed implements AutoCloseable {
   }
 
   private String clusterSettings(
-      Workload workload, Map<Service, ServiceProcesses.Addresses> addresses) {
+      Workload workload, Map<Service, ServiceProcesses.Addresses> addresses) throws IOException {
     String retention = '"' + Long.toString(workload.retention.toSeconds()) + "s\"";
     List<String> lines = new ArrayList<>(setup.settings);
     if (setup.nodeMain == LabNode.class) {
-      lines.add("applications = ['" + setup.app.jar() + "']");
+      lines.add(
+          setup.jars.from(setup.app.jar(), folder).stream()
+              .map(Path::toString)
+              .collect(joining("', '", "applications = ['", "']")));
     }
     lines.add("groups = " + workload.groups);
     lines.add("idempotency-retention = " + retention);
@@ -208,6 +219,7 @@ public final class Testbed implements AutoCloseable {
       lines.add("\n[security]\ndirectory = \"" + CERTS + '"');
     }
     lines.addAll(setup.archive.table());
+    lines.addAll(setup.tables);
     addresses.forEach(
         (service, address) -> {
           lines.add("\n[destinations." + service.destination() + "]");

@@ -1,0 +1,33 @@
+package dev.semel.lab.flows;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.api.Application;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Packs one of the lab's applications, so that the nodes load it as they do a user's. */
+final class LabJar {
+  private LabJar() {}
+
+  /** Makes this class the jar's one application. A jar that exists keeps its other classes. */
+  static Path write(Path jar, Class<? extends Application> application) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
+      for (Class<?> type : application.getNestMembers()) {
+        Path entry = zip.getPath("/" + type.getName().replace('.', '/') + ".class");
+        Files.createDirectories(requireNonNull(entry.getParent()));
+        try (InputStream in = requireNonNull(type.getResourceAsStream(entry.toString()))) {
+          Files.copy(in, entry);
+        }
+      }
+      Path services = Files.createDirectories(zip.getPath("/META-INF/services"));
+      Files.writeString(services.resolve(Application.class.getName()), application.getName());
+    }
+    return jar;
+  }
+}
