@@ -110,6 +110,15 @@ class TimersTest {
   }
 
   @Test
+  void timersStillFireWhileCommitsAreSlow() {
+    schedule("a", 1);
+    group.backupsAnswer = false;
+    app.run(tx -> tx.put("uncommitted", 0));
+    group.runSeconds(1);
+    assertThat(group.engine.counters().get(Event.TIMER_FIRED)).isOne();
+  }
+
+  @Test
   void aFiringThatDoesNotCommitIsMadeAgain() {
     schedule("a", 1);
     group.backupsAnswer = false;

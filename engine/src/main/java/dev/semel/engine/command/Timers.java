@@ -64,6 +64,9 @@ public final class Timers {
   private int waitingCount;
   private int failedRetries;
 
+  /** Since the last tick. While commits are late, timers get only one turn between two ticks. */
+  private boolean hasFired;
+
   /** Whether a timer has found since the last tick that the node has yet to load its jar. */
   private boolean lacksJars;
 
@@ -86,12 +89,16 @@ public final class Timers {
 
   /** Whether one could fire now. The first call starts to load them. */
   public boolean areDue() {
-    return table.size() > 0 && next() != null && mayFire() && !log.isCommitLate(ports.nanos());
+    return table.size() > 0
+        && next() != null
+        && mayFire()
+        && !(hasFired && log.isCommitLate(ports.nanos()));
   }
 
   /** Fires timers for as long as some are due, there is room for their decisions, and time. */
   public void fire(BooleanSupplier hasTime) {
-    while (areDue() && hasTime.getAsBoolean()) {
+    hasFired = true;
+    while (next() != null && mayFire() && hasTime.getAsBoolean()) {
       DueQueue queue = requireNonNull(next());
       Firing firing = new Firing(queue, requireNonNull(queue.take(runs.timers().reachedMillis())));
       List<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
@@ -107,6 +114,7 @@ public final class Timers {
   void tick() {
     runs.timers().tick();
     failedRetries = 0;
+    hasFired = false;
     lacksJars = false;
   }
 
