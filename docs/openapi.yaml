@@ -524,6 +524,18 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
       responses: *timers
+  /v1/groups/{group}/timers/unschedule:
+    post:
+      operationId: unscheduleTimer
+      tags: [Node]
+      summary: Remove one timer, or give 404 if it has fired or never existed
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: app, in: query, required: true, schema: { type: string } }
+        - { name: key, in: query, required: true, schema: { type: string } }
+        - { name: name, in: query, required: true, schema: { type: string } }
+      responses: *timers
   /v1/groups/{group}/timers/resume:
     post:
       operationId: resumeTimers

@@ -117,6 +117,30 @@ final class TimersCommand {
     return change("resume", groups);
   }
 
+  @Command(name = "unschedule", description = "Removes one timer, so that its command never runs.")
+  int unschedule(
+      @Option(
+              names = "--app",
+              paramLabel = "NAME",
+              required = true,
+              description = "Its application.")
+          String app,
+      @Option(names = "--key", paramLabel = "KEY", required = true, description = "Its key.")
+          String key,
+      @Option(names = "--name", paramLabel = "NAME", required = true, description = "Its name.")
+          String name)
+      throws IOException {
+    try (GroupRequests primaries = new GroupRequests(config.read())) {
+      int group = KeyGroups.groupOf(key, primaries.clusterStatus().map().groups());
+      String query =
+          "?name=" + GroupRequests.escape(name) + parameter("app", app) + parameter("key", key);
+      output.result(
+          primaries.ask(Request.post("/v1/groups/" + group + "/timers/unschedule" + query)),
+          "Unscheduled.");
+      return 0;
+    }
+  }
+
   private int change(String verb, @Nullable List<Integer> groups) throws IOException {
     try (GroupRequests primaries = new GroupRequests(config.read())) {
       Round<Integer> round =

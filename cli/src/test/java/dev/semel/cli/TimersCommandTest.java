@@ -50,6 +50,11 @@ class TimersCommandTest extends OnHarness {
         () ->
             assertThat(nodes.get(nodes.primaryOf("å &"), "/metrics").bodyText())
                 .contains("semel_timers_pending 1.0"));
+
+    String[] unschedule = {"unschedule", "--app=outbox", "--key=å &", "--name=later\033"};
+    timers(unschedule).succeeded();
+    assertThat(timers(unschedule).exitedWith(2).err()).contains("no timer named later");
+    assertThat(timers("list").succeeded().out()).contains("No such timers");
   }
 
   private Run timers(String... arguments) {

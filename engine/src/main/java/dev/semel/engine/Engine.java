@@ -11,6 +11,7 @@ import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.Operations;
+import dev.semel.engine.timer.TimerOperations;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
@@ -239,7 +240,15 @@ public final class Engine {
             new GroupApplications(applications, log));
     Operations operations =
         new Operations(
-            group, primaryLog, ports, log, gate, outbox, messages.operations(), runner, timers);
+            group,
+            primaryLog,
+            ports,
+            log,
+            gate,
+            outbox,
+            messages.operations(),
+            runner,
+            new TimerOperations(group.group(), ports, log, pending, timers));
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(
         log,

@@ -204,7 +204,7 @@ final class Commands {
         case HandlerRun.Returned(var decision)
             when ports.shortOfRoom() && lacksRoom(writer.makesRoom(decision)) ->
             answers.refuse(SHORT_OF_ROOM, then);
-        case HandlerRun.Returned(var decision) when runs.timers().exceedsQuota(decision.timers()) ->
+        case HandlerRun.Returned(var decision) when runs.exceedsTimerQuota(decision) ->
             answers.refuse(TOO_MANY_TIMERS, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(

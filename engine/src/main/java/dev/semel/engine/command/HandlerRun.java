@@ -87,6 +87,26 @@ final class HandlerRun extends WriteSet<RowRef> {
           : new FollowOns(outbox.doubts(), clock, pending, null, null, wallMillis);
     }
 
+    boolean hasCommand(String app, String name) {
+      return Objects.requireNonNull(apps.get(app)).command(name) != null;
+    }
+
+    boolean exceedsTimerQuota(Decision<RowRef> decision) {
+      return timers.exceedsQuota(decision.timers());
+    }
+
+    @Nullable Pins pinsOf(AppKey appKey, Decision<RowRef> decision, @Nullable EffectRow parent) {
+      return Pins.find(
+          log,
+          clock,
+          pending,
+          outbox.watermark(),
+          timers.reachedMillis(),
+          appKey,
+          decision,
+          parent);
+    }
+
     Lineage chainOf(EffectRow effect) {
       return ActionKeys.chainOf(log.secret(), effect);
     }
@@ -97,7 +117,7 @@ final class HandlerRun extends WriteSet<RowRef> {
         byte[] input,
         @Nullable List<String> allowedDestinations,
         Restarts restarts) {
-      return new HandlerRun(this, appKey, input, allowedDestinations, restarts);
+      return new HandlerRun(this, timers, appKey, input, allowedDestinations, restarts);
     }
   }
 
@@ -114,6 +134,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   private final Factory primary;
+  private final TimerWriter timers;
   private final Restarts restarts;
   private final long beganNanos;
 
@@ -147,6 +168,7 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private HandlerRun(
       Factory primary,
+      TimerWriter timers,
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations,
@@ -154,6 +176,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     super(appKey, input, allowedDestinations);
     this.restarts = restarts;
     this.primary = primary;
+    this.timers = timers;
     beganNanos = primary.pending.nanosLessWaits();
     waitedBeforeNanos = primary.pending.waitedNanos();
   }
@@ -192,9 +215,8 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private End withRowsChecked(End end) {
     if (end instanceof Returned(Decision<RowRef> decision)) {
-      pins = Pins.find(primary, this, decision);
-      lackedTime |=
-          pins != null && pins.addsAny() && primary.timers.reachedMillis() == AgreedTime.UNKNOWN;
+      pins = primary.pinsOf(appKey, decision, parent);
+      lackedTime |= pins != null && pins.addsAny() && timers.reachedMillis() == AgreedTime.UNKNOWN;
     }
     if (lackedTime) {
       return new Threw(new NotReady("the clocks of this group's nodes disagree"));
@@ -267,10 +289,10 @@ final class HandlerRun extends WriteSet<RowRef> {
       Decision.TimerChange<RowRef> change = decision.timers().get(i);
       if (change.schedules()) {
         long twinMillis = followOns == null ? 0 : followOns.earliestMillis();
-        primary.timers.schedule(
+        timers.schedule(
             change, Objects.requireNonNull(drawn).drawForTimer(i), keptNames(), twinMillis);
       } else {
-        primary.timers.unschedule(change);
+        timers.unschedule(change);
       }
     }
   }
@@ -386,12 +408,12 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   @Override
   protected boolean hasCommand(String name) {
-    return Objects.requireNonNull(primary.apps.get(appKey.app())).command(name) != null;
+    return primary.hasCommand(appKey.app(), name);
   }
 
   @Override
   protected long wallMillis() {
-    long millis = primary.timers.presentMillis();
+    long millis = timers.presentMillis();
     if (millis == AgreedTime.UNKNOWN) {
       lackedTime = true;
       throw new Abandoned();

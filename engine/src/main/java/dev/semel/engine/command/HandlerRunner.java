@@ -70,16 +70,8 @@ public final class HandlerRunner {
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
-    runs =
-        new HandlerRun.Factory(
-            log,
-            clock,
-            pending,
-            outbox,
-            turn,
-            bars,
-            apps,
-            new TimerWriter(ports, limits, log, pending, outbox, timerTable));
+    TimerWriter timerWriter = new TimerWriter(ports, limits, log, pending, outbox, timerTable);
+    runs = new HandlerRun.Factory(log, clock, pending, outbox, turn, bars, apps, timerWriter);
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     failures = new HandlerFailures(group, ports, counters);
@@ -116,8 +108,21 @@ public final class HandlerRunner {
             outcomes,
             settlements,
             failures);
-    timers = new Timers(ports, counters, runs, writer, failures, timerTable);
-    outbox.watermark().add(new DueChains(timerTable, runs.timers(), clock));
+    timers =
+        new Timers(
+            ports,
+            counters,
+            log,
+            clock,
+            pending,
+            outbox,
+            apps,
+            timerWriter,
+            runs,
+            writer,
+            failures,
+            timerTable);
+    outbox.watermark().add(new DueChains(timerTable, timerWriter, clock));
   }
 
   public void command(GroupRequest.Command request, Consumer<GroupReply> then) {

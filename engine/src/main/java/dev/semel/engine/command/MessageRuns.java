@@ -140,7 +140,7 @@ record MessageRuns(
     if (ports.shortOfRoom() && !writer.makesRoom(decision)) {
       messages.incoming().fail(message, Commands.SHORT_OF_ROOM);
       return;
-    } else if (runs.timers().exceedsQuota(decision.timers())) {
+    } else if (runs.exceedsTimerQuota(decision)) {
       messages.incoming().fail(message, Commands.TOO_MANY_TIMERS);
       return;
     } else if (messages.isFull()

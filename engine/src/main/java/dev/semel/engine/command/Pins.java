@@ -3,7 +3,12 @@ package dev.semel.engine.command;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.app.Decision.Touched;
+import dev.semel.format.AppKey;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.KeptNames;
 import dev.semel.primary.expiry.ExpiryWatermark;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.time.Duration;
@@ -23,7 +28,9 @@ final class Pins {
 
   private static final byte[] EMPTY = new byte[0];
 
-  private final HandlerRun.Factory primary;
+  private final DecisionLog log;
+  private final PendingState pending;
+  private final ExpiryWatermark watermark;
 
   /** The bucket that the run's timers need, or 0 if it schedules none. */
   private final long bucket;
@@ -31,40 +38,49 @@ final class Pins {
   /** By record, for those whose pins matter to this run. */
   private final Map<RowRef, RowRef> pins = new LinkedHashMap<>();
 
-  private Pins(HandlerRun.Factory primary, long bucket) {
-    this.primary = primary;
+  private Pins(DecisionLog log, PendingState pending, ExpiryWatermark watermark, long bucket) {
+    this.log = log;
+    this.pending = pending;
+    this.watermark = watermark;
     this.bucket = bucket;
   }
 
   /** Finds the rows that a decision needs, and changes nothing yet. Null if there are none. */
   static @Nullable Pins find(
-      HandlerRun.Factory primary, HandlerRun run, Decision<RowRef> decision) {
-    long latest = primary.outbox().watermark().latestPinSeconds();
-    if (decision.timers().isEmpty() && latest <= primary.clock().watermarkSeconds()) {
+      DecisionLog log,
+      GroupClock clock,
+      PendingState pending,
+      ExpiryWatermark watermark,
+      long wallMillis,
+      AppKey appKey,
+      Decision<RowRef> decision,
+      @Nullable EffectRow parent) {
+    long latest = watermark.latestPinSeconds();
+    if (decision.timers().isEmpty() && latest <= clock.watermarkSeconds()) {
       return null;
     }
-    PendingState pending = primary.pending();
-    Pins found = new Pins(primary, bucketOf(primary, decision.timers()));
+    Pins found = new Pins(log, pending, watermark, bucketOf(clock, wallMillis, decision.timers()));
     for (Touched<RowRef> record : decision.records()) {
       Duration lifetime = record.lifetime();
-      if (found.bucket > 0 || (lifetime != null && primary.clock().bucketFor(lifetime) < latest)) {
-        found.pins.put(record.row(), pending.find(run.appKey.pinOf(record.row().key)));
+      if (found.bucket > 0 || (lifetime != null && clock.bucketFor(lifetime) < latest)) {
+        found.pins.put(record.row(), pending.find(appKey.pinOf(record.row().key)));
       }
     }
-    if (found.bucket > 0 && !run.beginsChain()) {
-      for (byte[] key : run.keptNames().rowKeys(run.appKey)) {
-        found.pins.computeIfAbsent(pending.find(key), _ -> pending.find(run.appKey.pinOf(key)));
+    if (found.bucket > 0 && parent != null) {
+      for (byte[] key : KeptNames.of(parent).rowKeys(appKey)) {
+        found.pins.computeIfAbsent(pending.find(key), _ -> pending.find(appKey.pinOf(key)));
       }
     }
     return found.pins.isEmpty() ? null : found;
   }
 
-  private static long bucketOf(HandlerRun.Factory primary, List<TimerChange<RowRef>> timers) {
+  private static long bucketOf(
+      GroupClock clock, long wallMillis, List<TimerChange<RowRef>> timers) {
     long latest = 0;
     for (TimerChange<RowRef> timer : timers) {
       if (timer.schedules()) {
-        long delayMillis = Math.max(0, timer.dueMillis() - primary.timers().reachedMillis());
-        latest = Math.max(latest, primary.clock().bucketFor(MARGIN.plusMillis(delayMillis)));
+        long delayMillis = Math.max(0, timer.dueMillis() - wallMillis);
+        latest = Math.max(latest, clock.bucketFor(MARGIN.plusMillis(delayMillis)));
       }
     }
     return latest;
@@ -89,14 +105,13 @@ final class Pins {
     if (!addsAny()) {
       return;
     }
-    PendingState pending = primary.pending();
-    ExpiryWatermark watermark = primary.outbox().watermark();
+
     watermark.onPinned(bucket);
     watermark.extend(pins.keySet(), bucket - 1, bucket);
     for (RowRef pin : pins.values()) {
       if (pin.bucket() < bucket) {
         pending.write(pin, EMPTY, bucket);
-        primary.log().sealIfFull();
+        log.sealIfFull();
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.base.Backoff;
 import dev.semel.engine.timer.TimerTable;
+import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.RowKey;
@@ -14,6 +15,7 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.format.timer.TimerId;
 import dev.semel.format.timer.TimerPause;
+import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
@@ -24,6 +26,8 @@ import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.report.TimerStatus;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +57,10 @@ public final class Timers {
   private final Counters counters;
   private final HandlerRun.Factory runs;
   private final DecisionLog log;
+  private final GroupClock clock;
+  private final PendingState pending;
+  private final Outbox outbox;
+  private final TimerWriter timers;
   private final GroupApplications apps;
   private final HandlerFailures failures;
   private final TimerTable table;
@@ -73,6 +81,12 @@ public final class Timers {
   Timers(
       PrimaryPorts ports,
       Counters counters,
+      DecisionLog log,
+      GroupClock clock,
+      PendingState pending,
+      Outbox outbox,
+      GroupApplications apps,
+      TimerWriter timers,
       HandlerRun.Factory runs,
       DecisionWriter writer,
       HandlerFailures failures,
@@ -82,8 +96,12 @@ public final class Timers {
     this.runs = runs;
     this.failures = failures;
     this.table = table;
-    log = runs.log();
-    apps = runs.apps();
+    this.log = log;
+    this.clock = clock;
+    this.pending = pending;
+    this.outbox = outbox;
+    this.apps = apps;
+    this.timers = timers;
     this.writer = writer;
   }
 
@@ -100,7 +118,7 @@ public final class Timers {
     hasFired = true;
     while (next() != null && mayFire() && hasTime.getAsBoolean()) {
       DueQueue queue = requireNonNull(next());
-      Firing firing = new Firing(queue, requireNonNull(queue.take(runs.timers().reachedMillis())));
+      Firing firing = new Firing(queue, requireNonNull(queue.take(timers.reachedMillis())));
       List<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
       if (earlier == null) {
         firing.run();
@@ -112,7 +130,7 @@ public final class Timers {
   }
 
   void tick() {
-    runs.timers().tick();
+    timers.tick();
     failedRetries = 0;
     hasFired = false;
     lacksJars = false;
@@ -136,7 +154,7 @@ public final class Timers {
     if (waitingCount >= MOST_WAITING) {
       return null;
     }
-    long nowMillis = runs.timers().reachedMillis();
+    long nowMillis = timers.reachedMillis();
     DueRow first = table.waiting().peek(nowMillis);
     DueRow retry = failedRetries < FAILED_RETRIES_A_TICK ? table.stuck().peek(nowMillis) : null;
     if (retry != null && (first == null || retry.due() <= first.due())) {
@@ -184,7 +202,7 @@ public final class Timers {
         }
         return;
       }
-      String backlog = Commands.overQuota(runs.outbox(), declared);
+      String backlog = Commands.overQuota(outbox, declared);
       if (backlog != null) {
         postpone(backlog);
         return;
@@ -195,7 +213,7 @@ public final class Timers {
           if (waiting.putIfAbsent(key(), new ArrayList<>(List.of(this))) == null) {
             waitingCount++;
           }
-          runs.pending().whenLoaded(ref, run.rowsWith(List.of()), this::resume, null);
+          pending.whenLoaded(ref, run.rowsWith(List.of()), this::resume, null);
         }
         case HandlerRun.Threw(Throwable cause) -> fail(cause);
         case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
@@ -224,13 +242,12 @@ public final class Timers {
         return;
       }
       Lineage root = ActionKeys.rootOfTimer(log.secret(), row.id(), timer.root());
-      long twinMillis = runs.timers().twinMillis(timer, row.due());
+      long twinMillis = timers.twinMillis(timer, row.due());
       writer.write(
           run,
           decision,
-          runs.clock().nextCommandId(),
-          new ActionKeys(
-              runs.pending(), runs.outbox(), appKey, root, new LiveChain(), false, decision),
+          clock.nextCommandId(),
+          new ActionKeys(pending, outbox, appKey, root, new LiveChain(), false, decision),
           twinMillis == 0 ? null : runs.followOnsSince(twinMillis));
     }
 
@@ -250,8 +267,7 @@ public final class Timers {
       StoredTimer failed =
           timer.failed(row.due(), why.substring(0, Math.min(why.length(), LONGEST_FAILURE)));
       long waitMillis = NANOSECONDS.toMillis(RETRIES.nanos(failed.failures()));
-      table.postpone(
-          queue, row, Math.max(row.due(), runs.timers().reachedMillis()) + waitMillis, failed);
+      table.postpone(queue, row, Math.max(row.due(), timers.reachedMillis()) + waitMillis, failed);
       end();
     }
 

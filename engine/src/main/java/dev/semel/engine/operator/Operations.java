@@ -3,7 +3,6 @@ package dev.semel.engine.operator;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.message.MessageOperations;
 import dev.semel.engine.timer.TimerOperations;
-import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
@@ -61,7 +60,7 @@ public final class Operations {
       Outbox outbox,
       MessageOperations messages,
       HandlerRunner runner,
-      TimerTable timerTable) {
+      TimerOperations timers) {
     this.group = group;
     this.primaryLog = primaryLog;
     this.ports = ports;
@@ -70,7 +69,7 @@ public final class Operations {
     this.outbox = outbox;
     this.messages = messages;
     this.runner = runner;
-    timers = new TimerOperations(group.group(), ports, log, timerTable);
+    this.timers = timers;
   }
 
   public void serve(GroupRequest.Operation operation, Consumer<GroupReply> caller) {

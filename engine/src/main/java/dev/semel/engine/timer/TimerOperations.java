@@ -15,6 +15,8 @@ import dev.semel.primary.report.TimerReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.ViewFailures;
 import dev.semel.primary.state.Waiter;
 import java.util.ArrayList;
@@ -30,13 +32,16 @@ public final class TimerOperations {
   private final int group;
   private final PrimaryPorts ports;
   private final DecisionLog log;
+  private final PendingState pending;
   private final TimerTable table;
   private final List<Listing> listings = new ArrayList<>();
 
-  public TimerOperations(int group, PrimaryPorts ports, DecisionLog log, TimerTable table) {
+  public TimerOperations(
+      int group, PrimaryPorts ports, DecisionLog log, PendingState pending, TimerTable table) {
     this.group = group;
     this.ports = ports;
     this.log = log;
+    this.pending = pending;
     this.table = table;
   }
 
@@ -46,6 +51,7 @@ public final class TimerOperations {
         listings.add(new Listing(request, then));
         listings.getLast().read(request.cursor());
       }
+      case GroupRequest.UnscheduleTimer request -> unschedule(request, then);
       case GroupRequest.SetTimersPaused(boolean paused) -> {
         if (paused != (TimerPause.of(log.groupFields()) != TimerPause.NONE)) {
           TimerPause pause = paused ? TimerPause.OPERATOR : TimerPause.NONE;
@@ -54,6 +60,20 @@ public final class TimerOperations {
         }
         log.await(Waiter.ofWrite(reply(List.of(), null), then));
       }
+    }
+  }
+
+  private void unschedule(GroupRequest.UnscheduleTimer request, Consumer<GroupReply> then) {
+    RowRef name = pending.find(TimerTable.rowKey(request.key(), request.name()));
+    if (!name.isLoaded()) {
+      pending.whenLoaded(name, List.of(), () -> unschedule(request, then), then);
+    } else if (pending.read(name) == null) {
+      String detail = "that key has no timer named " + request.name() + "; it may have fired";
+      log.await(Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.NOT_FOUND, detail), then));
+    } else {
+      table.set(name, 0, null);
+      ports.warn("an operator has unscheduled a timer of " + request.key().app(), null);
+      log.await(Waiter.ofWrite(reply(List.of(), null), then));
     }
   }
 

@@ -163,6 +163,9 @@ public sealed interface GroupRequest {
 
   record SetTimersPaused(boolean paused) implements TimerOperation {}
 
+  /** Removes one timer, which must exist. */
+  record UnscheduleTimer(AppKey key, String name) implements TimerOperation {}
+
   /** Concerns the bars on handlers that have hung. Answered by {@link GroupReply.BarList}. */
   sealed interface BarOperation extends Operation {}
 

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The routes to a group's timers. */
 record TimerRoutes(Gateway gateway) {
@@ -14,25 +15,43 @@ record TimerRoutes(Gateway gateway) {
   private static final int MAX_PAGE = 1000;
 
   void addTo(Router router) {
-    router.add("GET", PATH, Access.OPERATOR, asking(TimerRoutes::list));
+    router.add("GET", PATH, Access.OPERATOR, asking(this::list));
     router.add(
         "POST", PATH + "/pause", Access.OPERATOR, asking(request -> setPaused(request, true)));
     router.add(
         "POST", PATH + "/resume", Access.OPERATOR, asking(request -> setPaused(request, false)));
+    router.add("POST", PATH + "/unschedule", Access.OPERATOR, asking(this::unschedule));
   }
 
   private Router.Handler asking(Function<RouteRequest, GroupRequest> what) {
-    return (request, responder) -> {
-      int group = gateway.group(request.variable(0));
-      GroupRequest asked = what.apply(request);
-      if (asked instanceof GroupRequest.ListTimers list && list.key() != null) {
-        int home = KeyGroups.groupOf(list.key().key(), gateway.groups());
-        if (home != group) {
-          throw Problem.MALFORMED.raise("that key is in group " + home);
-        }
-      }
-      gateway.ask(group, asked, request.http(), responder);
-    };
+    return (request, responder) ->
+        gateway.ask(
+            gateway.group(request.variable(0)), what.apply(request), request.http(), responder);
+  }
+
+  private GroupRequest unschedule(RouteRequest request) {
+    Map<String, String> parameters = request.parametersAmong(List.of("app", "key", "name"));
+    AppKey key = keyIn(request);
+    String name = parameters.get("name");
+    if (key == null || name == null) {
+      throw Problem.MALFORMED.raise("give the timer's app, key and name");
+    }
+    return new GroupRequest.UnscheduleTimer(key, name);
+  }
+
+  private @Nullable AppKey keyIn(RouteRequest request) {
+    String app = request.parameters().get("app");
+    String key = request.parameters().get("key");
+    if (app == null && key == null) {
+      return null;
+    } else if (app == null || key == null) {
+      throw Problem.MALFORMED.raise("app and key go together");
+    }
+    int home = KeyGroups.groupOf(key, gateway.groups());
+    if (home != gateway.group(request.variable(0))) {
+      throw Problem.MALFORMED.raise("that key is in group " + home);
+    }
+    return AppKey.of(app, key);
   }
 
   private static GroupRequest setPaused(RouteRequest request, boolean paused) {
@@ -43,22 +62,19 @@ record TimerRoutes(Gateway gateway) {
     return new GroupRequest.SetTimersPaused(paused);
   }
 
-  private static GroupRequest list(RouteRequest request) {
+  private GroupRequest list(RouteRequest request) {
     Map<String, String> parameters =
         request.parametersAmong(List.of("app", "key", "stuck", "cursor", "limit"));
-    String app = parameters.get("app");
-    String key = parameters.get("key");
+
     String stuck = parameters.getOrDefault("stuck", "false");
     String cursor = parameters.get("cursor");
-    if ((app == null) != (key == null)) {
-      throw Problem.MALFORMED.raise("give both app and key, or neither");
-    } else if (!stuck.matches("true|false")) {
+    if (!stuck.matches("true|false")) {
       throw Problem.MALFORMED.raise("stuck must be true or false");
     } else if (cursor != null && (cursor.length() % 2 != 0 || !cursor.matches("[0-9a-f]+"))) {
       throw Problem.MALFORMED.raise("cursor must be the `next` of an earlier page");
     }
     return new GroupRequest.ListTimers(
-        app == null || key == null ? null : AppKey.of(app, key),
+        keyIn(request),
         Boolean.parseBoolean(stuck),
         cursor == null ? null : HexFormat.of().parseHex(cursor),
         RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));

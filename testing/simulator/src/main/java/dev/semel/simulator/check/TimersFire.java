@@ -39,7 +39,10 @@ public final class TimersFire implements Checker {
     if (event instanceof Event.ClockJumped(int node)) {
       wrongClocks.add(node);
     } else if (event instanceof Event.Committed(Decision decision)) {
-      if (decision.cause() instanceof Decision.Fired(Decision scheduledBy)) {
+      if (decision.cause() instanceof Decision.Fired(Decision scheduledBy, boolean found)) {
+        if (!found && mostClocksAreRight()) {
+          throw new Violation("nothing expires that a timer needs", decision.toString());
+        }
         onFired(decision, scheduledBy);
       }
       Decision.TimerStep step = decision.timer();

@@ -34,8 +34,8 @@ public record Decision(
   /** A command that was carried out, or that the application refused without writing. */
   public record Command(ClientCommand clientCommand, boolean refused) implements Cause {}
 
-  /** A timer. */
-  public record Fired(Decision scheduledBy) implements Cause {}
+  /** A timer, and whether it found the short-lived record that was written with it. */
+  public record Fired(Decision scheduledBy, boolean foundShortLived) implements Cause {}
 
   /**
    * What a decision does to one of its key's timers.

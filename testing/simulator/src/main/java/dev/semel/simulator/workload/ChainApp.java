@@ -148,10 +148,9 @@ public final class ChainApp implements Application {
     if (prng.chance(0.05)) {
       throw new IllegalStateException("a simulated bug in a timer's command");
     }
-    beginChain(
-        transaction,
-        new Decision.Fired(catalogues.decisions().named(scheduledBy)),
-        prng.between(0, 1));
+    Decision parent = catalogues.decisions().named(scheduledBy);
+    boolean found = transaction.get(TIMED + parent.number(), byte[].class).isPresent();
+    beginChain(transaction, new Decision.Fired(parent, found), prng.between(0, 1));
     maybeStick("command " + TIMED, transaction);
     return scheduledBy;
   }
@@ -162,13 +161,14 @@ public final class ChainApp implements Application {
       transaction.unschedule(name);
       return new Decision.TimerStep(name, 0, false);
     }
-    long delayMillis = prng.scaled(1, 6_000);
+    long delayMillis = prng.scaled(1, 12_000);
     long dueMillis = world.now() / World.MILLI + delayMillis;
     boolean isRelative = prng.nextBoolean();
     Instant due =
         isRelative
             ? transaction.now().plusMillis(delayMillis)
             : Instant.ofEpochMilli(Machine.WALL_ORIGIN_MILLIS + dueMillis);
+    transaction.put(TIMED + number, json(""), SHORT_LIFETIME);
     transaction.schedule(name, due, TIMED, json(catalogues.decisions().tag(number)));
     return new Decision.TimerStep(name, dueMillis * World.MILLI, isRelative);
   }
