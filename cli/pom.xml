@@ -21,12 +21,6 @@
     </dependency>
     <dependency>
       <groupId>dev.semel</groupId>
-      <artifactId>semel-receiver</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.semel</groupId>
       <artifactId>semel-processes</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -52,7 +52,6 @@
       <groupId>dev.semel</groupId>
       <artifactId>semel-receiver</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.semel</groupId>

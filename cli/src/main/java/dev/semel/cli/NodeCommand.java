@@ -3,6 +3,7 @@ package dev.semel.cli;
 import dev.semel.server.Node;
 import dev.semel.server.NodeOptions;
 import dev.semel.server.Ports;
+import dev.semel.server.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -46,9 +47,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Node node =
-        Node.start(
-            new NodeOptions(config.path(), config.read(), id, data, bind, insecure), ports.get());
+    NodeOptions options = new NodeOptions(config.path(), config.read(), id, data, bind, insecure);
+    Node node = Node.start(options, ports.get(), Rehearsal.forNode(options.file(), data));
     StopHook.beforeExit(node::stop);
     Thread.sleep(Long.MAX_VALUE);
     return 0;

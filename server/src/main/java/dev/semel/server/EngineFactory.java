@@ -26,14 +26,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param startProbes begins to probe the destinations. It may be run again.
  */
 record EngineFactory(
-    Engine engine, Applications applications, List<Sender> senders, Runnable startProbes) {
+    Engine engine,
+    Applications applications,
+    Destinations destinations,
+    List<Sender> senders,
+    Runnable startProbes) {
   static EngineFactory open(NodeOptions options, Budget budget, Threads threads, Ports ports) {
     ClusterFile file = options.file();
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
     options.checkExposures(destinations.exposures());
     Applications applications = new Applications(threads::replace);
-    List<Application> all = new ArrayList<>(applications.builtIn());
+    List<Application> all = new ArrayList<>(applications.builtIn(ports::applications));
     Map<String, Settings> settings = new TreeMap<>();
     for (Application app : all) {
       settings.put(app.name(), new Settings(file.settings().getOrDefault(app.name(), Map.of())));
@@ -62,6 +66,6 @@ record EngineFactory(
                     engine.onProbe(name, address, ports.reaches(name, served), System.nanoTime()));
           }
         };
-    return new EngineFactory(engine, applications, senders, startProbes);
+    return new EngineFactory(engine, applications, destinations, senders, startProbes);
   }
 }

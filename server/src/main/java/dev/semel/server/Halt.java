@@ -37,15 +37,6 @@ public final class Halt {
     }
   }
 
-  /** Runs a task, and halts the node if it throws. */
-  static void unlessSucceeds(Runnable task) {
-    try {
-      task.run();
-    } catch (Exception | Error cause) { // An abandoned thread must pass through.
-      because(cause);
-    }
-  }
-
   /** Writes out the log, for a second at most, and exits. */
   public static void with(int exitCode) {
     try {

@@ -6,6 +6,7 @@ import dev.semel.app.NodeApplications;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
+import dev.semel.host.port.Jit;
 import dev.semel.http.server.HttpServer;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -56,10 +57,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node, for the life of its process. It listens at once, and opens its host when it has a map:
- * from its own disk, from {@code semel init}, or from another node. Its files are never closed,
- * because it must survive a crash anyway.
+ * from its own disk, from {@code semel init}, or from another node. Only a rehearsal closes a node,
+ * because a real one must survive a crash anyway.
  */
-public final class Node {
+public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
   private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(1);
@@ -87,20 +88,21 @@ public final class Node {
   private final StuckRunReporter stuckRuns;
   private final StatusReporter reporter;
   private final Monitor monitor;
-  private final Runnable startProbes;
+  private final EngineFactory engineFactory;
+  private final RealHostFolder hostFolder;
   private final HostAccess hostAccess = new HostAccess();
   private volatile boolean stopping;
 
-  private Node(NodeOptions options, Ports ports) throws IOException {
+  private Node(NodeOptions options, Ports ports, Jit jit) throws IOException {
     self = options.self();
     listed = options.file().nodes();
     servedNames = options.file().servedNames();
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
     tokens = credentials == null ? Tokens.NONE : new Tokens(credentials);
-    threads = Threads.start(options.file().loops());
+    threads = new Threads(options.file().loops(), ports::halt);
     loops = threads.loops();
-    EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports);
+    engineFactory = EngineFactory.open(options, budget, threads, ports);
     ArchivePorts archive =
         ArchiveSetup.portsFor(options, ports, engineFactory.engine().destinations());
     folder = DataFolder.open(options.data());
@@ -108,7 +110,6 @@ public final class Node {
       throw new BadSetting(
           "the restore into " + folder + " has not finished; run the same `semel restore` again");
     }
-    startProbes = engineFactory.startProbes();
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
     SecureRandom random = new SecureRandom();
@@ -117,8 +118,8 @@ public final class Node {
     Hangs hangs = engineFactory.engine().hangs();
     OperatorClient reports = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     stuckRuns =
-        new StuckRunReporter(hangs, hostAccess::map, reports, Threads.asLoop(threads.bulk()));
-    HostFolder hostFolder =
+        new StuckRunReporter(hangs, hostAccess::map, reports, threads.asLoop(threads.bulk()));
+    hostFolder =
         new RealHostFolder(
             () -> requireNonNull(maps.map()).drill() ? null : archive,
             new RealHostFolder.Parts(
@@ -130,6 +131,7 @@ public final class Node {
                 engineFactory,
                 ports.network(network),
                 ports,
+                jit,
                 maps::fetchFrom));
     PrimitiveIterator.OfLong identities =
         LongStream.concat(folder.offeredDisk(self.id(), random).stream(), random.longs())
@@ -153,7 +155,7 @@ public final class Node {
             maps,
             jarCalls,
             supervisor::submit,
-            Threads.blocking("jars"),
+            threads.blocking("jars"),
             random);
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
     reporter = new StatusReporter(self, expiry, supervisor, network, hangs);
@@ -161,13 +163,18 @@ public final class Node {
   }
 
   /** Returns once the node listens. If this throws, the process must exit. */
-  public static Node start(NodeOptions options, Ports ports) throws IOException {
+  public static Node start(NodeOptions options, Ports ports, Jit jit) throws IOException {
     InetSocketAddress peer = options.listenFor(options.self().peer());
     InetSocketAddress http = options.listenFor(options.self().http());
-    Node node = new Node(options, ports);
+    Node node = new Node(options, ports, jit);
     ClusterMap stored = node.storedMap();
-    node.network.listen(peer);
-    node.serve(http, options.file().credentials());
+    try {
+      node.network.listen(peer);
+      node.serve(http, options.file().credentials());
+    } catch (IOException e) {
+      node.close();
+      throw e;
+    }
     LOG.info(
         "node {} listens for clients at {} and for nodes at {}, {}",
         options.id(),
@@ -208,6 +215,20 @@ public final class Node {
     network.close();
     threads.channels().control().submit(() -> {}).awaitUninterruptibly(LINGER.toMillis());
     LOG.info("stopped, with {} primaries not handed over", primaries(host));
+  }
+
+  /** Ends the node as a crash would, and frees its threads and files. */
+  @Override
+  public void close() throws IOException {
+    Host host = supervisor.host();
+    if (host != null) {
+      host.close();
+    }
+    engineFactory.destinations().close();
+    threads.close();
+    engineFactory.applications().close();
+    hostFolder.closeDisk();
+    folder.close();
   }
 
   private void reloadTokens() {
@@ -319,7 +340,7 @@ public final class Node {
     public void receive(int channel, byte[] frame, int length) {
       Host host = supervisor.host();
       if (host != null) {
-        Halt.unlessSucceeds(() -> host.receive(channel, frame, length));
+        threads.runOrHalt(() -> host.receive(channel, frame, length));
       }
     }
 
@@ -353,7 +374,7 @@ public final class Node {
       ClusterMap local = map.seenFrom(self, listed);
       localMap = local;
       if (!map.drill()) {
-        startProbes.run();
+        engineFactory.startProbes().run();
       }
       network.follow(map);
       supervisor.follow(map);

@@ -38,6 +38,7 @@ final class OpenDisk implements Closeable {
   private final StoreFolder storeFolder;
   private final FileDisk files;
   private final DataFolder folder;
+  private final Ports ports;
   private final Executor fingerprintWriter = pool("log-fingerprint", 1, Thread.NORM_PRIORITY);
   private final AtomicBoolean renewing = new AtomicBoolean();
   private volatile DurablePosition fingerprinted = DurablePosition.NONE;
@@ -64,6 +65,7 @@ final class OpenDisk implements Closeable {
       Ports ports)
       throws DamagedDisk, IOException {
     this.folder = folder;
+    this.ports = ports;
     folder.ballast().releaseIfShort(folder.freeBytes());
     folder.sync();
     folder.bindTo(HexFormat.of().toHexDigits(cluster, CLUSTER_DIGITS));
@@ -148,7 +150,7 @@ final class OpenDisk implements Closeable {
                 .name(name + "-", 1)
                 .daemon()
                 .priority(priority)
-                .uncaughtExceptionHandler((_, cause) -> Halt.because(cause))
+                .uncaughtExceptionHandler((_, cause) -> ports.halt(cause))
                 .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);

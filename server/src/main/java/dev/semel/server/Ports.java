@@ -1,16 +1,18 @@
 package dev.semel.server;
 
+import dev.semel.api.Application;
 import dev.semel.backup.store.ObjectStore;
 import dev.semel.host.port.Network;
 import dev.semel.primary.port.Sender;
 import dev.semel.storage.Disk;
 import dev.semel.storage.StateStore;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * A node's access to its disk, the network, outside services and the clock. Each method is given
- * the real thing, and returns what the node will use. Semel itself only ever uses {@link #REAL}; a
- * test's own main class can wrap them to inject faults.
+ * the real thing, and returns what the node will use. A node that serves clients uses {@link
+ * #REAL}. A rehearsal, or a test's own main class, wraps them to inject faults.
  */
 public interface Ports {
   Ports REAL = new Ports() {};
@@ -43,6 +45,16 @@ public interface Ports {
   /** Whether probes of a destination count as answered. */
   default boolean reaches(String destination, boolean really) {
     return really;
+  }
+
+  /** The applications on the class path. */
+  default List<Application> applications(List<Application> real) {
+    return real;
+  }
+
+  /** Ends a node whose state can no longer be trusted. */
+  default void halt(Throwable cause) {
+    Halt.because(cause);
   }
 
   default long wallMillis() {

@@ -10,50 +10,90 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 
-/**
- * The threads that last as long as the process.
- *
- * @param workers each runs its replicas, their clients' and peers' sockets, and their outside calls
- * @param control carries only heartbeats, so that load on the workers cannot delay them
- * @param bulk carries snapshots, and other traffic that nobody waits for
- * @param maintenance opens and closes the host and stores the map, so it may wait for the disk
- */
-record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop maintenance) {
+/** A node's threads, apart from those that wait for its disk. */
+final class Threads {
   /**
    * The time between two turns of a busy worker. A command waits for four turns, half of this on
    * average for each: on its way in, at a backup before and after the sync, and for the commit.
    */
   private static final Duration TURN_INTERVAL = Duration.ofMillis(2);
 
-  static Threads start(int workers) {
-    return new Threads(
-        Transport.loops("loop", workers, TURN_INTERVAL),
-        Transport.loops("control", 1).next(),
-        Transport.loops("bulk", 1).next(),
-        blocking("maintenance"));
+  private final List<EventExecutorGroup> all = new ArrayList<>();
+  private final Consumer<Throwable> halt;
+  private final Loop maintenance = blocking("maintenance");
+  private final EventLoopGroup workers;
+  private final EventLoop control = Transport.loops("control", 1).next();
+  private final EventLoop bulk = Transport.loops("bulk", 1).next();
+
+  Threads(int workerCount, Consumer<Throwable> halt) {
+    this.halt = halt;
+    workers = Transport.loops("loop", workerCount, TURN_INTERVAL);
+    all.addAll(List.of(workers, control, bulk));
+  }
+
+  /** Each runs its replicas, their clients' and peers' sockets, and their outside calls. */
+  EventLoopGroup workers() {
+    return workers;
+  }
+
+  /** Carries only heartbeats, so that load on the workers cannot delay them. */
+  EventLoop control() {
+    return control;
+  }
+
+  /** Carries snapshots, and other traffic that nobody waits for. */
+  EventLoop bulk() {
+    return bulk;
+  }
+
+  /** Opens and closes the host and stores the map, so it may wait for the disk. */
+  Loop maintenance() {
+    return maintenance;
   }
 
   /** A new thread whose tasks may wait for the disk. */
-  static Loop blocking(String name) {
-    return asLoop(new DefaultEventExecutor(new DefaultThreadFactory(name, true)));
+  Loop blocking(String name) {
+    EventExecutor thread = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
+    all.add(thread);
+    return asLoop(thread);
+  }
+
+  /** Runs a task, and halts the node if it throws. */
+  void runOrHalt(Runnable task) {
+    try {
+      task.run();
+    } catch (Exception | Error cause) { // An abandoned thread must pass through.
+      halt.accept(cause);
+    }
+  }
+
+  /** Ends every thread, which closes its sockets. */
+  void close() {
+    all.stream()
+        .map(group -> group.shutdownGracefully(0, 0, TimeUnit.SECONDS))
+        .toList()
+        .forEach(ended -> ended.awaitUninterruptibly());
   }
 
   /** Wraps an executor so that a task's failure halts the node. Netty would log it and carry on. */
-  static Loop asLoop(EventExecutor executor) {
+  Loop asLoop(EventExecutor executor) {
     return new Loop() {
       @Override
       public void execute(Runnable task) {
-        executor.execute(() -> Halt.unlessSucceeds(task));
+        executor.execute(() -> runOrHalt(task));
       }
 
       @Override
       public void schedule(long delayNanos, Runnable task) {
-        executor.schedule(() -> Halt.unlessSucceeds(task), delayNanos, TimeUnit.NANOSECONDS);
+        executor.schedule(() -> runOrHalt(task), delayNanos, TimeUnit.NANOSECONDS);
       }
     };
   }
@@ -70,7 +110,7 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
 
   /** Has a worker go on in a new thread. The node halts if the system gives it none. */
   void replace(Thread stuck) {
-    Halt.unlessSucceeds(
+    runOrHalt(
         () -> {
           EventLoop loop =
               loops().stream().filter(it -> it.inEventLoop(stuck)).findAny().orElseThrow();
@@ -83,15 +123,23 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
   }
 
   /** As with {@link #asLoop}, a task's failure halts the node. */
-  private record Worker(PacedLoop loop, ProcessorWaits waits) implements WorkerLoop {
+  private final class Worker implements WorkerLoop {
+    private final PacedLoop loop;
+    private final ProcessorWaits waits;
+
+    Worker(PacedLoop loop, ProcessorWaits waits) {
+      this.loop = loop;
+      this.waits = waits;
+    }
+
     @Override
     public void execute(Runnable task) {
-      loop.execute(() -> Halt.unlessSucceeds(task));
+      loop.execute(() -> runOrHalt(task));
     }
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-      loop.schedule(() -> Halt.unlessSucceeds(task), delayNanos, TimeUnit.NANOSECONDS);
+      loop.schedule(() -> runOrHalt(task), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -101,7 +149,7 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
 
     @Override
     public void atEndOfTurn(Runnable task) {
-      loop.atEndOfTurn(() -> Halt.unlessSucceeds(task));
+      loop.atEndOfTurn(() -> runOrHalt(task));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The applications that a node runs: those on its class path and those in jars. */
 public final class Applications implements AutoCloseable {
@@ -26,8 +27,9 @@ public final class Applications implements AutoCloseable {
     this.replaceThread = replaceThread;
   }
 
-  public List<Application> builtIn() {
-    return find(Applications.class.getClassLoader());
+  /** The applications that {@code choice} gives for those on the class path. */
+  public List<Application> builtIn(UnaryOperator<List<Application>> choice) {
+    return find(Applications.class.getClassLoader(), choice);
   }
 
   /**
@@ -38,7 +40,7 @@ public final class Applications implements AutoCloseable {
   public List<Application> load(String name, Path jar) {
     try {
       JarLoader loader = new JarLoader(name, jar);
-      List<Application> found = ContextLoader.with(loader, () -> find(loader));
+      List<Application> found = ContextLoader.with(loader, () -> find(loader, all -> all));
       if (found.isEmpty()) {
         throw new IOException("it has no META-INF/services/" + Application.class.getName());
       }
@@ -61,9 +63,13 @@ public final class Applications implements AutoCloseable {
     threads.close();
   }
 
-  private List<Application> find(ClassLoader loader) {
+  private List<Application> find(ClassLoader loader, UnaryOperator<List<Application>> choice) {
+    List<Application> listed =
+        ServiceLoader.load(Application.class, loader).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
     List<Application> all = new ArrayList<>();
-    for (Application found : ServiceLoader.load(Application.class, loader)) {
+    for (Application found : choice.apply(listed)) {
       all.add(
           new GuardedApplication(
               found, loader, handler -> new Guard(handler, loader, threads, replaceThread)));

@@ -64,6 +64,9 @@ public final class DataFolder implements Closeable {
         Files.delete(answer);
       }
     }
+    if (Files.exists(rehearsalOf(root))) {
+      Folders.delete(rehearsalOf(root));
+    }
     // The root may be a volume that another user owns, so the data's own folders are private too.
     Stream.of(root, root.resolve(CURRENT), spoolOf(root))
         .filter(Files::exists)
@@ -74,6 +77,11 @@ public final class DataFolder implements Closeable {
   /** Where answers wait that find no memory. {@link #open} empties it. */
   public static Path spoolOf(Path root) {
     return root.resolve(SPOOL);
+  }
+
+  /** Where a rehearsal keeps its made-up nodes. {@link #open} deletes it. */
+  public static Path rehearsalOf(Path root) {
+    return root.resolve("rehearsal.tmp");
   }
 
   private static DataFolder locked(Path root, FileChannel lock, boolean shared) throws IOException {

@@ -133,6 +133,14 @@ public final class DestinationSettings {
         : Headers.of(HttpHeaderNames.USER_AGENT, USER_AGENT);
   }
 
+  public DestinationKind kind() {
+    return destination.kind();
+  }
+
+  public boolean usesHttp2() {
+    return http2;
+  }
+
   boolean fenced() {
     return destination.kind() == DestinationKind.FENCED;
   }

@@ -85,7 +85,7 @@ class ArchitectureTest {
     "engine, api base rows vsr format app primary outbox",
     "backup, base rows vsr storage",
     "host, backup base rows vsr format primary engine storage",
-    "server, api backup base rows http client vsr format app primary engine storage host",
+    "server, api backup base rows http client receiver vsr format app primary engine storage host",
     "cli, api backup base http client vsr format app primary engine storage host server",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {

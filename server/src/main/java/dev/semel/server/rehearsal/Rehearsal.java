@@ -1,0 +1,110 @@
+package dev.semel.server.rehearsal;
+
+import dev.semel.host.port.Jit;
+import dev.semel.http.Transport;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.data.DataFolder;
+import dev.semel.storage.Folders;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plays made-up orders and faults once, in the background. That loads and links their code, and
+ * shows the compilers a fault's branches, which they would otherwise leave out. It stops well
+ * before the code is optimised, since code that is optimised for made-up traffic would be thrown
+ * away. Whatever goes wrong in it costs only time.
+ */
+public final class Rehearsal implements Jit {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+  /** A node with less heap, or less free disk, than this has none to spare. */
+  private static final long LEAST_BYTES = 1536L << 20;
+
+  private static final int LEAST_FILES = 4096;
+
+  /** Long enough for the other nodes to take over. */
+  private static final Duration PAUSE = Duration.ofMillis(1200);
+
+  private final ClusterFile real;
+  private final Path data;
+  private final AtomicBoolean begun = new AtomicBoolean();
+  private volatile boolean ended;
+
+  private Rehearsal(ClusterFile real, Path data) {
+    this.real = real;
+    this.data = data;
+  }
+
+  /**
+   * The options of {@code semel node} ask for a warm-up. Small JVMs, such as tests', go without.
+   */
+  public static Jit forNode(ClusterFile file, Path data) {
+    return Boolean.getBoolean("semel.warm-up") && ManagementFactory.getCompilationMXBean() != null
+        ? new Rehearsal(file, data)
+        : Jit.NONE;
+  }
+
+  @Override
+  public long compilingNanos() {
+    return 1_000_000 * ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+  }
+
+  @Override
+  public boolean rehearse() {
+    if (!begun.getAndSet(true)) {
+      Thread.ofPlatform().daemon().name("rehearsal").start(this::run);
+    }
+    return ended;
+  }
+
+  private void run() {
+    long startNanos = System.nanoTime();
+    try {
+      if (Math.min(Runtime.getRuntime().maxMemory(), data.toFile().getUsableSpace()) >= LEAST_BYTES
+          && Transport.maxOpenFiles() >= LEAST_FILES) {
+        long orders = play(real, DataFolder.rehearsalOf(data));
+        LOG.info(
+            "rehearsed {} made-up orders and some faults in {} ms",
+            orders,
+            Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+      }
+    } catch (Exception e) {
+      LOG.info("the rehearsal ended early, so the first fail-over may be slow: {}", e.toString());
+    } finally {
+      ended = true;
+    }
+  }
+
+  /** Returns how many orders were answered. It leaves no file, socket or thread behind. */
+  static long play(ClusterFile real, Path folder) throws Exception {
+    Files.createDirectories(folder);
+    try (var _ = MutedThreads.begin();
+        MockCluster cluster = new MockCluster(real, folder)) {
+      cluster.start();
+      try (MockClients clients = new MockClients(cluster.file())) {
+        clients.order(600);
+        for (int node = 1; node <= 2; node++) {
+          cluster.pause(node, PAUSE);
+          clients.order(600);
+          cluster.awaitWhole();
+        }
+        cluster.kill(3);
+        clients.order(200);
+        cluster.start(3);
+        clients.order(200);
+        cluster.awaitWhole();
+        Thread stop = Thread.ofPlatform().daemon().start(() -> cluster.handOver(1));
+        clients.order(200);
+        stop.join();
+        return clients.answered();
+      }
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+}
