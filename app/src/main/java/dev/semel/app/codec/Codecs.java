@@ -99,6 +99,17 @@ public final class Codecs {
     }
   }
 
+  /** Builds a class's codecs ahead of their first use, and returns whether it can be stored. */
+  public static boolean prepare(Class<?> type) {
+    try {
+      var _ = PLAIN.get(type);
+      var _ = BY_CLASS.get(type);
+      return true;
+    } catch (IllegalArgumentException notStorable) {
+      return false;
+    }
+  }
+
   /** As {@link StoredJson#read}. */
   public static <T> StoredJson.Bound<T> read(byte[] json, Class<T> type) {
     T value = readIfOrdinary(json, type, true);

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 /** The applications that a node runs: those on its class path and those in jars. */
 public final class Applications implements AutoCloseable {
   private final HandlerThreads threads = new HandlerThreads();
+  private final Preloader preloader = new Preloader();
   private final Consumer<Thread> replaceThread;
 
   /**
@@ -49,6 +50,10 @@ public final class Applications implements AutoCloseable {
       String cause = e.getCause() == null ? "" : " (" + e.getCause() + ")";
       throw new BadSetting(name + " cannot be loaded: " + e.getMessage() + cause);
     }
+  }
+
+  public Preloader preloader() {
+    return preloader;
   }
 
   /** Words the refusal of a setting that none of these applications has read. */

@@ -53,6 +53,10 @@ final class GuardedApplication implements Application {
     }
   }
 
+  Class<?> type() {
+    return application.getClass();
+  }
+
   private Guard guard(String kind, String handler) {
     return guards.apply(kind + " " + handler + " of " + name);
   }

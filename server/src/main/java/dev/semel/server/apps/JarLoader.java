@@ -72,7 +72,7 @@ final class JarLoader extends ClassLoader {
     }
   }
 
-  private byte @Nullable [] read(String name) {
+  byte @Nullable [] read(String name) {
     JarEntry entry = jar.getJarEntry(name);
     try (InputStream in = entry == null ? null : jar.getInputStream(entry)) {
       return in == null ? null : in.readAllBytes();

@@ -40,6 +40,9 @@ public final class NodeJars implements JarStore {
   /** It is below the time for which the command line waits for a node. */
   private static final Duration LONGEST_LOAD = Duration.ofSeconds(25);
 
+  /** So long after a load began, its jars may run even if their classes are still loading. */
+  private static final Duration LONGEST_PRELOAD = Duration.ofSeconds(10);
+
   /** Reads the {@code [settings.APPLICATION]} tables as the cluster file has them now. */
   public interface SettingsSource {
     Map<String, Map<String, String>> read() throws IOException;
@@ -172,11 +175,14 @@ public final class NodeJars implements JarStore {
         throw new BadSetting(jar + " is missing or damaged on this node");
       }
     }
+    long startNanos = System.nanoTime();
     FutureTask<Map<String, Handlers>> loading =
         new FutureTask<>(() -> register(jars, source.read(), isNew));
     Thread.ofPlatform().daemon().name("jar-loader").start(loading);
     try {
-      return loading.get(LONGEST_LOAD.toSeconds(), TimeUnit.SECONDS);
+      Map<String, Handlers> apps = loading.get(LONGEST_LOAD.toSeconds(), TimeUnit.SECONDS);
+      loader.preloader().await(LONGEST_PRELOAD.minusNanos(System.nanoTime() - startNanos));
+      return apps;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof IllegalArgumentException refusal) {
         throw refusal;
@@ -215,6 +221,7 @@ public final class NodeJars implements JarStore {
       throw new BadSetting(misspelt.getFirst());
     }
     unreadSettings = misspelt;
+    loader.preloader().add(found);
     return apps;
   }
 
