@@ -33,6 +33,13 @@ class WarmUpTest implements Jit {
   }
 
   @Test
+  void aClusterDoesNotPassForQuietBeforeAnyPeerIsHeard() {
+    warmUp.onLoad(nowNanos, true, 0, 0);
+    lead(0, 1);
+    assertThat(warmUp.isWarm()).isFalse();
+  }
+
+  @Test
   void besideOneHotGroupANodeIsColdUntilItHasRehearsed() {
     peers = new long[] {0, 0, 10_000, 0};
     hasEndedRehearsal = false;
