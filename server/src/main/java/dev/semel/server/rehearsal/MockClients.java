@@ -84,7 +84,8 @@ final class MockClients implements AutoCloseable {
 
   private String body() {
     String item = "{\"name\":\"" + noise() + "\",\"count\":" + random.nextInt(1000) + "}";
-    String items = String.join(",", Collections.nCopies(random.nextInt(1, 12), item));
+    String items =
+        String.join(",", Collections.nCopies(random.nextInt(1, orders % 16 == 0 ? 200 : 12), item));
     return "{\"id\":\"o" + orders + "\",\"progress\":\"PLACED\",\"items\":[" + items + "]}";
   }
 }

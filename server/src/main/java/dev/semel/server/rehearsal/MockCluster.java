@@ -15,16 +15,12 @@ import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.security.Authority;
 import dev.semel.server.security.Credentials;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -36,13 +32,12 @@ import org.jspecify.annotations.Nullable;
  * authority of their own, so nothing real can mistake them for itself or be reached by them.
  */
 final class MockCluster implements AutoCloseable {
-  private static final String HOST = "127.0.0.1";
+  private static final String HOST = ReservedPorts.HOST;
   private static final int NODES = 3;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   private final Path config;
   private final ClusterFile file;
-  private final Set<Integer> usedPorts = new HashSet<>();
   private final int servicePort;
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private @Nullable MockService service;
@@ -52,14 +47,13 @@ final class MockCluster implements AutoCloseable {
   private record Pause(int node, long endNanos) {}
 
   /** Starts nothing yet. Its destinations are of the kinds that the real cluster has. */
-  MockCluster(ClusterFile real, Path folder) throws IOException {
-    real.nodes().forEach(it -> usedPorts.addAll(List.of(it.http().port(), it.peer().port())));
-    servicePort = freePort();
+  MockCluster(ClusterFile real, Path folder, ReservedPorts ports) throws IOException {
+    servicePort = ports.next();
     StringBuilder text = new StringBuilder("groups = 6\nloops = 2\nsecurity.directory = 'certs'\n");
     for (int id = 1; id <= NODES; id++) {
       text.append(
           "[[nodes]]\nid = %s\nhttp = '%s:%s'\npeer = '%s:%s'\n"
-              .formatted(id, HOST, freePort(), HOST, freePort()));
+              .formatted(id, HOST, ports.next(), HOST, ports.next()));
     }
     real.destinations().stream().map(this::tableLike).distinct().forEach(text::append);
     config = Files.writeString(folder.resolve("cluster.toml"), text);
@@ -132,17 +126,6 @@ final class MockCluster implements AutoCloseable {
     String http = real.usesHttp2() ? "2" : "1.1";
     return "[destinations.%s-%s]\nurl = 'https://%s:%s'\ntls.authority = 'certs/ca.pem'\nhttp = '%s'\nkind = %s\n"
         .formatted(real.kind(), http.charAt(0), HOST, servicePort, http, kind);
-  }
-
-  /** The system chooses, so that no port is taken which another program has been given. */
-  private int freePort() throws IOException {
-    while (true) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-        if (usedPorts.add(socket.getLocalPort())) {
-          return socket.getLocalPort();
-        }
-      }
-    }
   }
 
   private final class MockPorts implements Ports {

@@ -84,7 +84,8 @@ public final class Rehearsal implements Jit {
   static long play(ClusterFile real, Path folder) throws Exception {
     Files.createDirectories(folder);
     try (var _ = MutedThreads.begin();
-        MockCluster cluster = new MockCluster(real, folder)) {
+        ReservedPorts ports = new ReservedPorts(real.nodes());
+        MockCluster cluster = new MockCluster(real, folder, ports)) {
       cluster.start();
       try (MockClients clients = new MockClients(cluster.file())) {
         clients.order(600);

@@ -21,6 +21,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,53 @@ class NodeJarsTest {
       System.gc();
     }
     assertThat(classes.get()).isNull();
+  }
+
+  /** Says when its enum is initialised, which only a codec or a run does. */
+  public static final class Lazy implements Application {
+    enum Size {
+      SMALL;
+
+      static {
+        System.setProperty("lazy.thread", Thread.currentThread().getName());
+      }
+    }
+
+    enum Broken {
+      ONE;
+
+      static final int NEVER = Integer.parseInt("no number");
+    }
+
+    record Cup(Size size) {}
+
+    record Shard(Broken broken) {}
+
+    @Override
+    public String name() {
+      return "lazy";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      registry.query("shard", (_, _) -> new Shard(Broken.ONE));
+      registry.query("cup", (_, _) -> new Cup(Size.SMALL));
+    }
+  }
+
+  @Test
+  void onlyABusyNodeBuildsCodecsAheadAndThenForEachJarBeforeItRuns() throws Exception {
+    Path jar = Jars.of(folder, Lazy.class);
+    NodeJars jars = start("['Lazy.jar']", false);
+    loader.preloader().await(Duration.ofMinutes(1));
+    assertThat(System.getProperty("lazy.thread")).isNull();
+
+    loader.preloader().want();
+    loader.preloader().await(Duration.ofMinutes(1));
+    assertThat(System.clearProperty("lazy.thread")).isEqualTo("jar-preloader");
+
+    assertThat(jars.load(List.of(JarFiles.describe(jar)), true)).containsKey("lazy");
+    assertThat(System.clearProperty("lazy.thread")).isEqualTo("jar-preloader");
   }
 
   private WeakReference<ClassLoader> runEcho() throws IOException {
