@@ -194,6 +194,7 @@ public final class Node implements AutoCloseable {
     node.threads.maintenance().execute(node::reloadTokens);
     node.deployments.start();
     node.stuckRuns.start();
+    node.threads.logStalls();
     return node;
   }
 

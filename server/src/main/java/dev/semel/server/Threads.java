@@ -4,6 +4,7 @@ import dev.semel.host.port.Loop;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.http.PacedLoop;
 import dev.semel.http.Transport;
+import dev.semel.server.monitor.StallLog;
 import dev.semel.server.peer.PeerChannels;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -73,6 +74,13 @@ final class Threads {
     } catch (Exception | Error cause) { // An abandoned thread must pass through.
       halt.accept(cause);
     }
+  }
+
+  void logStalls() {
+    List<EventLoop> watched = new ArrayList<>(loops());
+    watched.add(control);
+    Loop own = blocking("stall-log");
+    own.execute(() -> new StallLog(own, watched).watch());
   }
 
   /** Ends every thread, which closes its sockets. */
