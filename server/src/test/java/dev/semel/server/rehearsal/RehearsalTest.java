@@ -50,12 +50,12 @@ class RehearsalTest {
     }
   }
 
-  /** Leaves out those that the JDK and the test keep for the whole process. */
+  /** Leaves out those that the JDK and the test keep, and those that end once they are idle. */
   private static List<String> threadsSince(Set<Thread> before) {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> !before.contains(thread))
         .map(Thread::getName)
-        .filter(name -> !name.matches("(ForkJoinPool|VirtualThread|Cleaner|awaitility).*|.*Poller"))
+        .filter(name -> !name.matches("(ForkJoinPool|VirtualThread|Cleaner|process reaper|handshakes|awaitility).*|.*Poller"))
         .toList();
   }
 
