@@ -49,7 +49,7 @@ final class MockCluster implements AutoCloseable {
   /** Starts nothing yet. Its destinations are of the kinds that the real cluster has. */
   MockCluster(ClusterFile real, Path folder, ReservedPorts ports) throws IOException {
     servicePort = ports.next();
-    StringBuilder text = new StringBuilder("groups = 6\nloops = 2\nsecurity.directory = 'certs'\n");
+    StringBuilder text = new StringBuilder("groups = 6\nloops = 1\nsecurity.directory = 'certs'\n");
     for (int id = 1; id <= NODES; id++) {
       text.append(
           "[[nodes]]\nid = %s\nhttp = '%s:%s'\npeer = '%s:%s'\n"
@@ -78,7 +78,7 @@ final class MockCluster implements AutoCloseable {
     awaitWhole();
   }
 
-  void start(int id) throws IOException {
+  private void start(int id) throws IOException {
     Path data = config.resolveSibling("node-" + id);
     NodeOptions options = new NodeOptions(config, file, id, data, null, false);
     nodes.put(id, Node.start(options, new MockPorts(id), Jit.NONE));

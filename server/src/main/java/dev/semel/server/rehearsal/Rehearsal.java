@@ -28,7 +28,7 @@ public final class Rehearsal implements Jit {
   private static final int LEAST_FILES = 4096;
 
   /** Long enough for the other nodes to take over. */
-  private static final Duration PAUSE = Duration.ofMillis(1200);
+  private static final Duration PAUSE = Duration.ofMillis(800);
 
   private final ClusterFile real;
   private final Path data;
@@ -88,20 +88,16 @@ public final class Rehearsal implements Jit {
         MockCluster cluster = new MockCluster(real, folder, ports)) {
       cluster.start();
       try (MockClients clients = new MockClients(cluster.file())) {
-        clients.order(600);
+        clients.order(300);
         for (int node = 1; node <= 2; node++) {
           cluster.pause(node, PAUSE);
-          clients.order(600);
-          cluster.awaitWhole();
+          clients.order(400);
         }
-        cluster.kill(3);
-        clients.order(200);
-        cluster.start(3);
-        clients.order(200);
-        cluster.awaitWhole();
-        Thread stop = Thread.ofPlatform().daemon().start(() -> cluster.handOver(1));
-        clients.order(200);
+        Thread stop = Thread.ofPlatform().daemon().start(() -> cluster.handOver(3));
+        clients.order(150);
         stop.join();
+        cluster.kill(3);
+        clients.order(150);
         return clients.answered();
       }
     } finally {

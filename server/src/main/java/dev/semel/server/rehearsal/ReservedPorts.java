@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Loopback ports that the system has chosen. Each stays bound without listening, so that a server
- * can take it again and again, and no outgoing connection can.
+ * can take it, and no outgoing connection can.
  */
 final class ReservedPorts implements AutoCloseable {
   static final String HOST = "127.0.0.1";

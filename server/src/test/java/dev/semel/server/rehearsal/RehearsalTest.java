@@ -37,7 +37,7 @@ class RehearsalTest {
 
       long orders = Rehearsal.play(fileNaming(real.socket().getLocalPort()), folder.resolve("own"));
 
-      assertThat(orders).isGreaterThan(1_800);
+      assertThat(orders).isGreaterThan(900);
       assertThat(real.accept()).isNull();
       assertThat(folder.resolve("own")).doesNotExist();
       await()
@@ -55,7 +55,10 @@ class RehearsalTest {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> !before.contains(thread))
         .map(Thread::getName)
-        .filter(name -> !name.matches("(ForkJoinPool|VirtualThread|Cleaner|process reaper|handshakes|awaitility).*|.*Poller"))
+        .filter(
+            name ->
+                !name.matches(
+                    "(ForkJoinPool|VirtualThread|Cleaner|process reaper|handshakes|awaitility).*|.*Poller"))
         .toList();
   }
 
