@@ -3,6 +3,7 @@ package dev.semel.host.loop;
 import dev.semel.base.MovingAverage;
 import dev.semel.host.policy.Policy.Placement;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Decides which loop each of a node's primaries should be on. It uses as few loops as the measured
@@ -18,6 +19,8 @@ final class LoopPlacement {
   /** Each group's recent tasks, the older ones counting for less. */
   private final double[] tasks;
 
+  private final boolean[] wasLed;
+
   /** How many loops' whole time the node's work takes. */
   private final MovingAverage work = new MovingAverage(Placement.WORK_MEMORY_NANOS);
 
@@ -27,6 +30,7 @@ final class LoopPlacement {
   LoopPlacement(int loops, int groups) {
     this.loops = loops;
     tasks = new double[groups];
+    wasLed = new boolean[groups];
   }
 
   /**
@@ -38,6 +42,7 @@ final class LoopPlacement {
    */
   int[] review(long periodNanos, long busyNanos, long[] newTasks, int[] loopOf) {
     work.add((double) busyNanos / periodNanos, periodNanos);
+    expectNewGroups(loopOf);
     double shareFading = Math.exp(-periodNanos / Placement.SHARE_MEMORY_NANOS);
     for (int group = 0; group < tasks.length; group++) {
       tasks[group] = loopOf[group] == NOT_LED ? 0 : tasks[group] * shareFading + newTasks[group];
@@ -58,6 +63,23 @@ final class LoopPlacement {
 
   private static double mostWorkFor(int loops) {
     return loops * (loops < Placement.MANY_LOOPS ? Placement.FULL_SHARE : Placement.FULL_OF_MANY);
+  }
+
+  /**
+   * Counts each group that has just been taken over as a usual one. Its own work would take seconds
+   * to show, in which it and the requests that waited for it would overfill its loop.
+   */
+  private void expectNewGroups(int[] loopOf) {
+    long known = IntStream.range(0, tasks.length).filter(group -> wasLed[group]).count();
+    double usualTasks = Arrays.stream(tasks).sum() / Math.max(1, known);
+    double usualWork = known == 0 ? 0 : work.value() / known;
+    for (int group = 0; group < tasks.length; group++) {
+      if (loopOf[group] != NOT_LED && !wasLed[group]) {
+        tasks[group] = usualTasks;
+        work.set(Math.min(loops, work.value() + usualWork));
+      }
+      wasLed[group] = loopOf[group] != NOT_LED;
+    }
   }
 
   int loopsInUse() {

@@ -39,6 +39,18 @@ class LoopPlacementTest {
   }
 
   @Test
+  void groupsThatAreTakenOverGetRoomAtTheNextReview() {
+    Arrays.fill(demand, 0.09);
+    Arrays.fill(loopOf, 9, GROUPS, LoopPlacement.NOT_LED);
+    runSeconds(20);
+    assertThat(placement.loopsInUse()).isEqualTo(2);
+
+    Arrays.fill(loopOf, 9, GROUPS, 0);
+    runPeriods(1);
+    assertThat(loads()).allMatch(load -> load < 0.5);
+  }
+
+  @Test
   void aLightLoadStaysOnTheFirstLoop() {
     Arrays.fill(demand, 0.03);
     runSeconds(60);
@@ -142,9 +154,13 @@ class LoopPlacementTest {
     return loads;
   }
 
-  /** A loop does no more than its time allows, and each measure is off by up to a fifth. */
   private void runSeconds(int seconds) {
-    for (int period = 0; period < seconds * 10; period++) {
+    runPeriods(seconds * 10);
+  }
+
+  /** A loop does no more than its time allows, and each measure is off by up to a fifth. */
+  private void runPeriods(int periods) {
+    for (int period = 0; period < periods; period++) {
       Double[] loads = loads();
       long[] tasks = new long[GROUPS];
       double busy = Arrays.stream(loads).filter(load -> load > 0).count() * OVERHEAD;
