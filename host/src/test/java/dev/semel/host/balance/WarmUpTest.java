@@ -40,6 +40,13 @@ class WarmUpTest implements Jit {
   }
 
   @Test
+  void aNodeThatLeadsItsShareIsWarmWhileItRehearses() {
+    hasEndedRehearsal = false;
+    lead(10, 1);
+    assertThat(warmUp.isWarm()).isTrue();
+  }
+
+  @Test
   void besideOneHotGroupANodeIsColdUntilItHasRehearsed() {
     peers = new long[] {0, 0, 10_000, 0};
     hasEndedRehearsal = false;

@@ -15,6 +15,7 @@ import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.security.Authority;
 import dev.semel.server.security.Credentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,8 @@ final class MockCluster implements AutoCloseable {
     Credentials credentials = requireNonNull(file.credentials());
     Authority.complete(credentials, file.nodes());
     service = new MockService();
-    service.listen(new InetSocketAddress(HOST, servicePort), credentials.serverTls(1));
+    service.listen(
+        new InetSocketAddress(InetAddress.ofLiteral(HOST), servicePort), credentials.serverTls(1));
     for (int id = 1; id <= NODES; id++) {
       start(id);
     }

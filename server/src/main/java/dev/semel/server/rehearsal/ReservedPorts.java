@@ -2,6 +2,7 @@ package dev.semel.server.rehearsal;
 
 import dev.semel.server.map.NodeEntry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class ReservedPorts implements AutoCloseable {
   int next() throws IOException {
     Socket holder = new Socket();
     holders.add(holder);
-    holder.bind(new InetSocketAddress(HOST, 0));
+    holder.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
     holder.setReuseAddress(true);
     int port = holder.getLocalPort();
     boolean isNeeded =
