@@ -160,7 +160,7 @@ class NodeJarsTest {
 
   /** Says when its enum is initialised, which only a codec or a run does. */
   public static final class Lazy implements Application {
-    enum Size {
+    enum Volume {
       SMALL;
 
       static {
@@ -174,7 +174,7 @@ class NodeJarsTest {
       static final int NEVER = Integer.parseInt("no number");
     }
 
-    record Cup(Size size) {}
+    record Cup(Volume size) {}
 
     record Shard(Broken broken) {}
 
@@ -186,7 +186,7 @@ class NodeJarsTest {
     @Override
     public void register(Registry registry, Settings settings) {
       registry.query("shard", (_, _) -> new Shard(Broken.ONE));
-      registry.query("cup", (_, _) -> new Cup(Size.SMALL));
+      registry.query("cup", (_, _) -> new Cup(Volume.SMALL));
     }
   }
 
