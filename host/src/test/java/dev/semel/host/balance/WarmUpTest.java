@@ -20,7 +20,7 @@ class WarmUpTest implements Jit {
 
   @Test
   void inAQuietClusterANodeIsWarmAtOnceAndRehearsesOnlyWhenLoadComes() {
-    peers = new long[] {100, 100, 100, 100};
+    peers = new long[] {40, 40, 40, 40};
     compilingCores = 3;
     lead(0, 1);
     assertThat(warmUp.isWarm()).isTrue();

@@ -63,7 +63,12 @@ public final class Preloader {
               preload(roots.remove());
             }
           };
-      latest = Thread.ofPlatform().daemon().name("jar-preloader").start(task);
+      latest =
+          Thread.ofPlatform()
+              .daemon()
+              .priority(Thread.MIN_PRIORITY)
+              .name("jar-preloader")
+              .start(task);
     }
   }
 

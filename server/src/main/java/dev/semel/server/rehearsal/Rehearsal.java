@@ -57,7 +57,10 @@ public final class Rehearsal implements Jit {
   @Override
   public boolean rehearse() {
     if (!begun.getAndSet(true)) {
-      Thread.ofPlatform().daemon().name("rehearsal").start(this::run);
+      // Every thread that it starts joins this group, and so yields to the real loops.
+      ThreadGroup group = new ThreadGroup("rehearsal");
+      group.setMaxPriority(Thread.MIN_PRIORITY);
+      Thread.ofPlatform().daemon().group(group).name("rehearsal").start(this::run);
     }
     return ended;
   }
