@@ -38,8 +38,15 @@ public final class Preloader {
     startIfDue();
   }
 
-  /** Notes that the cluster is busy. It does not wait. */
-  public synchronized void want() {
+  /**
+   * Notes that the cluster is busy. It does not wait.
+   *
+   * @param hasServed whether the node has run commands, which have loaded what they need
+   */
+  public synchronized void want(boolean hasServed) {
+    if (hasServed) {
+      waiting.clear();
+    }
     isWanted = true;
     startIfDue();
   }

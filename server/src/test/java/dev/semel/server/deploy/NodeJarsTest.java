@@ -197,7 +197,7 @@ class NodeJarsTest {
     loader.preloader().await(Duration.ofMinutes(1));
     assertThat(System.getProperty("lazy.thread")).isNull();
 
-    loader.preloader().want();
+    loader.preloader().want(false);
     loader.preloader().await(Duration.ofMinutes(1));
     assertThat(System.clearProperty("lazy.thread")).isEqualTo("jar-preloader");
 
