@@ -151,6 +151,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A cheaper lab](cheaper-lab.md)
 - [Third parties in the lab](third-parties-in-the-lab.md)
 - [The collector, and a cold start](collector-and-cold-start.md)
+- [Compiling less](compiling-less.md)
+- [Warm before it leads: a rehearsal, and no cache](warming-up.md)
 - [The baseline](baseline.md)
 - [On separate machines](separate-machines.md)
 - [From 10,000 orders a second to 50,000, and why not 80,000](speed.md)

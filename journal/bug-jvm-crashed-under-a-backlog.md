@@ -11,4 +11,10 @@ orders a second. Those two had a SIGSEGV in the marking of generational Shenando
 
 **Tried and failed.** Nodes now use Shenandoah without generations, and the same outage crashed none. One run does not prove the cause.
 
+The [miscompiled branch](bug-compiler-takes-the-wrong-branch.md) is an unlikely cause. It makes the interpreter go on in the wrong branch, where types and bounds are still checked, so it should not
+yield a reference into the middle of an array.
+
+One node was then run with generations, with that optimisation on, and with `-XX:+ShenandoahVerify` and `-Xcheck:jni`, in a heap of 700 MB. Every service failed for two minutes, until 164,000 orders waited.
+The heap was sound at every check, and no native call wrote outside an array. That run had a fiftieth of the rate and no drain, so it only makes native code a less likely cause.
+
 **Test.** None, and no deterministic one is possible: the crash took minutes of peak load on five machines, and did not come in every run.

@@ -60,7 +60,7 @@ No method's inlined copies came to more than 1.4% of the code, so a list of meth
 | 1000 and 100, as [tried before](slack-at-peak.md#what-lost) | 0.51 | 1.06 |
 
 Two clusters of three nodes then ran side by side at 9,000 orders a second. With 1200 and 150 the compilers took 146 s against 217, but the loops 186 µs against 178, and the waits were no shorter.
-That run also had two hand-overs against none. A lasting cost for a passing gain lost again, so **the compilers' share is not cured.**
+That run also had two hand-overs against none. A lasting cost for a passing gain lost again, so the compilers' share was not cured here. [It was halved later](compiling-less.md).
 
 ## The loops
 
