@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,6 +181,13 @@ public final class Outbox {
   /** Judges the calls that have ended. A turn does this before it takes any outcome. */
   public void beforeOutcomes() {
     ended.judgeAll();
+  }
+
+  /** See {@link dev.semel.outbox.close.Acknowledgements#forEachNearing}. */
+  public void forEachNearingOutcome(Consumer<OpenEffect> action) {
+    for (DestinationQueue queue : queues) {
+      queue.acknowledgements().forEachNearing(action);
+    }
   }
 
   /** Some of the effects with handlers that {@link #takeOutcome} is about to return. */

@@ -6,6 +6,7 @@ import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
@@ -77,6 +78,7 @@ final class Outcomes {
   /** Runs outcomes for as long as some wait, there is room for their decisions, and time. */
   void run(BooleanSupplier hasTime) {
     outbox.beforeOutcomes();
+    outbox.forEachNearingOutcome(this::fetchRecords);
     readAhead();
     turn.run(() -> runEach(hasTime), outbox::afterOutcomes);
   }
@@ -92,6 +94,11 @@ final class Outcomes {
         break;
       }
     }
+  }
+
+  /** Has reader threads load a late handler's records, which costs the loop half as much. */
+  private void fetchRecords(OpenEffect effect) {
+    KeptNames.of(effect.row()).rowKeys(effect.row().appKey()).forEach(pending::findOrFetch);
   }
 
   /**

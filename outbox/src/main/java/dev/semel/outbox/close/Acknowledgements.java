@@ -52,6 +52,9 @@ public final class Acknowledgements {
   private final ArrayDeque<OpenEffect> logged = new ArrayDeque<>();
   private final ArrayDeque<OpenEffect> fresh = new ArrayDeque<>();
 
+  /** The last of the logged effects, whose records have not been read ahead yet. */
+  private final ArrayDeque<OpenEffect> unread = new ArrayDeque<>();
+
   /** The effects whose handlers wait for the disk, and whose answers are not logged. */
   private final Set<OpenEffect> fetching = new LinkedHashSet<>();
 
@@ -161,6 +164,13 @@ public final class Acknowledgements {
     }
   }
 
+  /** Shows each logged effect once, a few turns before its handler runs. */
+  public void forEachNearing(Consumer<OpenEffect> action) {
+    while (!unread.isEmpty() && logged.size() - unread.size() < mostHandling) {
+      action.accept(unread.remove());
+    }
+  }
+
   /** Whether {@link #take} or {@link #takeRetry} would find an effect. */
   public boolean hasQueued() {
     return !retries.isEmpty() || (logged.size() + fresh.size() > 0 && hasRoomForRun());
@@ -218,6 +228,7 @@ public final class Acknowledgements {
         logAnswer(effect);
         table.counts().answersLogged++;
         logged.add(effect);
+        unread.add(effect);
       } else {
         close.accept(effect);
         log.sealIfFull();
@@ -237,6 +248,7 @@ public final class Acknowledgements {
 
   /** Gives up the effects whose answers are logged, so that they can leave memory. */
   public void shed(Consumer<OpenEffect> setAside) {
+    unread.clear();
     for (OpenEffect effect; (effect = logged.poll()) != null; ) {
       count(effect, -1);
       setAside.accept(effect);
