@@ -466,7 +466,7 @@ public final class DestinationQueue {
   private void onRecovered(OpenEffect effect, ServiceAnswer answer) {
     counters.count(Event.EFFECT_RECOVERED);
     acknowledgements.acknowledge(effect, answer);
-    recovering |= !acknowledgements.hasRoom();
+    recovering |= acknowledgements.isBehind();
   }
 
   /**

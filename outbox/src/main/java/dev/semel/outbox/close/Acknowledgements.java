@@ -72,6 +72,11 @@ public final class Acknowledgements {
   private int handling;
   private int unlogged;
 
+  /** How many of those needed no call, as in a take-over. Fewer calls would not bring fewer. */
+  private int uncalled;
+
+  private boolean loggedGoesNext;
+
   /** The memory of the retries, which cannot be spilled from here. */
   private long retryBytes;
 
@@ -96,7 +101,12 @@ public final class Acknowledgements {
 
   /** Whether few enough answers wait for their handlers that more calls may start. */
   public boolean hasRoom() {
-    return handling < mostHandling;
+    return handling - uncalled < mostHandling;
+  }
+
+  /** Whether more answers wait than handlers take in a few turns. */
+  public boolean isBehind() {
+    return handling >= mostHandling;
   }
 
   /** Whether another pending outcome may be queued, and still leave memory for calls. */
@@ -106,7 +116,7 @@ public final class Acknowledgements {
 
   /** Whether so few wait that a drain may speed up. */
   public boolean keepsUp() {
-    return handling <= FEW_HANDLING;
+    return handling - uncalled <= FEW_HANDLING;
   }
 
   /** How many answers the end of the view would lose. */
@@ -180,13 +190,17 @@ public final class Acknowledgements {
     return handling - logged.size() - fresh.size() < mostHandling;
   }
 
-  /** Removes the oldest effect whose handler has not run, if any, or now and then a retry. */
+  /** Removes a new and a logged answer in turn, if there is one, or now and then a retry. */
   public @Nullable OpenEffect take() {
     passes += retries.isEmpty() ? 0 : 1;
     if (passes > (lastRetryFailed ? MOST_PASSES : 1)) {
       return takeRetry();
     }
-    return !hasRoomForRun() ? null : logged.isEmpty() ? fresh.poll() : logged.poll();
+    if (!hasRoomForRun()) {
+      return null;
+    }
+    loggedGoesNext = !logged.isEmpty() && (fresh.isEmpty() || !loggedGoesNext);
+    return (loggedGoesNext ? logged : fresh).poll();
   }
 
   public @Nullable OpenEffect takeRetry() {
@@ -301,6 +315,7 @@ public final class Acknowledgements {
       retryBytes += (long) sign * effect.bytes();
     } else {
       handling += sign;
+      uncalled += effect.permit() == null ? sign : 0;
     }
     if (!effect.isAnswered()) { // A logged answer counts as a part of the row.
       unlogged += sign;
