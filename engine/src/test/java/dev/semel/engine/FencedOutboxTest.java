@@ -112,7 +112,7 @@ class FencedOutboxTest {
       }
     }
     assertThat(ship.actions).hasSize(200);
-    assertThat(mostWaiting).isBetween(1L, 8L);
+    assertThat(mostWaiting).as("eight orders, and the sum that all have kept").isBetween(1L, 9L);
   }
 
   @Test

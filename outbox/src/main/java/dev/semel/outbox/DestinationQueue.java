@@ -15,7 +15,6 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -74,6 +73,9 @@ public final class DestinationQueue {
   /** A take-over with fewer effects left to check counts as over, since they may never end. */
   private static final int STRAGGLERS = 1024;
 
+  /** Commands are refused while this many are kept, since they would otherwise fill the disk. */
+  private static final int MOST_REFUSALS = 1_000_000;
+
   /** A third party's answer is logged once it has waited this long for its handler. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -108,7 +110,6 @@ public final class DestinationQueue {
   private final StoredEffects stored;
   private final StoredCommands storedCommands;
   private final ProgressLog progress;
-  private final KeptRefusals refusals;
   private final QueueStatus status;
   private final OperatorControls controls;
   private final EffectLoader loader;
@@ -169,7 +170,6 @@ public final class DestinationQueue {
     storedCommands = new StoredCommands(reader, stored);
     ready = new ReadyQueues(log);
     progress = new ProgressLog(log, clock, destinationState);
-    refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
     acknowledgements =
         new Acknowledgements(
             limits,
@@ -178,7 +178,6 @@ public final class DestinationQueue {
             sequences,
             table,
             progress,
-            refusals,
             ports.archive().use() != ArchiveProgress.Use.NONE);
     scheduler =
         new Scheduler(
@@ -258,7 +257,6 @@ public final class DestinationQueue {
             storedCommands,
             ready,
             progress,
-            refusals,
             scheduler,
             takeOver);
     EffectReports reports =
@@ -280,7 +278,6 @@ public final class DestinationQueue {
             reader,
             stored,
             progress,
-            refusals,
             fence,
             dispatcher,
             reports);
@@ -291,7 +288,6 @@ public final class DestinationQueue {
             table,
             ready,
             progress,
-            refusals,
             acknowledgements,
             scheduler,
             fence,
@@ -360,12 +356,12 @@ public final class DestinationQueue {
 
   /** Whether commands that lead here must be refused. */
   public boolean isOverQuota() {
-    return sequences.open() - refusals.size() >= declared.backlogQuota();
+    return sequences.open() - progress.refusals() >= declared.backlogQuota();
   }
 
   /** Whether so many refusals are kept that commands which lead here must be refused. */
   public boolean isFullOfRefusals() {
-    return refusals.isFull();
+    return progress.refusals() >= MOST_REFUSALS;
   }
 
   /**
@@ -387,22 +383,23 @@ public final class DestinationQueue {
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
     OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
-    if (!begun) {
+    if (begun) {
+      progress.amendWithinDecision(effect, row.with(decided.progress()));
+    } else {
       effect.onEmitted(nowNanos);
     }
     table.add(effect);
     table.counts().emitted++;
     if (begun) {
-      progress.amendWithinDecision(effect, row.with(decided.progress()));
-      table.recount(effect);
+
       effect.addDoubt(Doubt.UNANSWERED);
-      if (decided.progress() instanceof EffectProgress.Unknown) {
+      if (effect.needsOperator()) {
         scheduler.park(effect);
       } else {
         scheduler.backOff(effect, 0);
-        if (fence != null) {
-          fence.onGivenUp(sequence); // It has its answer, so the receiver will never take it.
-        }
+      }
+      if (fence != null && effect.isAnswered()) {
+        fence.onGivenUp(sequence); // The receiver will never take it.
       }
     } else if (mark != null) {
       dispatcher.awaitFirstMark(effect);
@@ -432,13 +429,17 @@ public final class DestinationQueue {
 
   /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
   boolean close(OpenEffect effect) {
-    if (effect.sequence <= inheritedThrough) {
+    if (effect.sequence <= inheritedThrough && !effect.isKeptRefusal()) {
       loader.onInheritedClosed();
       if (fence != null && !effect.isAnswered()) {
         expediteReport();
       }
     }
-    return acknowledgements.close(effect);
+    if (effect.hasHandler || effect.answer().succeeded()) {
+      return acknowledgements.close(effect);
+    }
+    acknowledgements.release(effect);
+    return scheduler.keepRefusal(effect);
   }
 
   /** Logs an effect's answer after its handler has failed, and schedules another run. */
@@ -500,7 +501,6 @@ public final class DestinationQueue {
   }
 
   void onCheckpoint(long op) {
-    refusals.onCheckpoint(op);
     reader.onCheckpoint(op);
     scheduler.onCheckpoint(op);
   }
@@ -527,7 +527,10 @@ public final class DestinationQueue {
   }
 
   void forEachCommandId(LongConsumer action) {
-    table.effects().forEach(each -> action.accept(each.commandId));
+    table
+        .effects()
+        .filter(each -> !each.isKeptRefusal())
+        .forEach(each -> action.accept(each.commandId));
   }
 
   /** Starts what a commit or a flush has made possible. All else is left to the next tick. */

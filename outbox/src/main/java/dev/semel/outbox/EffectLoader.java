@@ -9,7 +9,6 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.entry.AppliedDestination;
-import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -69,7 +68,6 @@ final class EffectLoader {
   private final StoredCommands storedCommands;
   private final ReadyQueues ready;
   private final ProgressLog progress;
-  private final KeptRefusals refusals;
   private final Scheduler scheduler;
   private final TakeOver takeOver;
   private final InheritedMarks marks;
@@ -102,7 +100,6 @@ final class EffectLoader {
       StoredCommands storedCommands,
       ReadyQueues ready,
       ProgressLog progress,
-      KeptRefusals refusals,
       Scheduler scheduler,
       TakeOver takeOver) {
     this.ports = view.ports();
@@ -117,7 +114,6 @@ final class EffectLoader {
     this.storedCommands = storedCommands;
     this.ready = ready;
     this.progress = progress;
-    this.refusals = refusals;
     this.scheduler = scheduler;
     this.takeOver = takeOver;
     this.marks =
@@ -265,8 +261,8 @@ final class EffectLoader {
     while (!reading && !fetches.isEmpty()) {
       Fetch fetch = fetches.remove();
       long sequence = fetch.sequence();
-      boolean isRefusal = refusals.isOnlyStored(sequence);
-      if (!isRefusal && stored.placeOf(sequence) == null) {
+
+      if (stored.placeOf(sequence) == null) {
         fetch.then().run();
         continue;
       }
@@ -274,12 +270,8 @@ final class EffectLoader {
           get(new long[] {sequence}),
           found -> {
             for (StoredEffect each : found.effects()) {
-              if (isRefusal) {
-                refusals.hold(sequence, each.row(), 0);
-              } else {
-                // It waits for the next tick, so that the operator finds it as it was listed.
-                admit(each, 0, /* isDue= */ false);
-              }
+              // It waits for the next tick, so that the operator finds it as it was listed.
+              admit(each, 0, /* isDue= */ false);
             }
             askAboutInherited();
             fetch.then().run();
@@ -312,7 +304,9 @@ final class EffectLoader {
     EffectRow row = found.row();
     Place place = stored.remove(found.sequence(), row.commandId(), row.intent().hasHandler());
     OpenEffect effect = add(found, place == Place.SET_ASIDE ? Math.max(1, attempts) : attempts);
-    if (place == Place.SET_ASIDE) {
+    if (place == Place.REFUSED) {
+      scheduler.park(effect);
+    } else if (place == Place.SET_ASIDE) {
       effect.addDoubt(Doubt.ofStored(kind, row));
       effect.onReloaded(Scheduler.WHY_SPILLED);
       if (row.progress() instanceof EffectProgress.Unknown) {
@@ -342,13 +336,12 @@ final class EffectLoader {
   /** Passes an earlier view's effect to the part that its logged progress calls for. */
   private void inherit(OpenEffect effect) {
     EffectRow found = effect.row();
+    progress.onInherited(found);
     if (found.isKeptRefusal()) {
       inheritedOpen--;
-      table.remove(effect);
-      refusals.addInherited(effect.sequence, found, effect.op());
+      scheduler.park(effect);
       return;
     }
-    progress.onInherited(found);
     effect.addDoubt(Doubt.ofStored(kind, found));
     if (effect.keepsFailing()) {
       effect.explain("it failed under an earlier primary");

@@ -98,11 +98,6 @@ final class EffectReports {
     return report(destinationState.channel(), effect.sequence, row, status, clock.seconds());
   }
 
-  EffectReport describeRefusal(long sequence, EffectRow row, State state) {
-    Status status = new Status(state, 0, false, false, "");
-    return report(destinationState.channel(), sequence, row, status, clock.seconds());
-  }
-
   /**
    * Objects if a call may have been made that the operator does not know of, and otherwise returns
    * null. The operator decided from the service's records, and such a call could have changed them.

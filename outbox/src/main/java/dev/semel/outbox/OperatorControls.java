@@ -1,14 +1,11 @@
 package dev.semel.outbox;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -51,7 +48,6 @@ public final class OperatorControls {
   private final EffectTable table;
   private final ReadyQueues ready;
   private final ProgressLog progress;
-  private final KeptRefusals refusals;
   private final Acknowledgements acknowledgements;
   private final Scheduler scheduler;
   private final @Nullable FencedProtocol fence;
@@ -67,7 +63,6 @@ public final class OperatorControls {
       EffectTable table,
       ReadyQueues ready,
       ProgressLog progress,
-      KeptRefusals refusals,
       Acknowledgements acknowledgements,
       Scheduler scheduler,
       @Nullable FencedProtocol fence,
@@ -81,7 +76,6 @@ public final class OperatorControls {
     this.table = table;
     this.ready = ready;
     this.progress = progress;
-    this.refusals = refusals;
     this.acknowledgements = acknowledgements;
     this.scheduler = scheduler;
     this.fence = fence;
@@ -120,21 +114,14 @@ public final class OperatorControls {
       Consumer<OpenEffect> close) {
     long sequence = change.id().sequence();
     OpenEffect effect = table.get(sequence);
-    EffectRow refusal = refusals.get(sequence);
-    if (effect == null && refusal == null) {
+
+    if (effect == null) {
       return new Ruling.NotOpen();
     }
-    EffectReport before =
-        effect == null
-            ? reports.describeRefusal(sequence, requireNonNull(refusal), State.REFUSED)
-            : reports.describe(effect, status.whyWaiting());
+    EffectReport before = reports.describe(effect, status.whyWaiting());
     String objection = objection(change, before, effect);
     if (objection != null) {
       return new Ruling.Objected(before, objection);
-    } else if (effect == null) {
-      refusals.discard(sequence);
-      return new Ruling.Made(
-          before, reports.describeRefusal(sequence, requireNonNull(refusal), State.CLOSED));
     }
     apply(change, effect, runOutcome, close);
     return new Ruling.Made(
@@ -142,9 +129,9 @@ public final class OperatorControls {
         reports.describe(effect, status.whyWaiting()).withMayHaveActed(before.mayHaveActed()));
   }
 
-  /** Why the change must not be made, or null. {@code effect} is null for a kept refusal. */
+  /** Why the change must not be made, or null. */
   private @Nullable String objection(
-      GroupRequest.EffectChange change, EffectReport seen, @Nullable OpenEffect effect) {
+      GroupRequest.EffectChange change, EffectReport seen, OpenEffect effect) {
     State state = seen.state();
     boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
     if (change instanceof GroupRequest.DiscardEffect discard) {
@@ -154,7 +141,8 @@ public final class OperatorControls {
       return state != discard.expected()
           ? "it was expected to be " + discard.expected().label()
           : null;
-    } else if (effect == null || (answered && !(change instanceof GroupRequest.RetryEffect))) {
+    } else if (state == State.REFUSED
+        || (answered && !(change instanceof GroupRequest.RetryEffect))) {
       return "it has its answer, and can only be discarded";
     }
     return switch (change) {

@@ -6,7 +6,6 @@ import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
-import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;
 import dev.semel.outbox.effect.EffectTable;
@@ -26,8 +25,6 @@ import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.state.GroupClock;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,7 +41,6 @@ public final class QueueStatus {
   private final EffectReader reader;
   private final StoredEffects stored;
   private final ProgressLog progress;
-  private final KeptRefusals refusals;
 
   private final @Nullable FencedProtocol fence;
   private final Dispatcher dispatcher;
@@ -59,7 +55,6 @@ public final class QueueStatus {
       EffectReader reader,
       StoredEffects stored,
       ProgressLog progress,
-      KeptRefusals refusals,
       @Nullable FencedProtocol fence,
       Dispatcher dispatcher,
       EffectReports reports) {
@@ -72,7 +67,6 @@ public final class QueueStatus {
     this.reader = reader;
     this.stored = stored;
     this.progress = progress;
-    this.refusals = refusals;
 
     this.fence = fence;
     this.dispatcher = dispatcher;
@@ -92,18 +86,8 @@ public final class QueueStatus {
         .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
         .limit(limit)
         .forEach(effect -> found.add(reports.describe(effect, why)));
-    LongList storedRefusals = new LongArrayList();
-    for (long sequence : refusals.above(above, limit)) {
-      EffectRow row = refusals.get(sequence);
-      if (row == null) {
-        storedRefusals.add(sequence);
-      } else {
-        found.add(reports.describeRefusal(sequence, row, State.REFUSED));
-      }
-    }
     List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
-    reads.add(reports.describing(summaries(storedRefusals.toLongArray()), true, State.REFUSED, ""));
-    for (Place place : List.of(Place.SET_ASIDE, Place.INDEXED_EARLIER)) {
+    for (Place place : List.of(Place.SET_ASIDE, Place.REFUSED, Place.INDEXED_EARLIER)) {
       Supplier<List<StoredEffect>> stuck = summaries(stored.above(place, above, limit));
       reads.add(reports.describing(stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
     }
@@ -163,7 +147,7 @@ public final class QueueStatus {
   DestinationReport report(long inheritedOpen) {
     DestinationRecord record = destinationState.record();
     DestinationChannel channel = destinationState.channel();
-    long open = sequences.open() - progress.pendingOutcomes() - refusals.size();
+    long open = sequences.open() - progress.pendingOutcomes() - progress.refusals();
     boolean failing = destinationState.isUnreachable();
     boolean tooMany = destinationState.address().saysTooManyCalls();
     return new DestinationReport(
@@ -173,7 +157,7 @@ public final class QueueStatus {
         open,
         dispatcher.inFlight(),
         progress.unknown(),
-        refusals.size(),
+        Math.toIntExact(progress.refusals()),
         Math.min(open, inheritedOpen),
         sequences.open() == 0
             ? 0

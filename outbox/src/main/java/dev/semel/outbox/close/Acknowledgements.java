@@ -40,7 +40,6 @@ public final class Acknowledgements {
   private final Sequences sequences;
   private final EffectTable table;
   private final ProgressLog progress;
-  private final KeptRefusals refusals;
   private final int number;
   private final int mostHandling;
 
@@ -87,7 +86,6 @@ public final class Acknowledgements {
       Sequences sequences,
       EffectTable table,
       ProgressLog progress,
-      KeptRefusals refusals,
       boolean isArchived) {
     this.isArchived = isArchived;
     this.log = log;
@@ -95,7 +93,6 @@ public final class Acknowledgements {
     this.sequences = sequences;
     this.table = table;
     this.progress = progress;
-    this.refusals = refusals;
     this.mostHandling = Math.ceilDiv(limits.window(), WINDOW_PARTS_FOR_HANDLING);
   }
 
@@ -153,7 +150,16 @@ public final class Acknowledgements {
   /** Queues an effect again that was taken, and whose handler cannot run now. */
   public void putBack(OpenEffect effect) {
     fetching.remove(effect);
-    queue(effect, effect.retriesHandler() ? retries : effect.isAnswered() ? logged : fresh);
+    if (effect.isAnswered() && !effect.retriesHandler()) {
+      queueLogged(effect);
+    } else {
+      queue(effect, effect.retriesHandler() ? retries : fresh);
+    }
+  }
+
+  private void queueLogged(OpenEffect effect) {
+    queue(effect, logged);
+    unread.add(effect);
   }
 
   private void queue(OpenEffect effect, ArrayDeque<OpenEffect> queue) {
@@ -176,7 +182,7 @@ public final class Acknowledgements {
 
   /** Shows each logged effect once, a few turns before its handler runs. */
   public void forEachNearing(Consumer<OpenEffect> action) {
-    while (!unread.isEmpty() && logged.size() - unread.size() < mostHandling) {
+    while (!unread.isEmpty() && handling - fresh.size() - unread.size() < mostHandling / 2) {
       action.accept(unread.remove());
     }
   }
@@ -186,8 +192,9 @@ public final class Acknowledgements {
     return !retries.isEmpty() || (logged.size() + fresh.size() > 0 && hasRoomForRun());
   }
 
+  /** The effects whose records have been read ahead count as if their handlers waited for them. */
   private boolean hasRoomForRun() {
-    return handling - logged.size() - fresh.size() < mostHandling;
+    return handling - fresh.size() - Math.min(unread.size(), logged.size()) < mostHandling;
   }
 
   /** Removes a new and a logged answer in turn, if there is one, or now and then a retry. */
@@ -241,8 +248,7 @@ public final class Acknowledgements {
       } else if (effect.hasHandler) {
         logAnswer(effect);
         table.counts().answersLogged++;
-        logged.add(effect);
-        unread.add(effect);
+        queueLogged(effect);
       } else {
         close.accept(effect);
         log.sealIfFull();
@@ -269,26 +275,18 @@ public final class Acknowledgements {
     }
   }
 
-  /**
-   * Logs that the effect is closed, and returns whether it was its command's last in memory. A
-   * refused effect with no handler keeps its row, for an operator.
-   */
+  /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
   public boolean close(OpenEffect effect) {
-    ServiceAnswer answer = effect.answer();
     lastRetryFailed &= !effect.retriesHandler();
-    end(effect);
+    release(effect);
     effect.close();
-    table.counts().closed++;
-    if (answer.succeeded() || effect.hasHandler) {
-      if (effect.hasHandler && isArchived && !effect.isAnswered()) {
-        log.entry().close(number, effect.sequence, answer);
-      } else {
-        log.entry().close(number, effect.sequence);
-      }
-      sequences.close(effect.sequence);
+    table.counts().closed += effect.isKeptRefusal() ? 0 : 1;
+    if (effect.hasHandler && isArchived && !effect.isAnswered()) {
+      log.entry().close(number, effect.sequence, effect.answer());
     } else {
-      refusals.keep(effect, answer.status());
+      log.entry().close(number, effect.sequence);
     }
+    sequences.close(effect.sequence);
     progress.onClosed(effect.row());
     return table.remove(effect);
   }
@@ -299,10 +297,11 @@ public final class Acknowledgements {
       logAnswer(effect);
     }
     lastRetryFailed = true;
-    end(effect);
+    release(effect);
   }
 
-  private void end(OpenEffect effect) {
+  /** Lets go of an effect that has been taken. */
+  public void release(OpenEffect effect) {
     if (!fetching.isEmpty()) {
       fetching.remove(effect);
     }

@@ -133,19 +133,11 @@ public final class DestinationState {
     update(record.withRestore(record.restore().ended()));
   }
 
-  /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
-  void updateStuck(long unknown, long pendingOutcomes) {
-    noteStuck(new Stuck(unknown, pendingOutcomes, record.stuck().refusals()));
-  }
-
-  /** Does the same for the count of kept refusals. */
-  public void updateRefusals(long kept) {
-    Stuck stuck = record.stuck();
-    noteStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept));
-  }
-
-  /** The counts may change thousands of times in one entry, which logs only the last. */
-  private void noteStuck(Stuck next) {
+  /**
+   * Logs new counts, of which each entry takes only the last. They allow or forbid nothing, so
+   * calls do not wait for them to commit.
+   */
+  void updateStuck(Stuck next) {
     if (!next.equals(record.stuck())) {
       record = record.withStuck(next);
       log.entry();

@@ -66,7 +66,9 @@ public final class EffectTable {
     page.used |= bit;
     page.effects[placeOf(effect.sequence)] = effect;
     recount(effect);
-    commands.add(effect.commandId);
+    if (!effect.isKeptRefusal()) {
+      commands.add(effect.commandId);
+    }
   }
 
   /** Counts an effect at its present size, which grows when its row gets an answer. */
@@ -85,7 +87,7 @@ public final class EffectTable {
       pages.remove(effect.sequence / PAGE_SIZE);
     }
     memory.add(-effect.bytes());
-    return commands.remove(effect.commandId);
+    return !effect.isKeptRefusal() && commands.remove(effect.commandId);
   }
 
   /**
@@ -107,11 +109,11 @@ public final class EffectTable {
 
   /** About the group time of the oldest command here. It asks only the first effect. */
   public long oldestSeconds() {
-    if (pages.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    Page first = pages.get(pages.keySet().longStream().min().orElseThrow());
-    return CommandId.seconds(effectsOf(first).findFirst().orElseThrow().commandId);
+    return effects()
+        .filter(effect -> !effect.isKeptRefusal())
+        .findFirst()
+        .map(effect -> CommandId.seconds(effect.commandId))
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The group time of the oldest command that has an effect with a handler here. */

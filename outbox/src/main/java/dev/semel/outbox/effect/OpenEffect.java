@@ -37,7 +37,7 @@ public final class OpenEffect {
     BACKING_OFF,
     /** It has an answer, which may be logged, and waits for its handler to run. */
     HANDLING,
-    /** Its outcome is unknown, and it waits for an operator. It may be spilled. */
+    /** It is unknown or a kept refusal, and waits for an operator. It may be spilled. */
     PARKED,
     CLOSED;
 
@@ -427,6 +427,15 @@ public final class OpenEffect {
 
   public boolean isAnswered() {
     return answered;
+  }
+
+  /** See {@link EffectRow#isKeptRefusal}. This never changes while a table holds the effect. */
+  public boolean isKeptRefusal() {
+    return answered && row.isKeptRefusal();
+  }
+
+  public boolean needsOperator() {
+    return isKeptRefusal() || row.progress() instanceof EffectProgress.Unknown;
   }
 
   public EffectId id() {

@@ -1,5 +1,6 @@
 package dev.semel.outbox.effect;
 
+import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
@@ -28,6 +29,7 @@ public final class ProgressLog {
   private final DestinationState destinationState;
   private final Count unknown = new Count();
   private final Count pendingOutcomes = new Count();
+  private final Count refusals = new Count();
 
   public ProgressLog(DecisionLog log, GroupClock clock, DestinationState destinationState) {
     this.log = log;
@@ -35,6 +37,11 @@ public final class ProgressLog {
     this.destinationState = destinationState;
     unknown.unloaded = destinationState.record().stuck().unknown();
     pendingOutcomes.unloaded = destinationState.record().stuck().pendingOutcomes();
+    refusals.unloaded = destinationState.record().stuck().refusals();
+  }
+
+  public long refusals() {
+    return refusals.total();
   }
 
   public long unknown() {
@@ -146,14 +153,14 @@ public final class ProgressLog {
     Count count = countOf(row);
     if (count != null) {
       count.seen += change;
-      destinationState.updateStuck(unknown(), pendingOutcomes());
+      destinationState.updateStuck(new Stuck(unknown(), pendingOutcomes(), refusals()));
     }
   }
 
   private @Nullable Count countOf(EffectRow row) {
     return switch (row.progress()) {
       case EffectProgress.Unknown _ -> unknown;
-      case EffectProgress.Answered _ -> pendingOutcomes;
+      case EffectProgress.Answered _ -> row.isKeptRefusal() ? refusals : pendingOutcomes;
       case EffectProgress.Plain _, EffectProgress.Marked _ -> null;
     };
   }

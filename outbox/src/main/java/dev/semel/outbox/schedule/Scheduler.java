@@ -1,6 +1,7 @@
 package dev.semel.outbox.schedule;
 
 import dev.semel.base.Invariant;
+import dev.semel.base.LogLimiter;
 import dev.semel.format.DueKind;
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectProgress;
@@ -20,6 +21,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.state.DecisionLog;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -80,6 +82,8 @@ public final class Scheduler {
 
   /** Whether a due effect must go on waiting for an operator. */
   private final Predicate<OpenEffect> isHeld;
+
+  private final LogLimiter refusalWarnings = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
 
   private long checkpointOp;
   private long trimDueNanos;
@@ -191,6 +195,28 @@ public final class Scheduler {
     ports.warn("effect " + effect + " for " + name + " is unknown: " + why, null);
   }
 
+  /**
+   * Closes a refused effect that has no handler, and returns whether it was its command's last in
+   * memory. The application never hears of it, so its row is parked until an operator discards it.
+   */
+  public boolean keepRefusal(OpenEffect effect) {
+    int status = effect.answer().status();
+    boolean wasLast = table.remove(effect);
+    progress.amend(effect, effect.row().refused(status));
+    effect.close();
+    OpenEffect kept = new OpenEffect(destinationState, effect.sequence, effect.row(), effect.op());
+    table.add(kept);
+    park(kept);
+    table.counts().closed++;
+    counters.count(Event.UNHANDLED_REFUSAL);
+    String name = destinationState.record().name();
+    if (refusalWarnings.allows(name, ports.nanos())) {
+      String what = name + " refused effect " + effect + " with HTTP " + status;
+      ports.warn(what + ", and it has no outcome handler", null);
+    }
+    return wasLast;
+  }
+
   public void park(OpenEffect effect) {
     effect.park();
     parked.add(effect);
@@ -267,7 +293,7 @@ public final class Scheduler {
 
   /** Spills parked effects, and those that are due last, until the rest fit in memory. */
   public void trim() {
-    trim(parked, each -> spill(each, Place.SET_ASIDE));
+    trim(parked, each -> spill(each, each.isKeptRefusal() ? Place.REFUSED : Place.SET_ASIDE));
     queues.forEach(queue -> trim(queue.latestFirst(), this::spillToIndex));
   }
 
@@ -285,7 +311,7 @@ public final class Scheduler {
     RangeList open = new RangeList();
     destinationState.record().restore().gaps().forEach(gap -> open.add(gap.first(), gap.last()));
     stored.addTo(open);
-    table.addUnanswered(open, progress.pendingOutcomes() > 0);
+    table.addUnanswered(open, progress.pendingOutcomes() + progress.refusals() > 0);
     return open.gapsThrough(issued);
   }
 

@@ -35,6 +35,8 @@ public final class StoredEffects {
     BACKLOG,
     /** The time of its row in the due index, or an operator if it is parked. */
     SET_ASIDE,
+    /** An operator, who can only discard it. It counts as closed. */
+    REFUSED,
     /** The time of the row that an earlier primary gave it. This one has never loaded it. */
     INDEXED_EARLIER,
     /** The survey, which may find that it has closed. */
@@ -65,7 +67,8 @@ public final class StoredEffects {
     this.reader = reader;
     this.inheritedThrough = inheritedThrough;
     this.lastInheritedCommandId = lastInheritedCommandId;
-    for (Place place : List.of(Place.BACKLOG, Place.SET_ASIDE, Place.INDEXED_EARLIER)) {
+    for (Place place :
+        List.of(Place.BACKLOG, Place.SET_ASIDE, Place.REFUSED, Place.INDEXED_EARLIER)) {
       known.put(place, new Roaring64NavigableMap());
     }
     unsurveyed.add(new Range(1, inheritedThrough));
@@ -106,7 +109,7 @@ public final class StoredEffects {
     Invariant.check(!at(place).contains(sequence), "an effect is stored once");
     at(place).addLong(sequence);
     claim(sequence);
-    count(commandId, hasHandler, 1);
+    count(place, commandId, hasHandler, 1);
   }
 
   /** Removes an effect that has been loaded or has turned out closed, and returns where it was. */
@@ -116,7 +119,7 @@ public final class StoredEffects {
       claim(sequence);
     } else {
       at(place).removeLong(sequence);
-      count(commandId, hasHandler, -1);
+      count(place, commandId, hasHandler, -1);
     }
     return place;
   }
@@ -212,8 +215,10 @@ public final class StoredEffects {
     }
   }
 
-  private void count(long commandId, boolean hasHandler, int change) {
-    count(bySecond, CommandId.seconds(commandId), change);
+  private void count(Place place, long commandId, boolean hasHandler, int change) {
+    if (place != Place.REFUSED) {
+      count(bySecond, CommandId.seconds(commandId), change);
+    }
     if (hasHandler) {
       count(withHandlerBySecond, CommandId.seconds(commandId), change);
     }
