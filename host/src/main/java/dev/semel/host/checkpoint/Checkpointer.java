@@ -49,6 +49,13 @@ public final class Checkpointer {
   /** What had been carried over when the last finished round began. */
   private long releasedCarriedOver;
 
+  /** Whether the node has caught up since its boot, and whether a round has begun since then. */
+  private boolean caughtUp;
+
+  private boolean begunSinceCaughtUp;
+
+  private boolean storedCatchUp;
+
   private volatile long owedOutcomes;
 
   public Checkpointer(
@@ -90,11 +97,23 @@ public final class Checkpointer {
     return owedOutcomes;
   }
 
+  /**
+   * Whether the store has what the node had when this was first called, which starts a round. A log
+   * that was caught up on can unpack to any size, and a take-over may have to wait until it is
+   * stored.
+   */
+  public boolean hasStoredCatchUp() {
+    caughtUp = true;
+    return storedCatchUp;
+  }
+
   public void tick(long now, List<GroupStatus> groups) {
     writers.review(now, running ? now - begunNanos : 0, backlogBytes());
-    boolean due = now >= dueNanos && !isStandingStill(groups);
+    boolean due =
+        (now >= dueNanos || (caughtUp && !begunSinceCaughtUp)) && !isStandingStill(groups);
     if (!running && (due || wouldFreeMuch(groups))) {
       running = true;
+      begunSinceCaughtUp = caughtUp;
       storedCommits = commitsOf(groups);
       groups.forEach(group -> begunOps.put(group.group(), group.op()));
       begunNanos = now;
@@ -159,6 +178,7 @@ public final class Checkpointer {
     log.shared().release(position);
     releasedPlainPosition = plainPosition;
     releasedCarriedOver = carried;
+    storedCatchUp = begunSinceCaughtUp;
     running = false;
   }
 }

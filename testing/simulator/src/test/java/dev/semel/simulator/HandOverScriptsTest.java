@@ -13,6 +13,7 @@ import dev.semel.host.wire.TransferTarget;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.cluster.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,24 @@ class HandOverScriptsTest {
     assertThat(semel.primary(0)).isEqualTo(primary);
     semel.run(SECOND);
     assertThat(semel.primary(0).node()).isEqualTo(nextPrimary);
+  }
+
+  @Test
+  void aNodeThatReturnsCanLeadOnlyOnceItHasStoredWhatItMissed() {
+    Machine away =
+        semel.cluster.machine(
+            members().stream().filter(node -> node != primary.node()).findFirst().orElseThrow());
+    away.kill();
+    semel.store(0, 10_000);
+    away.start();
+    NodeProcess back = requireNonNull(away.process());
+    semel.await("the boot", () -> back.host() != null);
+    back.stallWriters(3 * SECOND);
+    long endNanos = semel.world.now() + 3 * SECOND;
+
+    semel.await("that it can lead", () -> back.host().status().nodeHealth().canLead());
+
+    assertThat(semel.world.now()).isBetween(endNanos, endNanos + SECOND);
   }
 
   @Test
