@@ -98,14 +98,14 @@ final class StoreBench {
       for (int i = 0; i < other.length; i += 8) {
         other[i]++;
       }
-      List<byte[]> keys = Stream.generate(() -> randomBytes(40)).limit(16 * GROUPS).toList();
+      List<byte[]> keys = Stream.generate(() -> randomBytes(40)).limit(16L * GROUPS).toList();
       long begun = System.nanoTime();
       for (int i = 0; i < keys.size(); i++) {
         other[0] += store.rows(i % GROUPS).peek(keys.get(i)) == null ? 0 : 1;
       }
       nanos += pass < 0 ? 0 : System.nanoTime() - begun;
     }
-    System.out.printf("peek: %d ns an absent key%n", nanos / passes / (16 * GROUPS));
+    System.out.printf("peek: %d ns an absent key%n", nanos / passes / (16L * GROUPS));
   }
 
   private static void copy(StateStore from, StateStore to) {
