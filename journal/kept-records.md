@@ -40,8 +40,9 @@ A timer that is late or stuck holds the watermark as an effect does.
 In `testing/primary-cost/run` with the plain jar, an order logs 751 bytes in place of 727, and allocates about 2 KB more. Building the names is 1.3% of the primary's profile.
 Its time was 0.92 of the old, on a busy machine where equal builds differ by several percent. That run ends before anything expires.
 
-## What nearly went wrong
+## What went wrong, or nearly
 
+- Pins were committed after their own tests but before a run of the simulator, which then lost updates in 5 of 42 seeds. They looked a record up a second time, which moved its row in memory, and the write went to the abandoned copy. "Keep a write whose row another reference has moved" mended that in the index, for every caller.
 - A chain's branches share the rows that count its calls, and a branch that waits cannot name what its sibling writes later. A lost count would give a new call an old key. So a renewal also searches each key for those rows.
 - Older data's records lie just past the watermark, and not past their command's time. Inherited chains therefore hold the watermark where it is, until they end or are renewed.
 
