@@ -327,11 +327,16 @@ public final class GroupEngine {
   }
 
   /**
-   * Starts no at-most-once call for the next half second, and returns whether none is open. A call
-   * that is open at a hand-over leaves its effect unknown, so ask until this returns true.
+   * Logs third parties' answers, and starts no at-most-once call for the next half second. A
+   * hand-over would leave effects in doubt until this returns true, so ask until it does.
    */
   public boolean finishCalls() {
     return parts == null || stopped || parts.outbox.finishCalls();
+  }
+
+  /** How many answers of third parties are only in this node's memory or spool. */
+  public long unloggedAnswers() {
+    return parts == null || stopped ? 0 : parts.outbox.unloggedAnswers();
   }
 
   /**

@@ -603,7 +603,7 @@ public final class DestinationQueue {
   }
 
   boolean needsPromptTicks() {
-    return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.hasSpooled();
+    return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.spooled() > 0;
   }
 
   void tick(long nowNanos) {
@@ -640,12 +640,16 @@ public final class DestinationQueue {
                         && next.table.memory().activeBytes() < mostBytes);
   }
 
+  /** Those that no later primary could ask for. */
+  long unloggedAnswers() {
+    return fence != null ? 0 : acknowledgements.unlogged() + dispatcher.spooled();
+  }
+
   /** See {@link Outbox#finishCalls}. */
   boolean finishCalls() {
     logAnswers(_ -> true);
     boolean atMostOnce = kind() == DestinationKind.AT_MOST_ONCE;
-    boolean allLogged =
-        fence != null || (acknowledgements.unlogged() == 0 && !dispatcher.hasSpooled());
+    boolean allLogged = unloggedAnswers() == 0;
     if (atMostOnce || !allLogged) {
       dispatcher.holdBack();
     }

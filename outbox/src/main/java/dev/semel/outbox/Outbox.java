@@ -338,6 +338,10 @@ public final class Outbox {
     List.of(queues).forEach(DestinationQueue::stop);
   }
 
+  public long unloggedAnswers() {
+    return Stream.of(queues).mapToLong(DestinationQueue::unloggedAnswers).sum();
+  }
+
   public long pendingOutcomes() {
     return Stream.of(queues).mapToLong(DestinationQueue::pendingOutcomes).sum();
   }

@@ -8,6 +8,7 @@ import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.Jit;
 import dev.semel.http.server.HttpServer;
+import dev.semel.primary.report.Counters;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.AdminRoutes;
@@ -63,6 +64,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(25);
   private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   /**
@@ -207,10 +209,7 @@ public final class Node implements AutoCloseable {
     }
     LOG.info("stopping: handing over {} primaries", primaries(host));
     host.handOverAll();
-    long deadline = System.nanoTime() + HAND_OVER_LIMIT.toNanos();
-    while (primaries(host) > 0 && System.nanoTime() - deadline < 0) {
-      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
-    }
+    awaitHandOvers(host);
     LockSupport.parkNanos(LINGER.toNanos());
     // The JVM takes some 300 ms to exit, for which peers would take this node to be cut off.
     network.close();
@@ -230,6 +229,21 @@ public final class Node implements AutoCloseable {
     engineFactory.applications().close();
     hostFolder.closeDisk();
     folder.close();
+  }
+
+  /** A group stays for as long as its answers keep going into the log, which renews the limit. */
+  private void awaitHandOvers(Host host) {
+    long beganNanos = System.nanoTime();
+    long progressedNanos = beganNanos;
+    long answersLogged = 0;
+    while (primaries(host) > 0
+        && System.nanoTime() - progressedNanos < HAND_OVER_LIMIT.toNanos()
+        && System.nanoTime() - beganNanos < LONGEST_STOP.toNanos()) {
+      long count = engineFactory.engine().counters().get(Counters.Event.ANSWER_LOGGED);
+      progressedNanos = count > answersLogged ? System.nanoTime() : progressedNanos;
+      answersLogged = count;
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
   }
 
   private void reloadTokens() {

@@ -90,7 +90,8 @@ final class PlannedChanges {
         || !primaryRole.isCaughtUp(to)) {
       return;
     }
-    if (!urgent && !callDrain.isOver(engine, executor.nanos())) {
+    if (!urgent
+        && !callDrain.isOver(engine.finishCalls(), engine.unloggedAnswers(), executor.nanos())) {
       waitingHandOver = () -> handOver(to, reason, false);
     } else if (tryQuiesce(engine, () -> handOver(to, reason, urgent))) {
       LOG.info("group {}: handing over to node {}: {}", executor.group, to.node(), reason);
@@ -122,7 +123,7 @@ final class PlannedChanges {
       primaryRole.setLearner(change == null ? null : change.learner());
     } else if (planner.isReady(change)
         && prewarmer.expect(replica.log())
-        && callDrain.isOver(engine, executor.nanos())
+        && callDrain.isOver(engine.finishCalls(), engine.unloggedAnswers(), executor.nanos())
         && tryQuiesce(engine, this::steer)) {
       LOG.info(
           "group {}: swapping {} in for {}", executor.group, change.learner(), change.leaver());

@@ -337,8 +337,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
-  public boolean hasSpooled() {
-    return !spooled.isEmpty();
+  public int spooled() {
+    return spooled.size();
   }
 
   public void stop() {

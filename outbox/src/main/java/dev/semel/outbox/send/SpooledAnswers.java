@@ -22,6 +22,10 @@ final class SpooledAnswers {
     this.ports = ports;
   }
 
+  int size() {
+    return oldestFirst.size();
+  }
+
   boolean isEmpty() {
     return oldestFirst.isEmpty();
   }
