@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
     hostFolder =
         new RealHostFolder(
             () -> requireNonNull(maps.map()).drill() ? null : archive,
-            new RealHostFolder.Parts(
+            new RealHostFolder.HostParts(
                 self.id(),
                 folder,
                 options.file().replicaSettings(),

@@ -59,6 +59,7 @@ public final class Preloader {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void startIfDue() {
     if (isWanted && !waiting.isEmpty()) {
       // An ended thread keeps its task, so the task must let go of the jar.

@@ -55,6 +55,7 @@ public final class Rehearsal implements Jit {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   public boolean rehearse() {
     if (!begun.getAndSet(true)) {
       // Every thread that it starts joins this group, and so yields to the real loops.
