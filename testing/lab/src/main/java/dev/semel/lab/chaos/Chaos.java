@@ -1,5 +1,6 @@
 package dev.semel.lab.chaos;
 
+import dev.semel.lab.flows.Flows;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.report.Report;
 import dev.semel.lab.services.Service;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Plays scenarios on a fresh testbed, under the workload and the audit. */
 public final class Chaos {
@@ -61,8 +63,12 @@ public final class Chaos {
     scenarios.values().forEach(scenario -> scenario.prepare(setup, workload, options.brief));
     out.printf("Seed %d. Starting %d nodes and five services.%n", workload.seed, setup.nodes);
     Claims claims = new Claims(options.brief, out);
-    try (Testbed bed = Testbed.start(setup, workload)) {
-      Report report = Trial.run(bed, workload, trial -> play(scenarios, trial, claims), out);
+    try (Flows flows = options.flows > 0 ? new Flows(setup) : null;
+        Testbed bed = Testbed.start(setup, workload)) {
+      if (flows != null) {
+        flows.start(bed, options.flows, workload.seed);
+      }
+      Report report = Trial.run(bed, workload, trial -> play(scenarios, trial, claims, flows), out);
       scenarios.forEach((name, scenario) -> scenario.judge(report, claims.about(name)));
       claims.about("throughout");
       claims.atMost("a node's memory is bounded", report.maxRssBytes(), MAX_RSS_BYTES, "bytes");
@@ -77,7 +83,8 @@ public final class Chaos {
     }
   }
 
-  private static void play(Map<String, Scenario> scenarios, TrialContext trial, Claims claims)
+  private static void play(
+      Map<String, Scenario> scenarios, TrialContext trial, Claims claims, @Nullable Flows flows)
       throws Exception {
     trial.at(0);
     try (ScenarioContext context = new ScenarioContext(trial, claims)) {
@@ -88,6 +95,10 @@ public final class Chaos {
         context.hold(3);
         attempt(scenario.getValue(), context);
         attempt(ScenarioContext::finish, context);
+      }
+      if (flows != null) {
+        claims.about("flows");
+        attempt(new FlowsEnd(flows, scenarios.containsKey("restore")), context);
       }
     } finally {
       trial.endLoad();

@@ -38,6 +38,13 @@ public final class ChaosOptions {
   @Option(names = "--third-party", description = Setup.THIRD_PARTY)
   public boolean thirdParty;
 
+  @Option(
+      names = "--flows",
+      paramLabel = "N",
+      description =
+          "Also runs and audits so many whole order flows a second, with timers and shared stock.")
+  public int flows;
+
   @Mixin public ArchiveOptions archive = new ArchiveOptions();
 
   @Option(

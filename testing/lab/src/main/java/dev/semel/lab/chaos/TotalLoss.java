@@ -116,7 +116,7 @@ final class TotalLoss implements Scenario {
     }
   }
 
-  private static JavaProcess semel(ScenarioContext context, String log, String... words)
+  static JavaProcess semel(ScenarioContext context, String log, String... words)
       throws IOException {
     Testbed bed = context.trial.bed();
     List<String> arguments = new ArrayList<>(List.of(words));

@@ -97,6 +97,7 @@ class ChaosTest {
   private Chaos.Outcome run(List<String> scenarios) throws Exception {
     ChaosOptions options = new ChaosOptions();
     options.scenarios = scenarios;
+    options.flows = scenarios.contains("random") || scenarios.contains("restore") ? 20 : 0;
     options.brief = true;
     options.seed = 1;
     options.archive = archive;
