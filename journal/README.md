@@ -18,6 +18,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Entries that a backup does not unpack](blocks-in-entries.md)
 - [Upgrades that roll](feature-levels.md)
 - [One format for many features](one-format.md)
+- [One index by due time](due-index.md)
+- [Timers](timers.md)
 - [Messages between keys](messages.md)
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.
 - [Compressing without dictionaries or Huffman codes](no-dictionaries.md)
