@@ -733,6 +733,11 @@ components:
           description: Timers by name. Each replaces the key's timer of that name.
           additionalProperties: { $ref: "#/components/schemas/TransactTimer" }
         unschedule: { type: array, items: { type: string } }
+        cancel:
+          type: array
+          maxItems: 64
+          description: Names of effects. Each is withdrawn if it has certainly not acted, and otherwise goes on.
+          items: { type: string }
     TransactTimer:
       type: object
       description: A transact that runs later. Give either after or at.
@@ -758,7 +763,8 @@ components:
           description: >-
             The key that an idempotency-key destination gets, in place of one that Semel draws.
             Effects with one key are one action to the provider.
-        name: { type: string, description: Keeps its outcome. }
+        name: { type: string, description: "Keeps its outcome, and lets it be cancelled." }
+        notAfter: { type: string, format: date-time, description: It is cancelled if it is still open after this time. }
         then: { type: array, items: { $ref: "#/components/schemas/TransactEffect" } }
         otherwise: { type: array, items: { $ref: "#/components/schemas/TransactEffect" } }
     MessageCounts:
@@ -854,7 +860,7 @@ components:
       required: [state]
       additionalProperties: false
       properties:
-        state: { type: string, enum: [pending, succeeded, refused, skipped] }
+        state: { type: string, enum: [pending, succeeded, refused, withdrawn, skipped] }
         status: { type: integer }
         body: { description: "The service's answer, if that is JSON." }
         text: { type: string, description: "The answer, if it is not." }
@@ -883,7 +889,7 @@ components:
         op: { type: integer, format: int64, description: Only in a refusal. }
     Effect:
       type: object
-      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail]
+      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail, name, notAfter, cancelled]
       additionalProperties: false
       properties:
         id: { $ref: "#/components/schemas/EffectId" }
@@ -898,6 +904,9 @@ components:
         repeats: { type: integer, description: How often an operator has had it sent again while it was unknown. }
         mayHaveActed: { type: boolean, description: False only if the service has certainly not done what it asks. }
         detail: { type: string, description: The last error or the reason for the wait. }
+        name: { type: string, description: By which it can be cancelled. Empty if it has none. }
+        notAfter: { type: string, description: Its deadline in ISO 8601. Empty if it has none. }
+        cancelled: { type: boolean, description: "Whether it was cancelled, or its deadline has passed." }
     Effects:
       allOf:
         - $ref: "#/components/schemas/Position"

@@ -21,6 +21,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One index by due time](due-index.md)
 - [Timers](timers.md)
 - [Messages between keys](messages.md)
+- [Deadlines and cancelling](deadlines-and-cancelling.md)
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.
 - [Compressing without dictionaries or Huffman codes](no-dictionaries.md)
 - [Binding values for less](binding-for-less.md)
@@ -108,7 +109,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Claiming chosen keys, and knowing whose they are](claiming-chosen-keys.md)
 - [Holds, full restarts and silent primaries](holds.md)
 - [What a primary spends on an order](a-primarys-work.md)
-- [One scheduler for retries and backlog](one-scheduler.md)
+- [One scheduler for retries and backlog](one-scheduler.md). *Replaced* by the next.
+- [The backlog in its pages, and retries in the due index](backlog-and-retries-on-the-index.md)
 - [Reading HTTP/2 in one array](reading-http2.md)
 - [Every handler on its loop](handlers-on-the-loop.md)
 - [Leaving a stuck handler behind](handlers-left-behind.md). *Its fibers were replaced* by [public means](guard-by-public-means.md).

@@ -1,5 +1,6 @@
 package dev.semel.api;
 
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey see {@link #withIdempotencyKey}; null for one that Semel draws
  * @param targetKey null for a call. A message has its application in {@code destination}, and its
  *     command in {@code path}.
+ * @param name see {@link #named}
+ * @param deadline see {@link #notAfter}
  */
 public record Effect(
     String destination,
@@ -23,7 +26,9 @@ public record Effect(
     @Nullable String handler,
     String context,
     @Nullable String idempotencyKey,
-    @Nullable String targetKey) {
+    @Nullable String targetKey,
+    @Nullable String name,
+    @Nullable Instant deadline) {
 
   public Effect {
     Objects.requireNonNull(destination, "destination");
@@ -35,6 +40,9 @@ public record Effect(
     } else if (idempotencyKey != null) {
       throw new IllegalArgumentException(
           "a message runs exactly once, and takes no idempotency key");
+    } else if (name != null || deadline != null) {
+      throw new IllegalArgumentException(
+          "a message cannot be cancelled; send another that undoes it, or let its command check the time");
     }
     if (idempotencyKey != null) {
       EffectKeys.encode(idempotencyKey);
@@ -53,7 +61,7 @@ public record Effect(
       @Nullable String handler,
       String context,
       @Nullable String idempotencyKey) {
-    this(destination, path, body, handler, context, idempotencyKey, null);
+    this(destination, path, body, handler, context, idempotencyKey, null, null, null);
   }
 
   /** A call whose outcome nothing depends on. */
@@ -67,7 +75,8 @@ public record Effect(
    * and a command need not declare them.
    */
   public static Effect send(String app, String key, String command, Object input) {
-    return new Effect(app, command, input, null, "", null, Objects.requireNonNull(key, "key"));
+    return new Effect(
+        app, command, input, null, "", null, Objects.requireNonNull(key, "key"), null, null);
   }
 
   /** The same call, with its outcome and {@code context} going to the named outcome handler. */
@@ -79,7 +88,9 @@ public record Effect(
         Objects.requireNonNull(handler, "handler"),
         context,
         idempotencyKey,
-        targetKey);
+        targetKey,
+        name,
+        deadline);
   }
 
   /**
@@ -92,7 +103,34 @@ public record Effect(
    */
   public Effect withIdempotencyKey(String key) {
     return new Effect(
-        destination, path, body, handler, context, Objects.requireNonNull(key, "key"), targetKey);
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        Objects.requireNonNull(key, "key"),
+        targetKey,
+        name,
+        deadline);
+  }
+
+  /**
+   * The same call, which its key's handlers can {@linkplain Transaction#cancel cancel} by this
+   * name.
+   */
+  public Effect named(String name) {
+    Objects.requireNonNull(name, "name");
+    return new Effect(
+        destination, path, body, handler, context, idempotencyKey, targetKey, name, deadline);
+  }
+
+  /**
+   * The same call, {@linkplain Transaction#cancel cancelled} if it is still open after this time.
+   */
+  public Effect notAfter(Instant time) {
+    Objects.requireNonNull(time, "time");
+    return new Effect(
+        destination, path, body, handler, context, idempotencyKey, targetKey, name, time);
   }
 
   /**

@@ -7,6 +7,14 @@ public interface Outcome {
    */
   boolean succeeded();
 
+  /**
+   * Whether the effect was cancelled or missed its deadline, and has certainly never acted. It has
+   * then not succeeded, its status is 0, and its body is empty.
+   */
+  default boolean withdrawn() {
+    return false;
+  }
+
   /** The answer's HTTP status. */
   int status();
 

@@ -31,8 +31,16 @@ public interface Transaction extends Records {
   /** Removes a record, if it exists. */
   void delete(String name);
 
-  /** Has a call made after this transaction commits. Effects are unordered and irrevocable. */
+  /** Has a call made after this transaction commits. Effects are unordered. */
   void emit(Effect effect);
+
+  /**
+   * Asks that the effects which this key has emitted so far {@linkplain Effect#named under a name}
+   * are not sent. One that has certainly not acted is {@linkplain Outcome#withdrawn withdrawn}. Any
+   * other goes on to its service's answer, so its outcome handler must be ready to undo a success.
+   * It does nothing if no such effect is open.
+   */
+  void cancel(String name);
 
   /**
    * Fails this run if the cluster could not send such an effect, and emits nothing. It lets a

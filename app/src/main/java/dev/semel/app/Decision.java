@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param <R> how the one that applies it finds a record again
  * @param records those that the run has read or written, in the order of their first use
  * @param timers the last change to each name
+ * @param cancelled the names under which it cancels the effects of earlier runs
  */
 public record Decision<R>(
-    List<Touched<R>> records, byte[] reply, List<Emitted> effects, List<TimerChange<R>> timers) {
+    List<Touched<R>> records,
+    byte[] reply,
+    List<Emitted> effects,
+    List<TimerChange<R>> timers,
+    List<String> cancelled) {
   /**
    * An effect that the handler has emitted.
    *

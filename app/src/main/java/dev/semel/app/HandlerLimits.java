@@ -20,5 +20,7 @@ public final class HandlerLimits {
   /** The longest line of messages in which the command of each sends the next. */
   public static final int MESSAGE_HOPS = 32;
 
+  public static final int EFFECT_NAME_LENGTH = 256;
+
   private HandlerLimits() {}
 }

@@ -47,7 +47,12 @@ public final class Handlers {
 
     @Override
     public int status() {
-      return answer.status();
+      return withdrawn() ? 0 : answer.status();
+    }
+
+    @Override
+    public boolean withdrawn() {
+      return answer.isWithdrawn();
     }
 
     @Override

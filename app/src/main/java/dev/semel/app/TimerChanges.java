@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /** What one run has done to its key's timers so far, and the limits on that. */
 final class TimerChanges<R> {
-  private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
+  static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
 
   private final Function<String, R> find;
   private final List<TimerChange<R>> changes = new ArrayList<>(2);

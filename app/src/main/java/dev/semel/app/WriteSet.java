@@ -15,6 +15,7 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.Terms;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -81,6 +82,7 @@ public abstract class WriteSet<R> implements Transaction {
   private Map<Object, Object> jsonSources = Map.of();
 
   private List<Emitted> emitted = List.of();
+  private List<String> cancelled = List.of();
   private @Nullable TimerChanges<R> timers;
   private @Nullable Instant now;
   private long decidedBytes;
@@ -167,7 +169,8 @@ public abstract class WriteSet<R> implements Transaction {
     try {
       byte[] reply = Codecs.writeMessage(handler.apply(this));
       spend(reply.length);
-      return new Decision<>(records, reply, emitted, timers == null ? List.of() : timers.all());
+      return new Decision<>(
+          records, reply, emitted, timers == null ? List.of() : timers.all(), cancelled);
     } finally {
       endAndCheck();
     }
@@ -248,6 +251,55 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   @Override
+  public final void cancel(String name) {
+    HandlerStack.requireSomeRoom();
+    checkRunning();
+    checkEffectName(name);
+    for (int i = 0; i < emitted.size(); i++) {
+      Intent intent = emitted.get(i).intent();
+      if (intent.terms() != null && intent.terms().name().equals(name)) {
+        emitted.set(
+            i,
+            new Emitted(
+                emitted.get(i).destination(), intent.with(new Terms(name, Terms.LONG_AGO)), null));
+      }
+    }
+    if (cancelled.contains(name)) {
+      return;
+    } else if (cancelled.size() == HandlerLimits.EFFECTS_PER_HANDLER) {
+      throw violated(new OverLimit("a handler may cancel at most " + cancelled.size() + " names"));
+    }
+    cancelled = cancelled.isEmpty() ? new ArrayList<>() : cancelled;
+    cancelled.add(name);
+  }
+
+  private @Nullable Terms termsOf(Effect effect) {
+    String name = effect.name();
+    Instant deadline = effect.deadline();
+    if (name != null) {
+      checkEffectName(name);
+    } else if (deadline == null) {
+      return null;
+    }
+    // Instant.MAX is a usual way to say that there is no deadline.
+    long millis =
+        deadline == null || deadline.isAfter(TimerChanges.LATEST)
+            ? 0
+            : Math.max(
+                Terms.LONG_AGO, deadline.isBefore(Instant.EPOCH) ? 0 : deadline.toEpochMilli());
+    return new Terms(Objects.requireNonNullElse(name, ""), millis);
+  }
+
+  private void checkEffectName(String name) {
+    if (name.isEmpty()
+        || name.codePointCount(0, name.length()) > HandlerLimits.EFFECT_NAME_LENGTH) {
+      throw new MalformedInput(
+          "an effect's name has 1 to " + HandlerLimits.EFFECT_NAME_LENGTH + " characters");
+    }
+    spend(appKey.prefix().length + utf8Length("an effect's name", name));
+  }
+
+  @Override
   public final void check(Effect effect) {
     HandlerStack.requireSomeRoom();
     checkEffect(effect);
@@ -288,7 +340,8 @@ public abstract class WriteSet<R> implements Transaction {
     String handler = Objects.requireNonNullElse(effect.handler(), "");
     byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
     String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
-    Intent intent = new Intent(handler, effect.context(), effect.path(), body, key);
+    Intent intent =
+        new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect));
     spend(
         utf8Length("an outcome handler's name", handler)
             + utf8Length("an effect's context", intent.context())

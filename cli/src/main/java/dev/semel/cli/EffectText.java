@@ -29,7 +29,8 @@ final class EffectText {
           effect.path("path").asText(),
           effect.path("app").asText(),
           effect.path("key").asText(),
-          effect.path("state").asText(),
+          effect.path("state").asText()
+              + (effect.path("cancelled").asBoolean() ? " (cancelled)" : ""),
           mayHaveActed(effect) ? "maybe" : "no",
           effect.path("ageSeconds").asLong() + " s",
           effect.path("attempts").asLong(),
@@ -41,9 +42,11 @@ final class EffectText {
 
   /** One effect, and in a sentence whether its service may have acted on it. */
   static String describe(JsonNode effect) {
-    String key = effect.path("idempotencyKey").asText();
+
     return table(List.of(effect))
-        + (key.isEmpty() ? "" : "\nIts idempotency key is " + key)
+        + line("Its idempotency key is ", effect.path("idempotencyKey"))
+        + line("Its name is ", effect.path("name"))
+        + line("Its deadline is ", effect.path("notAfter"))
         + (mayHaveActed(effect)
             ? "\nThe service MAY HAVE ACTED on it."
             : "\nThe service has not acted on it.");
@@ -90,5 +93,9 @@ final class EffectText {
 
   static boolean mayHaveActed(JsonNode effect) {
     return effect.path("mayHaveActed").asBoolean(true);
+  }
+
+  private static String line(String start, JsonNode value) {
+    return value.asText().isEmpty() ? "" : "\n" + start + Columns.plain(value.asText());
   }
 }

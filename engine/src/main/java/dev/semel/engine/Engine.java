@@ -206,7 +206,8 @@ public final class Engine {
             log,
             clock,
             dueIndex,
-            pending);
+            pending,
+            applier.table(SystemTable.CANCELLATIONS));
     Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
     TimerTable timers = new TimerTable(pending, dueIndex);
     GroupMessages messages =

@@ -10,6 +10,8 @@ public enum DueKind {
   EARLY_RETRY(3),
   /** Effects that have left memory, and keep failing. */
   LATE_RETRY(4),
+  /** Effects' deadlines, by the wall clock. */
+  DEADLINE(5),
   ;
 
   private final int id;

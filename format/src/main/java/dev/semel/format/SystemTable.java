@@ -27,6 +27,10 @@ public enum SystemTable {
   DUE_SUMMARIES(8, Access.WHOLE),
   /** For each timer, by its key and name, where {@link #DUE} has it. */
   TIMERS(9, Access.BY_KEY),
+  /** The effects that can be cancelled, by their keys and names. */
+  EFFECT_NAMES(10, Access.IN_ORDER),
+  /** The cancellations whose effects have yet to be found. */
+  CANCELLATIONS(11, Access.WHOLE),
   ;
 
   private static final SystemTable[] ALL = values();

@@ -2,6 +2,7 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.format.DueKind;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
@@ -40,6 +41,8 @@ import dev.semel.outbox.send.FormerPrimaries;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.outbox.send.ThirdPartyProtocol;
 import dev.semel.outbox.send.UnansweredCalls;
+import dev.semel.outbox.withdraw.Cancellations;
+import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
@@ -98,6 +101,7 @@ public final class DestinationQueue {
   private final EffectTable table;
   private final ReadyQueues ready;
   private final Acknowledgements acknowledgements;
+  private final Withdrawals withdrawals;
   private final Scheduler scheduler;
   private final CallPermits permits;
   private final @Nullable FencedProtocol fence;
@@ -163,7 +167,7 @@ public final class DestinationQueue {
 
     RestartCheck restartCheck = new RestartCheck(view.restart(), ports, destinationState);
     MemoryShare share = new MemoryShare(memory, view.queueCount());
-    table = new EffectTable(view.commands(), share);
+    table = new EffectTable(view.commands(), view.named(), share);
 
     reader = new EffectReader(view.rows(), number, applied, primaryLog.lastOp());
     stored = new StoredEffects(reader, applied.storedThrough(), clock.lastCommandId());
@@ -179,6 +183,19 @@ public final class DestinationQueue {
             table,
             progress,
             ports.archive().use() != ArchiveProgress.Use.NONE);
+    withdrawals =
+        new Withdrawals(
+            ports,
+            counters,
+            log,
+            view.dueIndex().queue(DueKind.DEADLINE, number),
+            view.cancellations(),
+            doubts,
+            destinationState,
+            sequences,
+            restartCheck,
+            progress,
+            this::onNeverTaken);
     scheduler =
         new Scheduler(
             ports,
@@ -196,7 +213,8 @@ public final class DestinationQueue {
             progress,
             acknowledgements,
             this::askAbout,
-            restartCheck::holds);
+            restartCheck,
+            withdrawals);
 
     permits = new CallPermits(limiter, group, ports.nanos(), ports.busyNanos());
     UnansweredCalls unanswered = new UnansweredCalls(declared.timeout());
@@ -303,6 +321,12 @@ public final class DestinationQueue {
     return takeOver.takeBack(effect);
   }
 
+  private void onNeverTaken(long sequence) {
+    if (fence != null) {
+      fence.onGivenUp(sequence);
+    }
+  }
+
   public QueueStatus status() {
     return status;
   }
@@ -390,6 +414,9 @@ public final class DestinationQueue {
     }
     table.add(effect);
     table.counts().emitted++;
+    if (effect.hasTerms) {
+      withdrawals.onEmitted(effect);
+    }
     if (begun) {
 
       effect.addDoubt(Doubt.UNANSWERED);
@@ -398,8 +425,8 @@ public final class DestinationQueue {
       } else {
         scheduler.backOff(effect, 0);
       }
-      if (fence != null && effect.isAnswered()) {
-        fence.onGivenUp(sequence); // The receiver will never take it.
+      if (effect.isAnswered()) {
+        onNeverTaken(sequence);
       }
     } else if (mark != null) {
       dispatcher.awaitFirstMark(effect);
@@ -435,7 +462,10 @@ public final class DestinationQueue {
         expediteReport();
       }
     }
-    if (effect.hasHandler || effect.answer().succeeded()) {
+    if (effect.hasTerms) {
+      withdrawals.removeRows(effect);
+    }
+    if (effect.hasHandler || effect.answer().succeeded() || effect.answer().isWithdrawn()) {
       return acknowledgements.close(effect);
     }
     acknowledgements.release(effect);
@@ -455,6 +485,32 @@ public final class DestinationQueue {
   /** Runs {@code then} once the effect is in memory, if it is open. */
   public void fetch(long sequence, Runnable then) {
     loader.fetch(sequence, then);
+  }
+
+  /** See {@link Cancellations.Queues#cancel}. */
+  void cancel(long sequence, Runnable then) {
+    loader.fetch(
+        sequence,
+        () -> {
+          OpenEffect effect = table.get(sequence);
+          if (effect != null && effect.hasTerms && !effect.row().isCancelled()) {
+            scheduler.cancel(effect);
+            unfinished = true;
+          }
+          then.run();
+        });
+  }
+
+  boolean hasStored() {
+    return !stored.isEmpty();
+  }
+
+  private void cancelOverdue() {
+    for (long sequence;
+        loader.fetching() < Cancellations.AT_ONCE
+            && (sequence = withdrawals.takeOverdue()) != 0; ) {
+      cancel(sequence, () -> {});
+    }
   }
 
   /** The receiver has had to keep all inherited outcomes, so it hears soon that they are logged. */
@@ -551,6 +607,7 @@ public final class DestinationQueue {
   /** Starts whatever loads, questions and calls are possible now. */
   private void advance(long nowNanos) {
     logLateAnswers(nowNanos);
+    cancelOverdue();
     scheduler.resumeDue(nowNanos);
     loader.load(nowNanos);
     if (undeclared || destinationState.holds().stop(Scope.ALL)) {

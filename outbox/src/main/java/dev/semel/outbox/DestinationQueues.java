@@ -232,6 +232,20 @@ public final class DestinationQueues {
     return new EffectId(record.history(group.cluster()), group.group(), destination, sequence);
   }
 
+  boolean anyStored() {
+    return Stream.of(queues).anyMatch(DestinationQueue::hasStored);
+  }
+
+  /** A destination that has no queue has no open effects. */
+  void cancel(int destination, long sequence, Runnable then) {
+    DestinationQueue queue = queuesByNumber[destination];
+    if (queue == null) {
+      then.run();
+    } else {
+      queue.cancel(sequence, then);
+    }
+  }
+
   DestinationQueue numbered(int number) {
     return requireNonNull(queuesByNumber[number]);
   }

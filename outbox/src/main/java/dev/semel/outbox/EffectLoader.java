@@ -53,7 +53,7 @@ final class EffectLoader {
    */
   private static final long SURVEY_NANOS_PER_EFFECT = TimeUnit.MICROSECONDS.toNanos(25);
 
-  /** An operator's request for one effect. */
+  /** An operator's or a cancellation's request for one effect. */
   private record Fetch(long sequence, Runnable then) {}
 
   private final PrimaryPorts ports;
@@ -87,6 +87,9 @@ final class EffectLoader {
 
   /** Only one read runs at a time, so none can bring back a row that has changed since it began. */
   private boolean reading;
+
+  /** Whether the last read was for fetches, which must not keep all other reads waiting. */
+  private boolean othersGoNext;
 
   /** This view must not have emitted an effect for the destination yet. */
   EffectLoader(
@@ -147,8 +150,20 @@ final class EffectLoader {
 
   /** Runs {@code then} once the effect is in memory, if it is open. */
   void fetch(long sequence, Runnable then) {
-    fetches.add(new Fetch(sequence, then));
-    serveFetches();
+    if (isOnlyStored(sequence)) {
+      fetches.add(new Fetch(sequence, then));
+      serveFetches();
+    } else {
+      then.run();
+    }
+  }
+
+  int fetching() {
+    return fetches.size();
+  }
+
+  private boolean isOnlyStored(long sequence) {
+    return stored.placeOf(sequence) != null;
   }
 
   /** Starts the most urgent read that there is room for, if any. */
@@ -243,7 +258,7 @@ final class EffectLoader {
       // failed.
       boolean needsOnlyItsTurn =
           row.progress() instanceof EffectProgress.Plain plain
-              && (fenced || plain.dueMillis() == 0);
+              && (fenced || (plain.dueMillis() == 0 && !row.isCancelled()));
       if (loadsAll
           || !needsOnlyItsTurn
           || sequence <= restoredThrough
@@ -258,25 +273,39 @@ final class EffectLoader {
   }
 
   private void serveFetches() {
-    while (!reading && !fetches.isEmpty()) {
-      Fetch fetch = fetches.remove();
-      long sequence = fetch.sequence();
-
-      if (stored.placeOf(sequence) == null) {
-        fetch.then().run();
-        continue;
-      }
-      read(
-          get(new long[] {sequence}),
-          found -> {
-            for (StoredEffect each : found.effects()) {
-              // It waits for the next tick, so that the operator finds it as it was listed.
-              admit(each, 0, /* isDue= */ false);
-            }
-            askAboutInherited();
-            fetch.then().run();
-          });
+    if (reading || fetches.isEmpty()) {
+      return;
     }
+    long[] wanted =
+        fetches.stream()
+            .mapToLong(Fetch::sequence)
+            .filter(this::isOnlyStored)
+            .sorted()
+            .distinct()
+            .toArray();
+    read(get(wanted), this::onFetched);
+  }
+
+  private void onFetched(EffectReader.Found found) {
+    for (StoredEffect each : found.effects()) {
+      // It waits for the next tick, so that an operator finds it as it was listed.
+      admit(each, 0, /* isDue= */ false);
+    }
+    // A receiver that is down would otherwise keep any number of fetched effects in memory.
+    if (memory.isFull() || takeOver.size() >= (long) WINDOWS_IN_TAKE_OVER * window) {
+      toCheck.forEach(effect -> takeOver.addLater(effect, 0));
+      toCheck.clear();
+    }
+    askAboutInherited();
+    for (int left = fetches.size(); left > 0; left--) {
+      Fetch fetch = fetches.remove();
+      if (isOnlyStored(fetch.sequence()) && !found.closed().contains(fetch.sequence())) {
+        fetches.add(fetch);
+      } else {
+        fetch.then().run();
+      }
+    }
+    othersGoNext = true;
   }
 
   private Supplier<EffectReader.Found> get(long[] wanted) {
@@ -292,6 +321,10 @@ final class EffectLoader {
             admit.accept(found);
             askAboutInherited();
             reading = false;
+            if (othersGoNext) {
+              othersGoNext = false;
+              load(ports.nanos());
+            }
             serveFetches();
             scheduler.trim();
             log.requestFlush(); // Calls and the next read start after a flush.
@@ -307,11 +340,11 @@ final class EffectLoader {
     if (place == Place.REFUSED) {
       scheduler.park(effect);
     } else if (place == Place.SET_ASIDE) {
-      effect.addDoubt(Doubt.ofStored(kind, row));
+      effect.addDoubt(stored.takeUndone(effect.sequence) ? Doubt.NONE : Doubt.ofStored(kind, row));
       effect.onReloaded(Scheduler.WHY_SPILLED);
       if (row.progress() instanceof EffectProgress.Unknown) {
         scheduler.park(effect);
-      } else if (isDue && progress.waitNanos(effect) == 0) {
+      } else if (isDue && !effect.awaitsWithdrawal() && progress.waitNanos(effect) == 0) {
         scheduler.resume(effect);
       } else {
         scheduler.awaitRetry(effect);

@@ -6,6 +6,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
+import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
@@ -19,7 +20,9 @@ import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.state.GroupClock;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +178,7 @@ final class EffectReports {
         known.state() == State.CLOSED
             ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), false, "")
             : withLogged(row, known);
+    Terms terms = Objects.requireNonNullElse(row.intent().terms(), new Terms("", 0));
     return new EffectReport(
         channel.effectId(sequence),
         channel.destination().name(),
@@ -189,7 +193,10 @@ final class EffectReports {
         status.attempts(),
         row.repeats(),
         status.mayHaveActed() || row.repeats() > 0,
-        status.detail());
+        status.detail(),
+        terms.name(),
+        terms.hasDeadline() ? Instant.ofEpochMilli(terms.notAfterMillis()).toString() : "",
+        row.isCancelled());
   }
 
   private static Status withLogged(EffectRow row, Status known) {
@@ -212,7 +219,7 @@ final class EffectReports {
           new Status(
               State.OUTCOME_PENDING,
               known.attempts(),
-              mayFollowAction(answer) || known.mayHaveActed(),
+              mayFollowAction(answer) || (known.mayHaveActed() && !answer.isWithdrawn()),
               false,
               known.detail());
       case EffectProgress.Plain _, EffectProgress.Marked _ ->

@@ -4,10 +4,12 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.send.EndedCalls;
+import dev.semel.outbox.withdraw.Cancellations;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.expiry.WaitingEffects;
@@ -21,6 +23,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
+import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
@@ -45,6 +48,8 @@ public final class Outbox {
   private final GroupClock clock;
   private final DueIndex dueIndex;
   private final OpenCommands commands = new OpenCommands(this::forEachCommandId);
+  private final NamedEffects named = new NamedEffects();
+  private final Cancellations cancellations;
   private final SendGate gate;
   private final EndedCalls ended;
 
@@ -76,7 +81,8 @@ public final class Outbox {
       DecisionLog log,
       GroupClock clock,
       DueIndex dueIndex,
-      PendingState pending) {
+      PendingState pending,
+      List<Row> inheritedCancellations) {
     this.group = group;
     this.primaryLog = primaryLog;
     this.rows = rows;
@@ -89,6 +95,19 @@ public final class Outbox {
     this.dueIndex = dueIndex;
     this.gate = new SendGate(primaryLog);
     this.ended = new EndedCalls(log);
+    Cancellations.Queues all =
+        new Cancellations.Queues() {
+          @Override
+          public boolean anyStored() {
+            return destinations.anyStored();
+          }
+
+          @Override
+          public void cancel(int destination, long sequence, Runnable then) {
+            destinations.cancel(destination, sequence, then);
+          }
+        };
+    this.cancellations = new Cancellations(rows, ports, log, named, all, inheritedCancellations);
 
     this.watermark = new ExpiryWatermark(rows, ports, limits, log, clock, pending);
     watermark.add(
@@ -119,6 +138,8 @@ public final class Outbox {
             clock,
             dueIndex,
             commands,
+            named,
+            cancellations,
             ended,
             FullRestart.of(metadata),
             doubts,
@@ -126,6 +147,10 @@ public final class Outbox {
     destinations = new DestinationQueues(view, gate, declared, metadata);
     queues = destinations.all().toArray(DestinationQueue[]::new);
     tick();
+  }
+
+  public Cancellations cancellations() {
+    return cancellations;
   }
 
   public RestoreDoubts doubts() {
@@ -268,6 +293,7 @@ public final class Outbox {
   }
 
   public void onProgress() {
+    cancellations.advance();
     long nowNanos = ports.nanos();
     for (DestinationQueue queue : queues) {
       queue.onProgress(nowNanos);
@@ -285,6 +311,7 @@ public final class Outbox {
 
   public void tick() {
     ended.judgeAll();
+    cancellations.advance();
     long nowNanos = ports.nanos();
     for (DestinationQueue queue : queues) {
       queue.tick(nowNanos);

@@ -2,8 +2,10 @@ package dev.semel.outbox;
 
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.send.EndedCalls;
+import dev.semel.outbox.withdraw.Cancellations;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
@@ -28,6 +30,8 @@ record ViewParts(
     GroupClock clock,
     DueIndex dueIndex,
     OpenCommands commands,
+    NamedEffects named,
+    Cancellations cancellations,
     EndedCalls ended,
     FullRestart restart,
     RestoreDoubts doubts,

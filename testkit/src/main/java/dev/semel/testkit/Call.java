@@ -6,6 +6,8 @@ import dev.semel.app.Decision;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class Call {
   private final Sandbox sandbox;
 
   private final String key;
+  private boolean cancelled;
 
   /**
    * What its command answered, if it is a message that has run. Its outcome handler may have thrown
@@ -55,6 +58,44 @@ public final class Call {
   /** The idempotency key that the handler chose, as its header would hold it. */
   public Optional<String> idempotencyKey() {
     return Optional.of(effect.intent().idempotencyKey()).filter(key -> !key.isEmpty());
+  }
+
+  /** The name by which handlers can cancel it. */
+  public Optional<String> name() {
+    return terms().map(Terms::name).filter(name -> !name.isEmpty());
+  }
+
+  public Optional<Instant> notAfter() {
+    return terms()
+        .filter(Terms::hasDeadline)
+        .map(terms -> Instant.ofEpochMilli(terms.notAfterMillis()));
+  }
+
+  /**
+   * Whether a handler has cancelled it, or its deadline has passed. It stays open, since the call
+   * may have been under way: the test can {@link #withdraw} it, or answer it all the same.
+   */
+  public boolean isCancelled() {
+    return cancelled
+        || terms().filter(terms -> terms.isOverdue(sandbox.now().toEpochMilli())).isPresent();
+  }
+
+  /** Ends a call that {@link #isCancelled} as one that never acted. */
+  public void withdraw() {
+    if (!isCancelled()) {
+      throw new IllegalStateException(
+          this
+              + " cannot be withdrawn, since no handler has cancelled it and no deadline has passed");
+    }
+    sandbox.answer(this, ServiceAnswer.WITHDRAWN);
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  private Optional<Terms> terms() {
+    return Optional.ofNullable(effect.intent().terms());
   }
 
   /** The request's body, bound without the fields that {@code type} lacks. */

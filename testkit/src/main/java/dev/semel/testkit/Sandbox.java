@@ -284,6 +284,12 @@ public final class Sandbox {
       timers.compute(
           change.row(), (_, _) -> change.schedules() ? new Timer(key, due, change, used) : null);
     }
+    open.stream()
+        .filter(
+            call ->
+                call.key().equals(key)
+                    && call.name().filter(decision.cancelled()::contains).isPresent())
+        .forEach(Call::cancel);
     decision.effects().forEach(effect -> open.add(new Call(this, key, effect, used)));
   }
 

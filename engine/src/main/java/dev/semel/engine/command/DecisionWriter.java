@@ -6,6 +6,7 @@ import dev.semel.app.Decision.Touched;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
@@ -96,6 +97,9 @@ record DecisionWriter(
         long bucket = lifetime == null ? Row.PERMANENT : Math.max(least, clock.bucketFor(lifetime));
         pending.write(record.row(), record.value(), bucket);
       }
+    }
+    for (int i = 0; i < decision.cancelled().size(); i++) {
+      outbox.cancellations().add(EffectName.of(run.appKey, decision.cancelled().get(i)));
     }
     if (!decision.needsKeys()) {
       run.writeTimers(decision, null, null);

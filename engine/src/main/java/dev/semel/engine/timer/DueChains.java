@@ -9,6 +9,7 @@ import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
 import dev.semel.primary.due.ScanPage;
 import dev.semel.primary.expiry.Waiting;
+import dev.semel.primary.expiry.Waiting.Chain;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.state.GroupClock;
 import java.util.ArrayList;

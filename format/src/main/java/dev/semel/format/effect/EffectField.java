@@ -11,6 +11,8 @@ public enum EffectField implements Fields.Field {
 
   /** The {@link KeptNames}, if it has an outcome handler. */
   KEPT(4),
+  /** 1 once it has been cancelled, or its deadline has passed. */
+  CANCELLED(5),
   /**
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */

@@ -63,6 +63,14 @@ public record EffectRow(
     return nonce >= timesUncertain;
   }
 
+  public EffectRow cancelled() {
+    return withFields(fields.with(EffectField.CANCELLED, 1));
+  }
+
+  public boolean isCancelled() {
+    return intent.terms() != null && fields.number(EffectField.CANCELLED) != 0;
+  }
+
   /** The row that is kept of a refused effect with no handler. It holds neither body. */
   public EffectRow refused(int status) {
     byte[] none = new byte[0];
@@ -75,7 +83,8 @@ public record EffectRow(
   public boolean isKeptRefusal() {
     return !intent.hasHandler()
         && progress instanceof EffectProgress.Answered(ServiceAnswer answer)
-        && !answer.succeeded();
+        && !answer.succeeded()
+        && !answer.isWithdrawn();
   }
 
   /** About how much memory it takes. */

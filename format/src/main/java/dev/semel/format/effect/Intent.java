@@ -2,20 +2,35 @@ package dev.semel.format.effect;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of an effect that never changes.
  *
  * @param handler the outcome handler's name, or empty if there is none
  * @param idempotencyKey the key that the handler chose for a third party, as it is sent; or empty
+ * @param terms null unless it has a name or a deadline
  */
 public record Intent(
-    String handler, String context, String path, byte[] body, String idempotencyKey) {
+    String handler,
+    String context,
+    String path,
+    byte[] body,
+    String idempotencyKey,
+    @Nullable Terms terms) {
   /**
-   * An intent's options are a varint of flags, and then a field for each flag that is set. There is
-   * only this flag, since all later fields are {@link EffectField}s.
+   * An intent's options are a varint of flags, and then a field for each flag that is set. What the
+   * engine adds to an effect is an {@link EffectField} instead.
    */
   private static final int HAS_IDEMPOTENCY_KEY = 1;
+
+  private static final int HAS_TERMS = 2;
+
+  private static final Intent EMPTY = new Intent("", "", "", new byte[0]);
+
+  public Intent(String handler, String context, String path, byte[] body, String idempotencyKey) {
+    this(handler, context, path, body, idempotencyKey, null);
+  }
 
   public Intent(String handler, String context, String path, byte[] body) {
     this(handler, context, path, body, "");
@@ -26,7 +41,11 @@ public record Intent(
   }
 
   boolean hasOptions() {
-    return hasChosenKey();
+    return hasChosenKey() || terms != null;
+  }
+
+  public Intent with(@Nullable Terms next) {
+    return new Intent(handler, context, path, body, idempotencyKey, next);
   }
 
   public boolean hasHandler() {
@@ -38,23 +57,27 @@ public record Intent(
   }
 
   void writeOptions(ByteWriter out) {
-    out.varint(HAS_IDEMPOTENCY_KEY).text(idempotencyKey);
+    out.varint((hasChosenKey() ? HAS_IDEMPOTENCY_KEY : 0) | (terms != null ? HAS_TERMS : 0));
+    if (hasChosenKey()) {
+      out.text(idempotencyKey);
+    }
+    if (terms != null) {
+      out.text(terms.name()).varint(terms.notAfterMillis());
+    }
   }
 
   public Intent withOptionsFrom(ByteReader in) {
-    return new Intent(handler, context, path, body, readOptions(in));
+    long flags = in.varint();
+    if ((flags & ~(HAS_IDEMPOTENCY_KEY | HAS_TERMS)) != 0) {
+      throw new ByteReader.Malformed("unknown options of an effect: " + flags);
+    }
+    String key = (flags & HAS_IDEMPOTENCY_KEY) != 0 ? in.text() : "";
+    Terms read = (flags & HAS_TERMS) != 0 ? new Terms(in.text(), in.varint()) : null;
+    return new Intent(handler, context, path, body, key, read);
   }
 
   static void skipOptions(ByteReader in) {
-    readOptions(in);
-  }
-
-  private static String readOptions(ByteReader in) {
-    long flags = in.varint();
-    if ((flags & ~HAS_IDEMPOTENCY_KEY) != 0) {
-      throw new ByteReader.Malformed("unknown options of an effect: " + flags);
-    }
-    return (flags & HAS_IDEMPOTENCY_KEY) != 0 ? in.text() : "";
+    var _ = EMPTY.withOptionsFrom(in);
   }
 
   /** Reads all but the options. The two readers may be the same. */

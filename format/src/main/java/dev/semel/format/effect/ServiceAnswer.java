@@ -13,6 +13,9 @@ import java.util.Arrays;
 public record ServiceAnswer(boolean succeeded, int status, byte[] body, boolean truncated) {
   public static final int MAX_BODY_BYTES = 64 << 10;
 
+  /** The outcome of an effect that has never acted, and never will. No service has this status. */
+  public static final ServiceAnswer WITHDRAWN = new ServiceAnswer(false, 1, new byte[0]);
+
   public ServiceAnswer(boolean succeeded, int status, byte[] body) {
     this(succeeded, status, body, false);
   }
@@ -20,6 +23,10 @@ public record ServiceAnswer(boolean succeeded, int status, byte[] body, boolean 
   /** A fenced receiver's answer, which is a success if its status is 2xx. */
   public static ServiceAnswer ofStatus(int status, byte[] body, boolean truncated) {
     return new ServiceAnswer(status / 100 == 2, status, body, truncated).bounded();
+  }
+
+  public boolean isWithdrawn() {
+    return status == WITHDRAWN.status;
   }
 
   /** This answer with a body of at most {@link #MAX_BODY_BYTES}. */

@@ -24,14 +24,16 @@ public final class EffectTable {
   }
 
   private final OpenCommands commands;
+  private final NamedEffects named;
   private final MemoryShare memory;
   private final EffectCounts counts = new EffectCounts();
 
   /** No page is empty. */
   private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
 
-  public EffectTable(OpenCommands commands, MemoryShare memory) {
+  public EffectTable(OpenCommands commands, NamedEffects named, MemoryShare memory) {
     this.commands = commands;
+    this.named = named;
     this.memory = memory;
   }
 
@@ -66,6 +68,9 @@ public final class EffectTable {
     page.used |= bit;
     page.effects[placeOf(effect.sequence)] = effect;
     recount(effect);
+    if (effect.hasTerms) {
+      named.add(effect);
+    }
     if (!effect.isKeptRefusal()) {
       commands.add(effect.commandId);
     }
@@ -87,6 +92,9 @@ public final class EffectTable {
       pages.remove(effect.sequence / PAGE_SIZE);
     }
     memory.add(-effect.bytes());
+    if (effect.hasTerms) {
+      named.remove(effect);
+    }
     return !effect.isKeptRefusal() && commands.remove(effect.commandId);
   }
 

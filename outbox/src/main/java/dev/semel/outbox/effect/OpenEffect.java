@@ -98,6 +98,7 @@ public final class OpenEffect {
   public final long commandId;
   public final boolean hasHandler;
   public final boolean choosesKey;
+  public final boolean hasTerms;
   public final String path;
   public final byte[] body;
 
@@ -110,6 +111,7 @@ public final class OpenEffect {
   private long dueNanos;
   private @Nullable Permit permit;
   private boolean reloaded;
+  private boolean reserved;
   private boolean retriesHandler;
   private @Nullable ServiceAnswer answer;
   private volatile long calledNanos;
@@ -130,6 +132,7 @@ public final class OpenEffect {
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
     choosesKey = row.intent().hasChosenKey();
+    hasTerms = row.intent().terms() != null;
     path = row.intent().path();
     body = row.intent().body();
     if (row.progress() instanceof EffectProgress.Marked mark) {
@@ -216,6 +219,7 @@ public final class OpenEffect {
     expect(Stage.IN_FLIGHT);
     op = Math.max(op, countOp);
     attempts--;
+    reserved = true;
   }
 
   /** Notes a refusal that followed an attempt in doubt, at this group time. */
@@ -256,12 +260,27 @@ public final class OpenEffect {
     moveTo(Stage.CLOSED);
   }
 
-  /** An operator says that it has not acted, or may act again. Nothing else lowers its doubt. */
+  /** An operator says that it has not acted, or may act again. */
   public void onRepeated() {
     expect(Stage.PARKED);
     doubt = Doubt.NONE;
     firstRefusalMillis = 0;
     repeatedInThisView = true;
+  }
+
+  /** Its receiver lacks it, and takes no call of an earlier view any more. */
+  public void onFoundUntaken() {
+    expect(Stage.CHECKING);
+    doubt = Doubt.NONE;
+  }
+
+  /** Whether no attempt that has ended can have acted, and it has no outcome yet. */
+  public boolean isCertainlyUndone() {
+    return !isInDoubt() && !reserved && !answered && answer == null && row.repeats() == 0;
+  }
+
+  public boolean awaitsWithdrawal() {
+    return hasTerms && isCertainlyUndone() && row.isCancelled();
   }
 
   /** Notes that an operator has been shown that it has not acted. */

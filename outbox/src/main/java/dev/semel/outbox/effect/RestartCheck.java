@@ -20,8 +20,11 @@ public record RestartCheck(
 
   /** Whether a lost history may have called a third party for this command's effects. */
   public boolean covers(long commandId) {
+    return isUnreleased(commandId) && destinationState.record().kind() != DestinationKind.FENCED;
+  }
+
+  private boolean isUnreleased(long commandId) {
     return commandId <= restart.lastCommandId()
-        && destinationState.record().kind() != DestinationKind.FENCED
         && destinationState.record().fields().number(DestinationField.RELEASED_OP) < restart.op();
   }
 
@@ -31,6 +34,14 @@ public record RestartCheck(
         || effect.wasRepeatedInThisView()
         || !(effect.row().progress() instanceof EffectProgress.Plain)
         || isKeyRemembered()) {
+      return false;
+    }
+    return holdsWithdrawal(effect);
+  }
+
+  /** Does the same for a cancelled effect. With no call, neither a key nor a receiver can help. */
+  public boolean holdsWithdrawal(OpenEffect effect) {
+    if (!isUnreleased(effect.commandId)) {
       return false;
     }
     destinationState.hold(Hold.RESTART, WHY);

@@ -139,7 +139,9 @@ public final class EffectReader {
 
   private static EffectRow withoutBodies(EffectRow row) {
     byte[] none = new byte[0];
-    Intent intent = new Intent(row.intent().handler(), "", row.intent().path(), none);
+    Intent intent =
+        new Intent(row.intent().handler(), "", row.intent().path(), none)
+            .with(row.intent().terms());
     EffectProgress progress =
         row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)
             ? new EffectProgress.Answered(

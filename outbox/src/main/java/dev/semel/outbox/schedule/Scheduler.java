@@ -14,8 +14,10 @@ import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RangeList;
+import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.StoredEffects.Place;
+import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -80,8 +82,8 @@ public final class Scheduler {
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
 
-  /** Whether a due effect must go on waiting for an operator. */
-  private final Predicate<OpenEffect> isHeld;
+  private final RestartCheck restartCheck;
+  private final Withdrawals withdrawals;
 
   private final LogLimiter refusalWarnings = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
 
@@ -102,7 +104,8 @@ public final class Scheduler {
       ProgressLog progress,
       Acknowledgements acknowledgements,
       Predicate<OpenEffect> askAbout,
-      Predicate<OpenEffect> isHeld) {
+      RestartCheck restartCheck,
+      Withdrawals withdrawals) {
     this.ports = ports;
     this.window = limits.window();
     this.counters = counters;
@@ -115,7 +118,8 @@ public final class Scheduler {
     this.progress = progress;
     this.acknowledgements = acknowledgements;
     this.askAbout = askAbout;
-    this.isHeld = isHeld;
+    this.restartCheck = restartCheck;
+    this.withdrawals = withdrawals;
     trimDueNanos = ports.nanos();
     outcomes = newQueue.apply(DueKind.OUTCOME);
     earlyRetries = newQueue.apply(DueKind.EARLY_RETRY);
@@ -153,13 +157,16 @@ public final class Scheduler {
   }
 
   public void backOff(OpenEffect effect, long nanos) {
-    effect.backOff(ports.nanos() + nanos);
+    effect.backOff(ports.nanos() + (effect.awaitsWithdrawal() ? 0 : nanos));
     queueOf(effect).add(effect);
   }
 
   /** Queues an effect of an earlier view, once the wait that its service asked for is over. */
   public void queueInherited(OpenEffect effect) {
-    if (effect.attempts() > 0) {
+    if (effect.stage() == Stage.CHECKING) {
+      withdrawals.onUntaken(effect);
+    }
+    if (effect.attempts() > 0 || effect.awaitsWithdrawal()) {
       awaitRetry(effect);
     } else {
       ready.addOld(effect);
@@ -202,7 +209,7 @@ public final class Scheduler {
   public boolean keepRefusal(OpenEffect effect) {
     int status = effect.answer().status();
     boolean wasLast = table.remove(effect);
-    progress.amend(effect, effect.row().refused(status));
+    progress.amendWithinDecision(effect, effect.row().refused(status));
     effect.close();
     OpenEffect kept = new OpenEffect(destinationState, effect.sequence, effect.row(), effect.op());
     table.add(kept);
@@ -229,15 +236,36 @@ public final class Scheduler {
         "the scheduler holds each effect that is set aside");
   }
 
+  /** Whether an effect must not be sent, because it waits for an operator or is to be withdrawn. */
+  public boolean mustWait(OpenEffect effect) {
+    return withdrawals.stops(effect) || restartCheck.holds(effect);
+  }
+
+  /** Logs that an effect is cancelled. If it can be withdrawn, it waits for no turn or retry. */
+  public void cancel(OpenEffect effect) {
+    if (effect.stage() == Stage.BACKING_OFF && effect.isCertainlyUndone()) {
+      release(effect);
+      withdrawals.cancel(effect);
+      effect.waitOn(ports.nanos());
+      outcomes.add(effect);
+    } else {
+      withdrawals.cancel(effect);
+      if (effect.stage() == Stage.QUEUED && effect.awaitsWithdrawal()) {
+        ready.withdraw(effect);
+        backOff(effect, 0);
+      }
+    }
+  }
+
   /** Passes on the effects in memory that are due, as far as there is room for them. */
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
-        if (isHeld.test(effect)) {
+        if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
+          resume(effect);
+        } else {
           effect.waitOn(nowNanos + SECOND_NANOS);
           queue.add(effect);
-        } else {
-          resume(effect);
         }
       }
     }
@@ -316,12 +344,17 @@ public final class Scheduler {
   }
 
   private RetryQueue queueOf(OpenEffect effect) {
-    return effect.isAnswered() ? outcomes : effect.keepsFailing() ? lateRetries : earlyRetries;
+    return effect.isAnswered() || effect.awaitsWithdrawal()
+        ? outcomes
+        : effect.keepsFailing() ? lateRetries : earlyRetries;
   }
 
   private boolean spillToIndex(OpenEffect effect) {
     if (!log.hasRoomForFreeing() || !spill(effect, Place.SET_ASIDE)) {
       return false;
+    }
+    if (effect.hasTerms && effect.isCertainlyUndone()) {
+      stored.noteUndone(effect.sequence);
     }
     RetryQueue queue = queueOf(effect);
     long waitNanos = effect.stage() == Stage.BACKING_OFF ? effect.dueNanos() - ports.nanos() : 0;

@@ -61,6 +61,12 @@ public final class StoredEffects {
   private final Long2IntAVLTreeMap bySecond = new Long2IntAVLTreeMap();
   private final Long2IntAVLTreeMap withHandlerBySecond = new Long2IntAVLTreeMap();
 
+  /**
+   * The effects that were set aside while they could still be withdrawn. A fenced row cannot show
+   * that.
+   */
+  private final Roaring64NavigableMap undone = new Roaring64NavigableMap();
+
   private boolean surveysNewest;
 
   public StoredEffects(EffectReader reader, long inheritedThrough, long lastInheritedCommandId) {
@@ -110,6 +116,17 @@ public final class StoredEffects {
     at(place).addLong(sequence);
     claim(sequence);
     count(place, commandId, hasHandler, 1);
+  }
+
+  void noteUndone(long sequence) {
+    undone.addLong(sequence);
+  }
+
+  /** Whether an effect that is being loaded had certainly not acted when it was set aside. */
+  public boolean takeUndone(long sequence) {
+    boolean was = undone.contains(sequence);
+    undone.removeLong(sequence);
+    return was;
   }
 
   /** Removes an effect that has been loaded or has turned out closed, and returns where it was. */

@@ -265,7 +265,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return false;
     }
     OpenEffect effect = ready.take(permit.line(), scarce);
-    if (restartCheck.holds(effect)) {
+    if (scheduler.mustWait(effect)) {
       permits.release(permit);
       scheduler.backOff(effect, 0);
       return true;
@@ -290,9 +290,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void send(OpenEffect effect) {
     String hazard = protocol.hazard(effect);
-    if (hazard != null) {
+    if (hazard != null || (effect.hasTerms && scheduler.mustWait(effect))) {
       permits.release(permitOf(effect));
-      if (effect.isInDoubt()) {
+      if (hazard != null && effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);
       } else {
         progress.betweenAttempts(effect, 0);
@@ -305,7 +305,17 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     counts.sent++;
     memory.addActive(effect.bytes());
     if (effect.choosesKey) {
-      chosenKeys.beforeCall(effect, () -> call(effect), result -> accept(effect.sequence, result));
+      chosenKeys.beforeCall(
+          effect, () -> callUnlessCancelled(effect), result -> accept(effect.sequence, result));
+    } else {
+      call(effect);
+    }
+  }
+
+  /** Claiming a key takes time, in which the effect may have been cancelled. */
+  private void callUnlessCancelled(OpenEffect effect) {
+    if (scheduler.mustWait(effect)) {
+      accept(effect.sequence, new Result.Unclaimed("it is cancelled", false));
     } else {
       call(effect);
     }

@@ -132,7 +132,9 @@ final class RestoreCheck {
   void excuse(Range range) {
     highest = acknowledged();
     long forgivenThrough = Math.max(receiver().forgivenThrough(), range.last());
-    logReceiver(receiver().store(), forgivenThrough);
+    destinationState.updateShown(
+        new ReceiverRecord(receiver().store(), forgivenThrough, highest, reservations));
+    onLogged();
     setExcused(range, true);
   }
 

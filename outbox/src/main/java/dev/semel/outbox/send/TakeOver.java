@@ -98,6 +98,12 @@ public final class TakeOver {
     addQuestions(effects, false);
   }
 
+  /** Has an effect asked about once this time has passed. It may leave memory meanwhile. */
+  public void addLater(OpenEffect effect, long waitNanos) {
+    setAside.addLong(effect.sequence);
+    scheduler.backOff(effect, waitNanos);
+  }
+
   /** Takes back an effect that is due if it was set aside here, and returns whether it was. */
   public boolean takeBack(OpenEffect effect) {
     if (!setAside.contains(effect.sequence)) {
@@ -246,8 +252,7 @@ public final class TakeOver {
     count(before.again(), -effects.size());
     long waitNanos = RetryPolicy.CONTROL.nanos(REPEATS_OF_PATIENCE, ports.random());
     for (OpenEffect effect : effects) {
-      setAside.addLong(effect.sequence);
-      scheduler.backOff(effect, waitNanos);
+      addLater(effect, waitNanos);
     }
   }
 

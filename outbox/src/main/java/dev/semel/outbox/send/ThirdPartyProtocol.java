@@ -4,6 +4,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
@@ -150,10 +151,13 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long keyMillis = isInScope(markOf(effect)) ? keyMillisLeft(markOf(effect)) : 0;
     long account = destinationState.account();
     effect.onCalled(madeNanos);
+    Terms terms =
+        effect.hasTerms && effect.isCertainlyUndone() ? effect.row().intent().terms() : null;
     Deadline deadline =
         () -> {
           effect.onCalled(ports.nanos());
           return !isConfirmedWithin(SEND_WINDOW_MILLIS)
+              || (terms != null && terms.isOverdue(ports.wallMillis()))
               || destination.account().getAsLong() != account
               || millisSince(madeNanos, madeWallMillis) >= keyMillis;
         };

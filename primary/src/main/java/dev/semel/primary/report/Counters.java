@@ -21,6 +21,7 @@ public final class Counters {
     /** An inherited effect was closed from the receiver's record, with no call. */
     EFFECT_RECOVERED,
     EFFECT_SPILLED,
+    EFFECT_WITHDRAWN,
     /** An answer was logged by itself, because its handler could not run yet. */
     ANSWER_LOGGED,
     /** A service refused an effect that has no outcome handler to hear of it. */

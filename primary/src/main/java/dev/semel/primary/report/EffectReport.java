@@ -14,6 +14,9 @@ import java.util.Locale;
  * @param repeats how often an operator has had it sent again while it was unknown
  * @param mayHaveActed false only if the service has certainly not done what it asks
  * @param detail the last error, or why it waits; may be empty
+ * @param name by which it can be cancelled, or empty
+ * @param notAfter its deadline in ISO 8601, or empty
+ * @param cancelled whether it was cancelled, or its deadline has passed
  */
 public record EffectReport(
     EffectId id,
@@ -27,7 +30,10 @@ public record EffectReport(
     int attempts,
     int repeats,
     boolean mayHaveActed,
-    String detail) {
+    String detail,
+    String name,
+    String notAfter,
+    boolean cancelled) {
   /** The detail for as long as an earlier primary's call may still change the service's records. */
   public static final String UNDER_WAY =
       "an earlier primary's call may still be under way, so do not go by the service's records yet";
@@ -45,7 +51,10 @@ public record EffectReport(
         attempts,
         repeats,
         may,
-        detail);
+        detail,
+        name,
+        notAfter,
+        cancelled);
   }
 
   /** Where an effect stands. */

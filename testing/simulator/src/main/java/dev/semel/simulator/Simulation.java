@@ -37,6 +37,7 @@ import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TimersFire;
 import dev.semel.simulator.check.TrueOutcomes;
 import dev.semel.simulator.check.TrueVerdicts;
+import dev.semel.simulator.check.TrueWithdrawals;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.FakeHttp;
@@ -132,6 +133,7 @@ public final class Simulation {
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),
             new TrueOutcomes(world),
+            new TrueWithdrawals(world),
             new OperatorInformed(),
             new OperatorWaits(world, FakeServices.TIMEOUT.toNanos()),
             new RestoreNoticed(),

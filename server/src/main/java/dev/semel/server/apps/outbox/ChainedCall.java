@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
 import dev.semel.app.json.Verbatim;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One effect of a {@link Transact}, with those that depend on it.
  *
- * @param name under which its outcome can be read, or null if nobody will ask
+ * @param name under which its outcome can be read and a call cancelled, or null
  * @param key with {@code transact}, makes it a message to that key, in place of a call
  * @param body sent as JSON
  * @param text sent as it is, in place of {@code body}: a form, say
  * @param idempotencyKey for the provider, or null for one that Semel draws
  * @param then emitted if this one succeeds
- * @param otherwise emitted if it is refused
+ * @param otherwise emitted if it is refused or withdrawn
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record ChainedCall(
@@ -33,6 +34,7 @@ record ChainedCall(
     @Nullable Verbatim body,
     @Nullable String text,
     @Nullable String idempotencyKey,
+    @Nullable OffsetDateTime notAfter,
     @Nullable List<ChainedCall> then,
     @Nullable List<ChainedCall> otherwise) {
 
@@ -43,9 +45,10 @@ record ChainedCall(
     if (key != null || transact != null) {
       if (key == null
           || transact == null
-          || Stream.of(destination, path, body, text, idempotencyKey).anyMatch(Objects::nonNull)) {
+          || Stream.of(destination, path, body, text, idempotencyKey, notAfter)
+              .anyMatch(Objects::nonNull)) {
         throw new IllegalArgumentException(
-            "a message has a key and a transact, and no destination, path, body, text or idempotencyKey");
+            "a message has a key and a transact, and no destination, path, body, text, idempotencyKey or notAfter");
       }
     } else if (destination == null) {
       throw new IllegalArgumentException("destination is required, or else a key and a transact");
@@ -84,12 +87,20 @@ record ChainedCall(
       return Effect.send(APP, key, COMMAND, requireNonNull(transact).bytes());
     }
     byte[] bytes = body != null ? body.bytes() : text != null ? text.getBytes(UTF_8) : new byte[0];
-    return new Effect(
-        requireNonNull(destination),
-        Objects.requireNonNullElse(path, ""),
-        bytes,
-        null,
-        "",
-        idempotencyKey);
+    Effect effect =
+        new Effect(
+            requireNonNull(destination),
+            Objects.requireNonNullElse(path, ""),
+            bytes,
+            null,
+            "",
+            idempotencyKey);
+    effect = name == null ? effect : effect.named(storable(name));
+    return notAfter == null ? effect : effect.notAfter(notAfter.toInstant());
+  }
+
+  /** Release 1.0.0 took names with half a surrogate pair, and stored that half as a '?'. */
+  static String storable(String name) {
+    return new String(name.getBytes(UTF_8), UTF_8);
   }
 }

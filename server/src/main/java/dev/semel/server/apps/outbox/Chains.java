@@ -1,7 +1,5 @@
 package dev.semel.server.apps.outbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
@@ -16,6 +14,9 @@ final class Chains {
 
   private static final String FOLLOWERS_PREFIX = "f";
   private static final String OUTCOME_PREFIX = "o";
+
+  /** Marks a pending name as cancelled, since its effect may have yet to be emitted. */
+  private static final String CANCELLED_PREFIX = "c";
 
   /** What depends on one open effect. Stored until that effect's outcome arrives. */
   record Followers(@Nullable String name, List<ChainedCall> then, List<ChainedCall> otherwise) {}
@@ -48,16 +49,22 @@ final class Chains {
     Followers followers = tx.get(record, Followers.class).orElseThrow();
     tx.delete(record);
     if (followers.name() != null) {
-      tx.put(outcomeRecord(followers.name()), OutcomeReport.of(outcome), outcomeRetention);
+      end(tx, followers.name(), OutcomeReport.of(outcome));
     }
     List<ChainedCall> taken = outcome.succeeded() ? followers.then() : followers.otherwise();
     List<ChainedCall> skipped = outcome.succeeded() ? followers.otherwise() : followers.then();
     for (ChainedCall call : ChainedCall.withFollowers(skipped)) {
       if (call.name() != null) {
-        tx.put(outcomeRecord(call.name()), OutcomeReport.SKIPPED, outcomeRetention);
+        end(tx, call.name(), OutcomeReport.SKIPPED);
       }
     }
     emit(tx, outcome.context(), taken);
+    for (ChainedCall call : taken) {
+      String name = call.name() == null ? null : ChainedCall.storable(call.name());
+      if (name != null && tx.get(CANCELLED_PREFIX + name, byte[].class).isPresent()) {
+        tx.cancel(name);
+      }
+    }
   }
 
   static Object read(Records records, String name) {
@@ -71,9 +78,22 @@ final class Chains {
         : report.shown();
   }
 
-  /** Release 1.0.0 took names with half a surrogate pair, and stored that half as a '?'. */
+  static void cancel(Transaction tx, String name) {
+    if (tx.get(outcomeRecord(name), OutcomeReport.class)
+        .filter(OutcomeReport.PENDING::equals)
+        .isPresent()) {
+      tx.cancel(name);
+      tx.put(CANCELLED_PREFIX + name, true);
+    }
+  }
+
+  private void end(Transaction tx, String name, OutcomeReport report) {
+    tx.put(outcomeRecord(name), report, outcomeRetention);
+    tx.delete(CANCELLED_PREFIX + ChainedCall.storable(name));
+  }
+
   private static String outcomeRecord(String name) {
-    return OUTCOME_PREFIX + new String(name.getBytes(UTF_8), UTF_8);
+    return OUTCOME_PREFIX + ChainedCall.storable(name);
   }
 
   private static void emit(Transaction tx, String prefix, List<ChainedCall> calls) {

@@ -68,6 +68,7 @@ public final class OutboxApplication implements Application {
         .forEach(
             (name, later) -> tx.schedule(name, later.due(tx), TRANSACT, later.transact().bytes()));
     chains.start(tx, Long.toString(version + 1), input.calls());
+    input.cancelled().forEach(name -> Chains.cancel(tx, name));
     return new Version(version + 1);
   }
 

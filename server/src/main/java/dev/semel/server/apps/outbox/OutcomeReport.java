@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * in a predictable size. So no answer can make the record too large to store, which would leave its
  * outcome pending.
  *
- * @param state pending, succeeded, refused, or skipped if its branch was not taken
+ * @param state pending, succeeded, refused, withdrawn, or skipped if its branch was not taken
  * @param body the service's answer if that is JSON
  * @param text the answer if it is not
  * @param base64 the answer's exact bytes, shown if they are not UTF-8
@@ -31,12 +31,17 @@ record OutcomeReport(
     @Nullable String base64,
     @Nullable Boolean truncated) {
   static final OutcomeReport PENDING = new OutcomeReport("pending", null, null, null, null, null);
+  private static final OutcomeReport WITHDRAWN =
+      new OutcomeReport("withdrawn", null, null, null, null, null);
   static final OutcomeReport SKIPPED = new OutcomeReport("skipped", null, null, null, null, null);
 
   /** Answers are cut to this as they arrive, but release 1.0.0 left longer ones pending. */
   private static final int MOST_BYTES = ServiceAnswer.MAX_BODY_BYTES;
 
   static OutcomeReport of(Outcome outcome) {
+    if (outcome.withdrawn()) {
+      return WITHDRAWN;
+    }
     byte[] whole = outcome.body(byte[].class);
     byte[] kept = Arrays.copyOf(whole, Math.min(whole.length, MOST_BYTES));
     return new OutcomeReport(

@@ -21,7 +21,8 @@ record Transact(
     @Nullable List<String> delete,
     @Nullable List<ChainedCall> effects,
     @Nullable Map<String, Scheduled> schedule,
-    @Nullable List<String> unschedule) {
+    @Nullable List<String> unschedule,
+    @Nullable List<String> cancel) {
   /**
    * Nested effects count too, so that handling an outcome never emits more effects than one
    * handler's run may.
@@ -47,6 +48,8 @@ record Transact(
     require(
         schedule.size() + orNone(unschedule).size() <= HandlerLimits.TIMERS_PER_HANDLER,
         "at most " + HandlerLimits.TIMERS_PER_HANDLER + " timers, scheduled or unscheduled");
+    orNone(cancel).forEach(Transact::checkName);
+    require(orNone(cancel).size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " names to cancel");
     List<ChainedCall> all = ChainedCall.withFollowers(orNone(effects));
     require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
     Set<String> names = new HashSet<>();
@@ -78,6 +81,10 @@ record Transact(
 
   List<String> unscheduled() {
     return orNone(unschedule);
+  }
+
+  List<String> cancelled() {
+    return orNone(cancel);
   }
 
   List<ChainedCall> calls() {

@@ -63,6 +63,50 @@ class OutboxApplicationTest {
   }
 
   @Test
+  void aCancelledEffectIsWithdrawnOrElseAnswered() {
+    transact(CHAIN);
+    assertThatThrownBy(() -> semel.call("bank", "/charges").withdraw())
+        .hasMessageContaining("cannot be withdrawn");
+    transact("{'cancel': ['charge', 'never named']}");
+    semel.call("bank", "/charges").withdraw();
+    assertThat(read("outcome", "charge")).isEqualTo("{'state':'withdrawn'}");
+    assertThat(read("outcome", "log")).isEqualTo("{'state':'skipped'}");
+
+    transact("{'cancel': ['charge', 'sorry']}");
+    assertThat(semel.call("mail", "/sorry").isCancelled()).isTrue();
+    semel.call("mail", "/sorry").succeed();
+    assertThat(read("outcome", "sorry")).contains("succeeded");
+  }
+
+  @Test
+  void aFollowerCanBeCancelledBeforeItIsEmitted() {
+    transact(CHAIN);
+    transact("{'cancel': ['log']}");
+    semel.call("bank", "/charges").succeed();
+    assertThat(semel.call("mail", "/thanks").isCancelled()).isFalse();
+    semel.call("mail", "/thanks").succeed();
+
+    assertThat(semel.call("mail", "/log").isCancelled()).isTrue();
+  }
+
+  @Test
+  void aFollowerKeepsItsDeadline() {
+    var deadline = semel.now().plusSeconds(60);
+    transact(
+        "{'effects': [{'destination': 'bank', 'then': [{'destination': 'mail', 'notAfter': '%s'}]}]}"
+            .formatted(deadline.atOffset(ZoneOffset.ofHours(2))));
+    semel.call("bank", "").succeed();
+    semel.advance(Duration.ofSeconds(60));
+    assertThat(semel.call("mail", "").notAfter()).contains(deadline);
+    assertThat(semel.call("mail", "").isCancelled()).isFalse();
+    semel.advance(Duration.ofMillis(1));
+
+    assertThat(semel.call("mail", "").isCancelled()).isTrue();
+    assertThatThrownBy(() -> transact("{'effects': [{'destination': 'bank', 'notAfter': 'noon'}]}"))
+        .hasMessageContaining("notAfter");
+  }
+
+  @Test
   void aMistakeInATimerFailsTheCommandThatSchedulesIt() {
     Map.of(
             "'transact': {}", "either an after",

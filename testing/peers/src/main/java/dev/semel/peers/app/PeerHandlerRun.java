@@ -67,6 +67,11 @@ final class PeerHandlerRun implements Transaction {
   }
 
   @Override
+  public void cancel(String name) {
+    throw new UnsupportedOperationException("the reference workload cancels no effects");
+  }
+
+  @Override
   public void unschedule(String name) {
     throw new UnsupportedOperationException("Larkfield has no timers");
   }

@@ -24,10 +24,10 @@ public final class ExactlyOnce implements Checker {
   private final Map<Integer, ObservedCall> acted = new HashMap<>();
 
   /**
-   * The intents that a third party has rejected as invalid. No other can be discarded without
-   * having acted or been resolved.
+   * The intents that a third party has rejected as invalid, or that can be withdrawn. No other can
+   * be discarded without having acted or been resolved.
    */
-  private final Set<Integer> rejected = new HashSet<>();
+  private final Set<Integer> discardable = new HashSet<>();
 
   private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
   private boolean clocksAreRight = true;
@@ -37,16 +37,21 @@ public final class ExactlyOnce implements Checker {
     resolved.observe(event);
     switch (event) {
       case Event.Committed(Decision decision) -> {
-        decision.intents().forEach(intent -> owed.put(intent.number(), intent));
+        for (EmittedEffect intent : decision.intents()) {
+          owed.put(intent.number(), intent);
+          if (intent.isNamed() || intent.patience() != null) {
+            discardable.add(intent.number());
+          }
+        }
         if (decision.cause() instanceof Decision.Outcome outcome && !outcome.succeeded()) {
           owed.remove(outcome.intent().number());
         }
       }
       case Event.Acted(ObservedCall call, int _, boolean _) -> onActed(call);
       case Event.Deciding(int intent, GroupRequest.DiscardEffect _)
-          when rejected.contains(intent) ->
+          when discardable.contains(intent) ->
           owed.remove(intent);
-      case Event.Rejected(ObservedCall call, int _) -> rejected.add(call.intent());
+      case Event.Rejected(ObservedCall call, int _) -> discardable.add(call.intent());
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
       case Event.ClockJumped _ -> clocksAreRight = false;
       default -> {}

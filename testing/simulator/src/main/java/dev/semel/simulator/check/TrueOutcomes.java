@@ -85,7 +85,7 @@ public final class TrueOutcomes implements Checker {
         unheard.remove(intent);
       }
       case Event.Committed(Decision decision) -> {
-        if (decision.cause() instanceof Decision.Outcome outcome) {
+        if (decision.cause() instanceof Decision.Outcome outcome && !outcome.withdrawn()) {
           onHeard(outcome);
         }
         decision.intents().stream()

@@ -60,11 +60,20 @@ public record Decision(
    */
   public record Outcome(
       EmittedEffect intent, int status, boolean succeeded, boolean foundShortLived)
-      implements Cause {}
+      implements Cause {
+    public boolean withdrawn() {
+      return status == 0 && !succeeded;
+    }
+  }
 
   /** A record that {@code writer} stored, to last until {@code keptUntilNanos} at least. */
   public record Note(int writer, long keptUntilNanos) {
     public static final Note ABSENT = new Note(NONE, 0);
+  }
+
+  /** Whether a decision that writes first cancels its key's named effects. */
+  public static boolean cancels(int number) {
+    return number % 3 == 0;
   }
 
   public boolean writes() {

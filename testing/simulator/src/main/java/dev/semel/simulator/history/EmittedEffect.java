@@ -1,5 +1,6 @@
 package dev.semel.simulator.history;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,15 @@ public record EmittedEffect(int number, int root, Provider provider, boolean han
    */
   public static @Nullable String chosenKey(Provider provider, int number) {
     return provider == Provider.CARDS && number % 4 == 3 ? "action-" + number / 8 : null;
+  }
+
+  public boolean isNamed() {
+    return handled && number % 5 == 1;
+  }
+
+  /** How long after its emission its deadline is, or null if it has none. */
+  public @Nullable Duration patience() {
+    return handled && number % 7 == 2 ? Duration.ofMillis(number % 4 * 300L) : null;
   }
 
   public String path() {

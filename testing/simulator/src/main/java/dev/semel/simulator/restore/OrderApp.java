@@ -60,7 +60,11 @@ record OrderApp(Catalogues catalogues, List<Order> orders) implements Applicatio
 
   private int call(Transaction transaction, int step) {
     EmittedEffect call = orders.get(Integer.parseInt(transaction.key())).calls.get(step);
-    transaction.emit(effectOf(call, catalogues).then(OUTCOMES, ""));
+    Effect effect = effectOf(call, catalogues);
+    if (call.number() % 5 == 1) {
+      effect = effect.notAfter(transaction.now().plusMillis(call.number() % 4 * 300L));
+    }
+    transaction.emit(effect.then(OUTCOMES, ""));
     return step;
   }
 

@@ -46,6 +46,7 @@ public final class ChainApp implements Application {
   private static final String NOTE = "note";
   private static final String SHORT_LIVED = "receipt";
   private static final String OUTCOME = "outcome";
+  private static final String EFFECT_NAME = "job";
   private static final String TIMED = "timed";
   private static final Duration SHORT_LIFETIME = Duration.ofSeconds(1);
 
@@ -216,7 +217,7 @@ public final class ChainApp implements Application {
                         Decision.depthOf(parent) + 1,
                         noteSeen,
                         prng.chance(0.15) ? rewriteNote(transaction, number) : kept,
-                        emit(transaction, effects, rootOf(cause, number)),
+                        emit(transaction, number, effects, rootOf(cause, number)),
                         prng.chance(0.25) ? changeTimer(transaction, number) : null));
     transaction.put(HEAD, json(HEAD + " " + tag(decision)));
     return decision;
@@ -240,7 +241,10 @@ public final class ChainApp implements Application {
     return new Note(writer, world.now() + lifetime.toNanos());
   }
 
-  private List<EmittedEffect> emit(Transaction transaction, int count, int root) {
+  private List<EmittedEffect> emit(Transaction transaction, int decision, int count, int root) {
+    if (Decision.cancels(decision)) {
+      transaction.cancel(EFFECT_NAME);
+    }
     List<EmittedEffect> intents = new ArrayList<>();
     for (int i = 0; i < count && !destinations.isEmpty(); i++) {
       String destination = prng.pick(destinations).name();
@@ -255,6 +259,9 @@ public final class ChainApp implements Application {
       if (key != null) {
         effect = effect.withIdempotencyKey(key);
       }
+      Duration patience = intent.patience();
+      effect = intent.isNamed() ? effect.named(EFFECT_NAME) : effect;
+      effect = patience == null ? effect : effect.notAfter(transaction.now().plus(patience));
       transaction.emit(intent.handled() ? effect.then(OUTCOME, tag) : effect);
       intents.add(intent);
     }

@@ -188,7 +188,21 @@ class EffectCheckersTest {
   private static Event reported(GroupRequest request, State state, boolean mayHaveActed) {
     EffectReport report =
         new EffectReport(
-            ID, "cards", "app", "k", CHARGE.path(), "", state, 0, 1, 0, mayHaveActed, "");
+            ID,
+            "cards",
+            "app",
+            "k",
+            CHARGE.path(),
+            "",
+            state,
+            0,
+            1,
+            0,
+            mayHaveActed,
+            "",
+            "",
+            "",
+            false);
     return new Event.Answered(
         new Attempt(1, 1, 0, request, null),
         new GroupReply.Effects(0, 5, 1, List.of(report)),

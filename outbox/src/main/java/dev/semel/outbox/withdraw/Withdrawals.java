@@ -1,0 +1,142 @@
+package dev.semel.outbox.withdraw;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectName;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
+import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.RestartCheck;
+import dev.semel.primary.due.DueQueue;
+import dev.semel.primary.due.DueRow;
+import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.rows.Row;
+import java.util.function.LongConsumer;
+
+/**
+ * Decides which of one destination's effects are withdrawn. Until an effect is cancelled or closed,
+ * its name has a row by which it is found, and its deadline has one in the due index. A deadline
+ * that passes cancels it.
+ */
+public record Withdrawals(
+    PrimaryPorts ports,
+    Counters counters,
+    DecisionLog log,
+    DueQueue deadlines,
+    Cancellations cancellations,
+    RestoreDoubts doubts,
+    DestinationState destinationState,
+    Sequences sequences,
+    RestartCheck restartCheck,
+    ProgressLog progress,
+    LongConsumer onWithdrawn) {
+
+  /** Adds an effect's rows to the entry that emits it. */
+  public void onEmitted(OpenEffect effect) {
+    EffectName name = EffectName.of(effect.row());
+    if (name != null) {
+      log.entry().insert(name.keyOf(effect.destination(), effect.sequence), new byte[0]);
+    }
+    if (termsOf(effect).hasDeadline()) {
+      deadlines.add(termsOf(effect).notAfterMillis(), idOf(effect), new byte[0]);
+    }
+  }
+
+  /** Removes them, in the entry that closes or cancels it. */
+  public void removeRows(OpenEffect effect) {
+    if (effect.row().isCancelled()) {
+      return;
+    }
+    EffectName name = EffectName.of(effect.row());
+    if (name != null) {
+      log.entry().delete(name.keyOf(effect.destination(), effect.sequence), Row.PERMANENT);
+    }
+    if (termsOf(effect).hasDeadline()) {
+      deadlines.remove(termsOf(effect).notAfterMillis(), idOf(effect));
+    }
+  }
+
+  /**
+   * The sequence of an effect whose deadline a majority's clocks have passed, or 0. The caller must
+   * {@link #cancel} it.
+   */
+  public long takeOverdue() {
+    long nowMillis =
+        deadlines.size() == 0 || !log.hasRoom()
+            ? AgreedTime.UNKNOWN
+            : ports.agreedTime().reachedMillis();
+    DueRow row = nowMillis == AgreedTime.UNKNOWN ? null : deadlines.take(nowMillis - 1);
+    return row == null ? 0 : new ByteReader(row.id()).varint();
+  }
+
+  /** Logs that the effect is cancelled. */
+  public void cancel(OpenEffect effect) {
+    removeRows(effect);
+    progress.amendWithinDecision(effect, effect.row().cancelled());
+    log.sealIfFull();
+  }
+
+  /**
+   * Whether no call may start for the effect. One that may have acted goes on until its verdict.
+   */
+  public boolean stops(OpenEffect effect) {
+    return effect.hasTerms
+        && isUndone(effect)
+        && (effect.row().isCancelled()
+            || termsOf(effect).isOverdue(ports.wallMillis())
+            || cancellations.covers(effect));
+  }
+
+  /**
+   * Notes that a fenced receiver lacks an inherited effect. That is no proof if it may have lost or
+   * forgotten the effect.
+   */
+  public void onUntaken(OpenEffect effect) {
+    if (effect.hasTerms && effect.row().repeats() == 0 && !doubts.covers(effect.row())) {
+      effect.onFoundUntaken();
+    }
+  }
+
+  /** Logs the outcome of a cancelled effect that has no call under way, if it is withdrawn. */
+  public boolean tryWithdraw(OpenEffect effect) {
+    if (!effect.awaitsWithdrawal()
+        || !log.hasRoom()
+        || !isUndone(effect)
+        || mayLogBeBehind()
+        || restartCheck.holdsWithdrawal(effect)) {
+      return false;
+    }
+    onWithdrawn.accept(effect.sequence);
+    progress.answer(effect, ServiceAnswer.WITHDRAWN);
+    log.sealIfFull();
+    counters.count(Counters.Event.EFFECT_WITHDRAWN);
+    return true;
+  }
+
+  /** Every hold but a pause means that the log or the receiver may not know of some calls. */
+  private boolean mayLogBeBehind() {
+    return destinationState.holds().without(Hold.PAUSE::equals).stop(Hold.Scope.EFFECTS);
+  }
+
+  private boolean isUndone(OpenEffect effect) {
+    return effect.isCertainlyUndone() && !sequences.excused().contains(effect.sequence);
+  }
+
+  private static Terms termsOf(OpenEffect effect) {
+    return requireNonNull(effect.row().intent().terms());
+  }
+
+  private static byte[] idOf(OpenEffect effect) {
+    return new ByteWriter(10).varint(effect.sequence).toArray();
+  }
+}

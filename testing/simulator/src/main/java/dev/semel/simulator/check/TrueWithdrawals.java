@@ -1,0 +1,105 @@
+package dev.semel.simulator.check;
+
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.ObservedCall;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A withdrawn effect never acts, and was cancelled or overdue. A primary starts no first call for
+ * an effect of its own view once the cancellation has committed.
+ */
+public final class TrueWithdrawals implements Checker {
+  private static final String NEVER_ACTS = "a withdrawn effect never acts";
+
+  /** A group's highest view that has committed an entry, and when it first did. */
+  private record View(long number, long sinceNanos) {}
+
+  private final World world;
+  private final Map<Integer, View> views = new HashMap<>();
+  private final Map<Integer, Long> emittedNanos = new HashMap<>();
+  private final Map<String, List<Integer>> namedByKey = new HashMap<>();
+  private final Set<Integer> cancelled = new HashSet<>();
+  private final Set<Integer> sent = new HashSet<>();
+  private final Set<Integer> acted = new HashSet<>();
+  private final Set<Integer> withdrawn = new HashSet<>();
+
+  /** Every open effect of such a receiver is in doubt. */
+  private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
+
+  public TrueWithdrawals(World world) {
+    this.world = world;
+  }
+
+  @Override
+  public void observe(Event event) {
+    switch (event) {
+      case Event.Learnt learnt ->
+          views.merge(
+              learnt.group(),
+              new View(learnt.entry().view(), world.now()),
+              (last, next) -> next.number > last.number ? next : last);
+      case Event.Committed(Decision decision) -> onCommitted(decision);
+      case Event.Sent(ObservedCall call) when sent.add(call.intent()) -> onFirstCall(call);
+      case Event.Acted(ObservedCall call, int _, boolean _) -> {
+        acted.add(call.intent());
+        if (withdrawn.contains(call.intent())) {
+          throw new Violation(NEVER_ACTS, event.toString());
+        }
+      }
+      case Event.Restored(Provider provider, List<ObservedCall> lost) -> {
+        restored.add(provider);
+        lost.forEach(call -> acted.remove(call.intent()));
+      }
+      default -> {}
+    }
+  }
+
+  private void onCommitted(Decision decision) {
+    List<Integer> named = namedByKey.computeIfAbsent(decision.key(), _ -> new ArrayList<>());
+    if (decision.writes() && Decision.cancels(decision.number())) {
+      cancelled.addAll(named);
+      named.clear();
+    }
+    for (EmittedEffect intent : decision.intents()) {
+      emittedNanos.put(intent.number(), decision.nanos());
+      if (intent.isNamed()) {
+        named.add(intent.number());
+      }
+    }
+    if (decision.cause() instanceof Decision.Outcome outcome && outcome.withdrawn()) {
+      EmittedEffect intent = outcome.intent();
+      withdrawn.add(intent.number());
+      world.reached(
+          sent.contains(intent.number()) ? Rare.WITHDRAWN_AFTER_A_CALL : Rare.WITHDRAWN_UNSENT);
+      if (acted.contains(intent.number())) {
+        throw new Violation(NEVER_ACTS, outcome + ", but it has acted");
+      } else if (!cancelled.contains(intent.number()) && intent.patience() == null) {
+        throw new Violation("only a cancelled effect is withdrawn", outcome.toString());
+      }
+    }
+  }
+
+  private void onFirstCall(ObservedCall call) {
+    View view = views.get(call.id().group());
+    if (cancelled.contains(call.intent())
+        && !restored.contains(call.provider())
+        && view != null
+        && view.number == call.view()
+        && view.sinceNanos < emittedNanos.getOrDefault(call.intent(), 0L)) {
+      throw new Violation("no call starts after its cancellation", call.toString());
+    }
+  }
+}
