@@ -193,8 +193,15 @@ class Http1WireTest extends Loopback {
       HttpClient client = client(url(listener.getLocalPort()), new ClientOptions().http2(false));
       CompletableFuture<Void> refused = new CompletableFuture<>();
       // The deadline is asked about just before the write, so the reset is sure to come first.
-      var response = send(client, new byte[1_000_000], WAIT, () -> refused.join() != null);
+      CompletableFuture<Void> asked = new CompletableFuture<>();
+      var response =
+          send(
+              client,
+              new byte[1_000_000],
+              WAIT,
+              () -> asked.complete(null) && refused.join() != null);
       try (Socket socket = listener.accept()) {
+        asked.get(WAIT, TimeUnit.MILLISECONDS);
         socket
             .getOutputStream()
             .write("HTTP/1.1 401 No\r\nContent-Length: 0\r\n\r\n".getBytes(ISO_8859_1));

@@ -224,7 +224,7 @@ class FencedSenderTest {
   @Test
   void aWrongTokenDecidesNothing() throws IOException {
     rig.start(FENCED, url, "headers.authorization = 'Bearer wrong'");
-    assertThat(rig.send(channel, 1, "", "{}")).isEqualTo(new Result.Failed("HTTP 401", true, 0));
+    assertThat(rig.send(channel, 1, "", "{}")).isEqualTo(Result.Failed.ofStatus(401, 0));
   }
 
   @Test
