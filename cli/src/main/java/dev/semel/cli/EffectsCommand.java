@@ -1,12 +1,10 @@
 package dev.semel.cli;
 
 import static dev.semel.cli.GroupRequests.escape;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.terminal.Output;
-import dev.semel.cli.terminal.TextOrFile;
 import dev.semel.format.effect.EffectId;
 import java.io.IOException;
 import java.util.Comparator;
@@ -14,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -217,54 +214,22 @@ final class EffectsCommand {
     @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
     private int repeats;
 
-    @ArgGroup(multiplicity = "1")
-    private Verdict verdict = new Verdict();
-
-    @Option(
-        names = "--status",
-        paramLabel = "CODE",
-        description = "The HTTP status that the handler sees: 200 or 400 unless told.")
-    private @Nullable Integer status;
-
-    @Option(
-        names = "--body",
-        paramLabel = "TEXT",
-        converter = TextOrFile.class,
-        description = "The response body that the handler sees, or @FILE.")
-    private String body = "{}";
-
-    private static final class Verdict {
-      @Option(names = "--succeeded", description = "The service did it.")
-      boolean succeeded;
-
-      @Option(names = "--refused", description = "The service did not do it, and never will.")
-      boolean refused;
-    }
+    @Mixin private AnswerOptions answer;
 
     @Override
     Request request(String path) {
-      String query =
-          "?outcome="
-              + outcome()
-              + "&repeats="
-              + repeats
-              + (expected == null ? "" : "&expect=" + escape(expected))
-              + (status == null ? "" : "&status=" + status);
-      return new Request("POST", path + "/resolve" + query, body.getBytes(UTF_8));
+      return answer.request(
+          path, "&repeats=" + repeats + (expected == null ? "" : "&expect=" + escape(expected)));
     }
 
     @Override
     String text(JsonNode effect) {
-      boolean risky = outcome().equals("refused") && EffectText.mayHaveActed(effect);
+      boolean risky = answer.outcome().equals("refused") && EffectText.mayHaveActed(effect);
       return "%s It is resolved as %s%s."
           .formatted(
               EffectText.describe(effect),
-              outcome(),
+              answer.outcome(),
               risky ? " all the same, so make sure of that in the service's records" : "");
-    }
-
-    private String outcome() {
-      return verdict.succeeded && !verdict.refused ? "succeeded" : "refused";
     }
   }
 }

@@ -1,13 +1,11 @@
 package dev.semel.cli;
 
 import static dev.semel.cli.GroupRequests.escape;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
-import dev.semel.cli.terminal.TextOrFile;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.report.MessageCounts;
@@ -23,7 +21,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -247,29 +244,7 @@ final class MessagesCommand {
       description =
           "Closes an unknown message as if its command had answered, and runs its outcome handler. This cannot be undone.")
   static final class Resolve extends EachMessage {
-    @ArgGroup(multiplicity = "1")
-    private Verdict verdict = new Verdict();
-
-    @Option(
-        names = "--status",
-        paramLabel = "CODE",
-        description = "The status that the handler sees: 200 or 400 unless told.")
-    private @Nullable Integer status;
-
-    @Option(
-        names = "--body",
-        paramLabel = "TEXT",
-        converter = TextOrFile.class,
-        description = "The reply that the handler sees, or @FILE.")
-    private String body = "{}";
-
-    private static final class Verdict {
-      @Option(names = "--succeeded", description = "The command has run.")
-      boolean succeeded;
-
-      @Option(names = "--refused", description = "The command has not run, and is not to.")
-      boolean refused;
-    }
+    @Mixin private AnswerOptions answer;
 
     Resolve() {
       super("is resolved.");
@@ -277,11 +252,7 @@ final class MessagesCommand {
 
     @Override
     Request request(String path) {
-      String query =
-          "?outcome="
-              + (verdict.succeeded && !verdict.refused ? "succeeded" : "refused")
-              + (status == null ? "" : "&status=" + status);
-      return new Request("POST", path + "/resolve" + query, body.getBytes(UTF_8));
+      return answer.request(path, "");
     }
   }
 
