@@ -57,6 +57,38 @@ The simulator booked a courier twice within ten runs.
 An incomplete archive has no such fit. The largest consistent cut would drop acknowledged commands, and each node would have to read every group. Instead a restore compares the op that each group had heard from each other with where that one's log now ends.
 Only a pair with such a gap makes its doubted messages unknown. The simulator found a false gap once in 300 runs, where a third restore took its groups from two histories, whose ops do not compare.
 
+## What it costs
+
+`testing/messages.patch` has each order reserve stock at another key. These are single runs of the headline's set-up with 32 groups, on 16 cores that the lab shared.
+The compilers were still busy in all of them, and the first two did not hold their rate, so they are rough. All audits were clean.
+
+| Orders a second | Items | CPU an order | Bytes to a backup | Refused | Round trip, p50 / p99 of each 20,000 |
+|---|---|---|---|---|---|
+| 20,000 | No messages | 520 µs | 939 | None; p99 wait 312 ms | |
+| 20,000 | 100,000, Zipf 0.9 | 691 µs, or 1.33 times | 1,165 | 3.4% | About 160 / 600 ms |
+| 12,000 | One | 668 µs | 1,329 | None | 63 / 343 ms, falling to 22 / 40 to 65 ms in the last four |
+
+A later, profiled run at 20,000 refused 8%. In it the messages' own code and both handlers took 6% of the nodes' CPU. Applying entries for checkpoints took 6%,
+sending frames 5% and sealing entries 5%, each for orders and messages together. Every replica follows six steps on permanent rows for each message, so look there first.
+
+**Not run:** a comparison in turn on 32 cores, anything at the peak, the round trip with an archive, 1,024 groups, and the price for an order that sends nothing.
+That order meets one more check in each turn, and one more field and object for each outcome. Its logged bytes are unchanged.
+
+On three real processes with 16 groups, on busy cores and with a client in Python, every message ran once and was heard once:
+
+| Load | Time |
+|---|---|
+| 192,000 messages to one key, from 64 keys / from one | 4.8 s / 10 s |
+| 1,500 inputs of 200 KB; 5,120 replies of 60 KB | 10.5 s; 5.5 s |
+| One at a time, with `?wait=settled` | Median 4.6 ms, p99 16 ms |
+| 192,000 stuck on a missing command, from the deploy on, with a node killed after 5 s | 10.4 s |
+
+## Checks
+
+Planted mistakes 95a to 95f were each caught within 45 of the simulator's runs with messages: a late copy, forgotten receipts, no wait for the archive,
+a hybrid clock that ignores batches, no doubt after a restore, and inherited messages that are never sent. Without one, 150 runs pass.
+Those runs have power cuts, bad links, a failing archive and restores, but no bad disks, pauses or changes of members.
+
 ## What it does not do
 
 - Keys do not take turns at a target. Its messages run in the order of arrival, as clients' commands do.
