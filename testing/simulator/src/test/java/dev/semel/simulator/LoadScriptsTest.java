@@ -232,6 +232,27 @@ class LoadScriptsTest {
     assertThat(leads(victim)).isPositive();
   }
 
+  @Test
+  void aColdNodeTakesNoGroupsOfFailedNodesWhileWarmOnesCan() {
+    load.setRate(3_000);
+    victim.kill();
+    load.run(2 * SECOND);
+    victim.start();
+    semel.await("it has caught up", () -> semel.isWhole(0));
+    load.run(100 * MILLI);
+    semel.await("it offers to lead", () -> status(victim).nodeHealth().canLead());
+    load.run(100 * MILLI);
+
+    semel.cluster.machine(2).kill();
+    semel.cluster.machine(3).kill();
+    semel.await(
+        "every group is led",
+        () ->
+            leads(victim) + leads(semel.cluster.machine(4)) + leads(semel.cluster.machine(5))
+                == GROUPS);
+    assertThat(leads(victim)).isZero();
+  }
+
   /** Lets the machine run for only a quarter of each period. */
   private void starve(Machine machine, long nanos, long periodNanos) {
     pauseInEachPeriod(machine, nanos, periodNanos, periodNanos / 4 * 3);
