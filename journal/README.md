@@ -124,7 +124,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Binding records directly, for the second time](binding-directly.md)
 - [One jar at a time](deploying-a-jar.md)
 - [One hot group, and 200,000 effects in doubt](one-hot-group.md)
-- [Closing 200,000 inherited effects](closing-a-large-take-over.md)
+- [Closing 200,000 inherited effects](closing-a-large-take-over.md). *Replaced* by [logged answers](logged-answers.md).
+- [An answer is logged even if its handler cannot run yet](logged-answers.md)
 - [Draining a backlog with what is left](drain.md)
 - [How a call ends, and connections that go bad](how-a-call-ends.md)
 - [One write a turn for a third party's calls](one-write-a-turn.md). *Reverted, and [built again](a-call-as-two-objects.md).*

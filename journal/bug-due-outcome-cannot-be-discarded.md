@@ -1,6 +1,6 @@
 # A pending outcome that is due cannot be discarded
 
-Open.
+Fixed.
 
 **Found by** a model, testing from outside.
 
@@ -10,4 +10,6 @@ Open.
 
 **Tried and failed.** [Bounding that queue's memory](bug-large-pending-outcomes-stop-calls.md) helps only with large answers, where 2 of 20 got 409. No time was left to let `discard` take an outcome out of the queue.
 
-**Test.** `ManyStuckTest.thoseThatAreDueCanBeDiscarded`, which is expected to fail.
+**Fix.** `discard` takes any [logged answer](logged-answers.md) out of its queue. A handler that was waiting for the disk finds its effect closed, and does not run.
+
+**Test.** `ManyStuckTest.thoseThatAreDueCanBeDiscarded`.

@@ -22,7 +22,7 @@ waits at most 2.8 s, and a receiver that is slower than that takes no effect unt
 | Longest lease | Longest wait for a view | A receiver whose replies take 2.2 s |
 |---|---|---|
 | 32 s | 35.6 s | Gets its effects |
-| 2.5 s, usable for seven eighths of that from the *request* for the clock | 2.8 s | Gets none |
+| 2.5 s, usable for seven eighths of that from the *request* for the clock | 2.8 s | Would get none; not built |
 | **2.5 s, usable for as long from the *grant*** | 2.8 s | Gets its effects |
 
 The sender's estimate only saves calls, since the receiver checks each one. So it may be hopeful: a receiver that is slow to sync reads its clock last, and has lost none of its lease.

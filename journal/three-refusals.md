@@ -38,5 +38,7 @@ refuse it in different words. A receiver that never reserves gets no dry run, an
 
 What is left is the time before a source's first count, and receivers that count nothing. [The manual](../docs/guarantees.md#assumptions) shows the two runs that no sender can tell apart.
 
-**Tests.** `NewHistoryTest.repeatingAnEffectThatTheLostHistoryGaveUpDoesNotRepeatItsFollowOn`, `ChosenKeyTest.aCallWhoseKeyIsAnothersCanBeResolvedAndNotRepeated`,
+With real processes, a service on the library of 2521bc68 took its first effect and no second, and `semel status` named it. Its effects went on when it was restarted on that of f4311948.
+
+**Tests.** The planted mistake 26g, which seed 1 catches; `NewHistoryTest.repeatingAnEffectThatTheLostHistoryGaveUpDoesNotRepeatItsFollowOn`, `ChosenKeyTest.aCallWhoseKeyIsAnothersCanBeResolvedAndNotRepeated`,
 `RestoredReceiverTest.aReceiverThatActsOnUncountedReservationsGetsNoMoreUntilItIsUpgraded`.

@@ -169,7 +169,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The handlers of {{ $value }} outcomes keep failing. Run semel effects list --stuck."
+          summary: "The handlers of {{ $value }} outcomes keep failing or lag. Run semel effects list --stuck."
 
       - alert: SemelMessagesLate
         expr: max(semel_oldest_message_seconds) > 300
