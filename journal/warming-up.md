@@ -62,6 +62,17 @@ A rank of its own below "healthy" would have been simpler, but the group would t
 
 A group that has just been taken over now counts at once as a usual one when loops are chosen. Its own work took seconds to show. That was not measured by itself.
 
+## First and later faults
+
+With all of this, two pauses and a deploy were played in one run. The tuned jar got 30,000 orders a second.
+
+| | First pause, ms | Methods lost on each survivor | Later pause, ms | Methods lost | Deploy, ms |
+|---|---|---|---|---|---|
+| Headline | 500 | 18 to 38 | 401 | 1 to 17 | 146 |
+| Tuned | 623 | 28 to 45 | 463 | 4 to 21 | 36 |
+
+So a first fault still costs 100 to 160 ms more than a later one. A rehearsal of 300 orders a second cannot show the branches of full buffers and long queues.
+
 ## At the peak
 
 **The targets of 600 and 250 ms are missed there.** These are three runs each of the tuned jar at 80,000 a second, in turn on 32 cores, from which the host took 3 to 13%.
