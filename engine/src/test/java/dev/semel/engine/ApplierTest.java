@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.api.Effect;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.EntryTime;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -170,6 +172,48 @@ class ApplierTest {
     assertThat(effectRows(group.rows))
         .singleElement()
         .satisfies(row -> assertThat(new EffectPage(row).sequences()).containsExactly(22));
+  }
+
+  @Test
+  void manySlowCallsStayInTheirTailsOnceEarlierOnesHaveClosed() {
+    TestGroup group = storeTwoRoundsOfSlowCalls(200, () -> noise(100));
+
+    assertThat(effectRows(group.rows)).isEmpty();
+    assertThat(RecentEffects.read(group.rows).pages().getFirst().effects()).hasSize(10_000);
+  }
+
+  @Test
+  void slowCallsThatShareALargeBodyGetPages() {
+    byte[] body = noise(16_000);
+    TestGroup group = storeTwoRoundsOfSlowCalls(50, () -> body);
+
+    assertThat(group.rows.get(RowKey.ofRecentEffects())).isNull();
+    assertThat(group.report("pay").open()).isEqualTo(2_500);
+  }
+
+  private byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static TestGroup storeTwoRoundsOfSlowCalls(int commands, Supplier<byte[]> body) {
+    TestGroup group = new TestGroup(1);
+    Scripted app = new Scripted(group);
+    group.newView().services.get("pay").delayMillis = _ -> 2_000;
+    for (int round = 0; round < 2; round++) {
+      group.runSeconds(3);
+      for (int i = 0; i < commands; i++) {
+        group.ask(
+            app.command(
+                tx -> {
+                  IntStream.range(0, 50).forEach(_ -> tx.emit(Effect.call("pay", "", body.get())));
+                  return 0;
+                }));
+      }
+      group.checkpoint();
+    }
+    return group;
   }
 
   @Test

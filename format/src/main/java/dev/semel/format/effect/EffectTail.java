@@ -105,6 +105,9 @@ public final class EffectTail {
   public static final class Reader {
     private static final int NOWHERE = -1;
 
+    /** About what a row's objects take, beside its texts. */
+    private static final int OBJECT_BYTES = 256;
+
     private final byte[] bytes;
     private ByteReader in;
     private int next;
@@ -127,14 +130,7 @@ public final class EffectTail {
 
     /** The row at an index. One below the last that was read makes it start again. */
     public EffectRow read(int index) {
-      if (index < next - 1) {
-        in = new ByteReader(bytes);
-        next = 0;
-        commandId = CommandId.NONE;
-      }
-      for (; next <= index; next++) {
-        pass();
-      }
+      passThrough(index);
       AppKey appKey = AppKey.parse(from(appKeyOffset).bytes());
       Intent intent = Intent.readFrom(from(headOffset), from(bodyOffset));
       if (optionsOffset != NOWHERE) {
@@ -143,6 +139,25 @@ public final class EffectTail {
       Fields<EffectField> fields =
           fieldsOffset == NOWHERE ? Fields.none() : Fields.readFrom(from(fieldsOffset));
       return new EffectRow(commandId, appKey, intent, progress, nonce, repeats, fields);
+    }
+
+    /** About the memory of the row at an index, with all that it shares with earlier rows. */
+    public long sizeOf(int index) {
+      passThrough(index);
+      long shared =
+          from(appKeyOffset).varint() + (bodyOffset < headOffset ? from(bodyOffset).varint() : 0);
+      return OBJECT_BYTES + shared + in.position() - headOffset;
+    }
+
+    private void passThrough(int index) {
+      if (index < next - 1) {
+        in = new ByteReader(bytes);
+        next = 0;
+        commandId = CommandId.NONE;
+      }
+      for (; next <= index; next++) {
+        pass();
+      }
     }
 
     private void pass() {

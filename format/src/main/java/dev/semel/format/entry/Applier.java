@@ -198,7 +198,8 @@ public final class Applier {
     List<long[]> open = new ArrayList<>();
     IntList numbers = new IntArrayList();
     metadata.destinations.forEach(destination -> open.add(destination.openSequences(numbers)));
-    return RecentEffects.encode(open, numbers, effects);
+    long ended = metadata.destinations.stream().mapToLong(it -> it.touchedStored().length).sum();
+    return RecentEffects.encode(open, numbers, effects, ended);
   }
 
   private boolean follow(List<Entry> entries, PackedEffects effects, LongPredicate fits) {

@@ -79,21 +79,37 @@ public final class PackedEffects {
   /** Numbers that ascend are the cheapest to ask for. */
   public EffectRow row(int number) {
     int index = tailOf(number);
+    return open(index).read(number - firstNumbers.getInt(index));
+  }
+
+  /** What these rows unpack to. Without opening its tail, a row may be as large as all of that. */
+  private long measure(int[] numbers) {
+    long bytes = 0;
+    for (int number : Arrays.stream(numbers).sorted().toArray()) {
+      int index = tailOf(number);
+      bytes += open(index).sizeOf(number - firstNumbers.getInt(index));
+    }
+    return bytes;
+  }
+
+  private EffectTail.Reader open(int index) {
     if (reader == null || opened != index) {
       Tail tail = tails.get(index);
       reader =
           new EffectTail.Reader(BlockReader.ofThread().tail(tail.block, tail.offset, tail.length));
       opened = index;
     }
-    return reader.read(number - firstNumbers.getInt(index));
+    return reader;
   }
 
   /**
    * Returns {@code head} and then the tails that hold these rows, unopened. It returns null if they
-   * are too large, or if they are most of the tails. That shows a backlog, which takes a fifth of
-   * the space as {@link EffectPage}s.
+   * are too large, or if they are most of the tails and earlier effects stay open too. That shows a
+   * backlog, which takes a fifth of the space as {@link EffectPage}s.
+   *
+   * @param ended how many effects of earlier checkpoints these entries have closed or changed
    */
-  byte @Nullable [] keep(ByteWriter head, int[] numbers) {
+  byte @Nullable [] keep(ByteWriter head, int[] numbers, long ended) {
     BitSet kept = new BitSet();
     long plainBytes = 0;
     long bytes = 0;
@@ -104,9 +120,10 @@ public final class PackedEffects {
       bytes += kept.get(index) ? 0 : tail.bytes();
       kept.set(index);
     }
-    if (plainBytes > MOST_KEPT_PLAIN_BYTES
-        || bytes > MOST_KEPT_BYTES
-        || 3 * kept.cardinality() > 2 * tails.size()) {
+    boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.length;
+    if (bytes > MOST_KEPT_BYTES
+        || isBacklog
+        || (plainBytes > MOST_KEPT_PLAIN_BYTES && measure(numbers) > MOST_KEPT_PLAIN_BYTES)) {
       return null;
     }
     ByteWriter out =

@@ -51,12 +51,14 @@ public final class RecentEffects {
    *
    * @param open each destination's open sequences
    * @param numbers their effects' numbers in the tails, in the same order
+   * @param ended see {@link PackedEffects#keep}
    */
-  public static byte @Nullable [] encode(List<long[]> open, IntList numbers, PackedEffects tails) {
+  public static byte @Nullable [] encode(
+      List<long[]> open, IntList numbers, PackedEffects tails, long ended) {
     ByteWriter head = new ByteWriter();
     head.list(open, EffectPage::writeSequences);
     numbers.forEach(head::varint);
-    return numbers.isEmpty() ? null : tails.keep(head, numbers.toIntArray());
+    return numbers.isEmpty() ? null : tails.keep(head, numbers.toIntArray(), ended);
   }
 
   /** The pages that a stored row holds: none if it holds no effects. It is for tests and tools. */
