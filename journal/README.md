@@ -98,6 +98,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Stuck effects, one rate and bytes](stuck-effects-and-limits.md)
 - [Effects that became unknown for no reason](needless-unknowns.md). *Its probe of every service was replaced* by [one judge](one-judge.md).
 - [One window in place of the controllers of rates](one-window.md)
+- [Slow calls at a checkpoint](slow-calls-at-a-checkpoint.md)
 - [Sharing a declared rate in a cluster of any size](sharing-a-rate.md)
 - [One judge of a destination](one-judge.md). *Its states and rate were replaced* by one window.
 - [Calls from prepared headers](prepared-calls.md)

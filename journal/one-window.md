@@ -77,3 +77,18 @@ Small limits are passed by more, since each node adds about three failed calls a
 - **Nodes share an undeclared limit unevenly.** Once some nodes have slowed, too few calls fail to slow the rest, which then get all that they want. `calls-per-second` is [divided evenly](sharing-a-rate.md).
 - **A service that always fails a fifth of its calls recovers slowly from an outage.** With answers of 300 ms, 20,000 calls a second were back after about 60 s. With a tenth it was 17 s, and with a thousandth 5 s.
 - **[Trials still become unknown](bug-trials-become-unknown.md).** No controller caused that, and none can cure it.
+
+## On real processes
+
+These are single runs on 16 quiet cores, with clean audits.
+
+| Scenario | Orders a second | Result |
+|---|---|---|
+| `rate-limited` | 20,000 | 1.09 times the limit, all of it used. The backlog drained in 47 s. Over the whole run, 2.4% of orders were refused. |
+| `slow-429s` | 12,000 | 1.12 times the limit, all of it used. The backlog drained in 23 s. |
+| `slow-providers` | 30,000 | Orders settled as fast as they came. It missed its claims on waits and refusals, with a p99 of 43 ms once the flow was steady. The nodes were already overloaded and compiling when it began. |
+
+At peak, slow calls are [limited by checkpoints](slow-calls-at-a-checkpoint.md).
+
+By `testing/primary-cost`, an order takes 1.005 of the time that it did, and 34,987 bytes in place of 35,092. One reading of the clock for each batch of answers, with two cache misses fewer for each call,
+gave 0.954 and 0.975 beside controls of 1.000 and 0.958. That is noise, so it was not kept.

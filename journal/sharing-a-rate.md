@@ -32,4 +32,7 @@ A destination with a limit costs each node that leads a group two requests a sec
 **A wrong guess:** a node that had made one call kept its share for the half second of an idle node's renewal. At a limit of 30, one quiet call a second then cost the busy keys 8 of their 30.
 The simulator found that. A node now renews quickly once more after its last call.
 
+**A bug that the simulator found:** a deposed primary that heard nobody, but could still send, went on claiming its group's part. Its successor got none, and two effects waited for good.
+A primary that hears no majority now claims nothing.
+
 A reservation's second call was not counted before, so such a receiver could get twice its limit. It is counted now.

@@ -666,7 +666,7 @@ public final class DestinationQueue {
   void tick(long nowNanos) {
     boolean draining = isDraining();
     permits.tick(draining, !draining || hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
-    permits.renewRate(ports.node(), ports::claim, nowNanos);
+    permits.renewRate(ports.node(), gate.allows(), ports::claim, nowNanos);
     scheduler.tick(nowNanos);
     dispatcher.readSpooled();
     advance(nowNanos);

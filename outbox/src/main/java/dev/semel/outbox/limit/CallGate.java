@@ -42,6 +42,9 @@ final class CallGate {
   private final @Nullable RateShare rate;
   private final List<Caller> callers = new ArrayList<>();
 
+  /** The callers that hear no majority of their group. */
+  private final Set<Caller> cutOff = new HashSet<>();
+
   /** The callers that have a backlog or retries. */
   private final Set<Caller> draining = new HashSet<>();
 
@@ -95,6 +98,7 @@ final class CallGate {
     held.forEach(this::release);
     want(caller, 0, 0, 0);
     callers.remove(caller);
+    cutOff.remove(caller);
     draining.remove(caller);
     window.setFull(false);
   }
@@ -184,12 +188,27 @@ final class CallGate {
     return draining.size();
   }
 
+  /**
+   * Notes that a caller may have been deposed, so its group's part of the rate is not this node's.
+   */
+  synchronized void onCutOff(Caller caller) {
+    cutOff.add(caller);
+  }
+
   /** The request for the node's share of the declared rate, if one is due. */
-  synchronized @Nullable ShareRate rateRequest(int node, int groupCount, long nowNanos) {
+  synchronized @Nullable ShareRate rateRequest(
+      Caller caller, int node, int groupCount, long nowNanos) {
+    cutOff.remove(caller);
     if (rate == null || !rate.isRequestDue(nowNanos)) {
       return null;
     }
-    int groups = (int) callers.stream().mapToInt(Caller::group).distinct().count();
+    int groups =
+        (int)
+            callers.stream()
+                .filter(each -> !cutOff.contains(each))
+                .mapToInt(Caller::group)
+                .distinct()
+                .count();
     return rate.request(node, groups, groupCount, nowNanos);
   }
 

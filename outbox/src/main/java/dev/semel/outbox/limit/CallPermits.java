@@ -171,9 +171,17 @@ public final class CallPermits {
     tickBusyNanos = busyNanos;
   }
 
-  /** Renews the node's share of the declared rate through {@code ask}, if that is due. */
-  public void renewRate(int node, BiConsumer<ShareRate, Consumer<GroupReply>> ask, long nowNanos) {
-    ShareRate request = gate.isFree() ? null : gate.rateRequest(node, groupCount, nowNanos);
+  /**
+   * Renews the node's share of the declared rate through {@code ask}, if that is due. A primary
+   * that is not {@code inContact} with a majority claims none, since its successor may need it.
+   */
+  public void renewRate(
+      int node, boolean inContact, BiConsumer<ShareRate, Consumer<GroupReply>> ask, long nowNanos) {
+    if (!inContact) {
+      gate.onCutOff(caller);
+      return;
+    }
+    ShareRate request = gate.isFree() ? null : gate.rateRequest(caller, node, groupCount, nowNanos);
     if (request != null) {
       ask.accept(
           request,

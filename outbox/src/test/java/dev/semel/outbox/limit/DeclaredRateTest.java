@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.semel.primary.port.Destination;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,17 @@ class DeclaredRateTest {
     runWithBusyNodes(0b11, 6);
 
     assertThat(mostInASecond()).isLessThan(LIMIT * 103 / 100);
+  }
+
+  @Test
+  void aDeposedPrimaryThatCanStillSendClaimsNoShare() {
+    runWithBusyNodes(0b10, 3);
+    cluster.groups.forEach(group -> group.inContact = group.node != 1);
+    Set<Integer> askers = new HashSet<>();
+    cluster.reachesBroker = askers::add;
+    runWithBusyNodes(0b11, 3);
+
+    assertThat(askers).containsExactlyInAnyOrder(0, 2, 3);
   }
 
   private void runWithBusyNodes(int bits, int seconds) {

@@ -47,6 +47,7 @@ final class ModelCluster {
   final class Group {
     final int node;
     final CallPermits permits;
+    boolean inContact = true;
     int fresh;
     int backlog;
     int open;
@@ -68,7 +69,7 @@ final class ModelCluster {
 
     private void tick() {
       permits.tick(backlog + retries.size() > 0, true, nanos(), 0);
-      permits.renewRate(node, this::ask, nanos());
+      permits.renewRate(node, inContact, this::ask, nanos());
       dispatch();
     }
 

@@ -1,0 +1,30 @@
+# Slow calls at a checkpoint
+
+## The problem
+
+With every call taking 2 s, the headline does not hold its peak. Three runs of each build were taken in turn on 32 cores, with 80,000 orders a second offered.
+
+| | Settled a second | CPU an order, µs | Of that, the store's writers |
+|---|---|---|---|
+| f4311948 | 53,000; 59,400; 59,700 | 393; 364; 399 | 127; 111; 123 |
+| With [one window](one-window.md), no memory reserved for answers, and other changes of that time | 52,600; 54,700; 57,300 | 440; 433; 449 | 132; 122; 126 |
+
+**Our wrong guess** was that the memory which calls reserved was the limit. But the writers take about 40 µs with the usual delays. A million calls were in flight, and no checkpoint left them
+[in their tails](recent-effects.md). Every replica unpacked them, packed them as pages, and deleted those pages seconds later. Two rules can cause that.
+
+- The bound on what the tails unpack to took each row for as large as its whole tail, since rows can share a body. A few thousand small effects passed 32 MiB.
+- Open effects in over two thirds of the tails were taken for a backlog. At peak a round comes about every 3 s, so calls of 2 s can reach that too.
+
+## Options
+
+Each is one run of small JVMs with no optimizing compiler, at the peak's rate for each of two groups. Only the ratios mean anything.
+
+| | The writers' µs an order |
+|---|---|
+| As it was | 735 |
+| No bounds at all, which lets a shared body fill the heap at the next checkpoint | 62 |
+| **Where the cheap bound fails, open the tails and measure the rows. It is no backlog while half as many earlier effects have closed.** | 66 |
+
+The two changes were not measured apart. A checkpoint that passed the old rules does the same work as before, apart from one count.
+
+**The peak was not measured again,** so "every call takes 2 s" still counts as missed. A group whose kept tails pass 4 MiB, as the busiest may at peak, still gets pages.
