@@ -18,6 +18,7 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
   at 9,000 a second, with room in memory and in the log. So it is the loop's speed, and no stall. Build 02020fa took 3.7 s on 32 cores; the likely difference is that [handlers now run on a spare thread](bug-stuck-handler-halts-nodes.md).
   In the third take-over the loop stayed full, so by the code the backlog got only `Drain.LEAST_SHARE`, and it had not drained after 120 s. The report agrees: unsettled orders fell
   steadily from 105,000 to 88,000 in that time, and to none within 55 s once the load had stopped. The lost fence request played no part after the first seconds.
+  [Logged answers](logged-answers.md) have since ended both causes. Only the follow-ons, and the calls that were never made, can still be late.
 
 **Tried and failed.** No fix for `starved-node` was tried. No other factor would do, since the starved node often lagged less than its peers. It needs another signal, such as the share of
 their runnable time that the loops get, which heartbeats do not carry.

@@ -45,6 +45,9 @@ The first take-over of `bin/larkfield chaos --scenario in-doubt`, on 16 cores of
 What is left of the first 1.5 s: 0.2 s to apply the log, 0.2 s to make objects of the effects, 0.2 s to read the receivers' pages, 0.2 s to log, and requests in interpreted code.
 The rest of the time is one loop that runs 400,000 handlers and makes 450,000 calls, while it takes few new orders.
 
+**The target for follow-ons is not met every time.** One whole run, of `9abec447`, closed the accepted effects in 1.4 s and took 12.2 s for the rest, against 10. The group took about 3,000 new orders a second meanwhile, where the run of 6.1 s
+took about 500. Braking them may gain now, and was not tried again. Its three take-overs had 626,023 effects in doubt, none was sent again, and the audit was clean.
+
 ## A planned stop
 
 Five nodes with heaps of 256 MiB had 3,008 at-most-once answers of 60 KB, behind a handler of 10 ms. In a like test, level 5 had kept 415.
