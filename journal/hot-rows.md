@@ -17,14 +17,18 @@ It timed 24 rounds, which is one cycle of compaction. Figures are µs an order o
 Together that is 0.6 of the cost, and the loops save 6 µs more on reads. The middle design is the commit "Try keeping only the recent effects out of RocksDB".
 Both new ones include a quicker sort of a file's index, key maps that grow by more, and more kept buffers. Those three gained 0.7 together, and were not run apart.
 
-The replay ends before a log is first cleaned. `StoreBench permanent` ran 240 rounds, with cleaning, for one replica:
+The replay ends before a log is first cleaned. `StoreBench permanent` ran 240 rounds or more, twice, with cleaning, for one replica:
 
 | Customers | RocksDB | The log in front of it |
 |---|---|---|
-| 9 million | 1.86 µs an order | 0.48 |
-| 45 million, whose rows outgrow the logs | 2.03 | 2.19, before evicted rows were sorted as numbers |
+| 9 million | 1.86 and 2.15 µs an order | 0.48 and 0.56 |
+| 45 million, whose rows outgrow the logs | 2.03 and 2.68 | 2.19, and 2.23 once evicted rows were sorted as numbers. Just after the loading it was 7.6 against 4.3. |
 
 **So the gain ends at about 14 million small rows that are in use,** for 64 groups. It costs a node up to 160 MiB of heap, and by arithmetic 0.5 to 1.3 GB of files that are not compressed, which a boot reads.
+Opening a store with 9 million customers took 0.6 s before and 2.5 s after. Groups now load side by side, which makes it 1.2 s on four cores.
+
+One group was given 2 million orders that never expired, more than its share of 100 million. After the first fifth, each took 4.8, 4.3, 3.5 and 4.2 µs an order, against 6.5, 6.0, 6.7 and 6.7 before.
+So writing does not grow with the store. A whole node of that size was not run, nor was a short page cache. The cliff is at about 100 to 150 million orders for a heap of 4 GB, where a primary's key maps no longer fit.
 
 ## Why it had risen from 23
 

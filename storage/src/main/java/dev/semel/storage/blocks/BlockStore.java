@@ -27,9 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +96,8 @@ public final class BlockStore implements StateStore {
   /** The first failure. Nothing is written after it, since a write may be half done. */
   private volatile @Nullable RuntimeException failure;
 
-  private BlockStore(Disk disk, OrderedStore ordered, Settings settings, FlushRecord stored)
+  private BlockStore(
+      Disk disk, OrderedStore ordered, Settings settings, FlushRecord stored, boolean inParallel)
       throws DamagedDisk {
     this.settings = settings;
     this.ordered = ordered;
@@ -105,10 +106,15 @@ public final class BlockStore implements StateStore {
     permanent = new PermanentRows(ordered);
     spares = new SpareFiles(folder);
     keyMaps = new KeyMapBudget(settings.keyMapBytes());
-    Map<Integer, GroupState> states = new TreeMap<>();
-    permanent.readRecords().forEach((group, it) -> states.put(group, GroupState.load(it, folder)));
+    Map<Integer, GroupState> states = new ConcurrentSkipListMap<>();
+    StreamSupport.stream(List.copyOf(permanent.readRecords().entrySet()).spliterator(), inParallel)
+        .forEach(
+            record -> {
+              GroupState state = GroupState.load(record.getValue(), folder);
+              states.put(record.getKey(), state);
+              groups.put(record.getKey(), newGroup(record.getKey(), state));
+            });
     stored.checkReachedBy(states);
-    states.forEach((group, state) -> groups.put(group, newGroup(group, state)));
     scrubber = new Scrubber(this::checks, settings.scrubPauseNanos());
     scrubber.check(settings.bootCheckBytes());
     permanent.keepOnly(states.values().stream().map(GroupState::generation).toList());
@@ -125,10 +131,17 @@ public final class BlockStore implements StateStore {
    */
   public static BlockStore open(Disk disk, OrderedStore ordered, Settings settings)
       throws DamagedDisk, IOException {
+    return open(disk, ordered, settings, /* inParallel= */ false);
+  }
+
+  /** The same, and it may read and index several groups' files at once. */
+  public static BlockStore open(
+      Disk disk, OrderedStore ordered, Settings settings, boolean inParallel)
+      throws DamagedDisk, IOException {
     try {
       boolean isNew = !disk.list().contains(FlushRecord.NAME);
       FlushRecord stored = isNew ? new FlushRecord(List.of()) : FlushRecord.readFrom(disk);
-      BlockStore store = new BlockStore(disk, ordered, settings, stored);
+      BlockStore store = new BlockStore(disk, ordered, settings, stored, inParallel);
       if (!isNew) {
         // The last process may have died between renaming the flush record and syncing that.
         store.folder.syncNames();
@@ -352,7 +365,7 @@ public final class BlockStore implements StateStore {
             });
     try {
       hot.all().forEach(folder::dropCached);
-      HotRows.load(hot, folder);
+      hot.verify(folder);
     } finally {
       folder.release(hot.all());
     }

@@ -55,6 +55,13 @@ public record HotFiles(@Nullable BlockFile rowLog, @Nullable BlockFile transient
         logged.stream());
   }
 
+  public void verify(FileBytes files) {
+    var _ = transientValue(files);
+    if (rowLog != null) {
+      RowLog.read(rowLog, files);
+    }
+  }
+
   byte @Nullable [] transientValue(FileBytes files) {
     if (transientRow == null) {
       return null;

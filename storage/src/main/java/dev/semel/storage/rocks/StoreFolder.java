@@ -67,7 +67,7 @@ public final class StoreFolder implements Closeable {
             folder.toFile()::getUsableSpace,
             new RocksTuning(tablePerGroup));
     try {
-      store = BlockStore.open(disk, ordered, settings);
+      store = BlockStore.open(disk, ordered, settings, /* inParallel= */ true);
     } catch (DamagedDisk | IOException | RuntimeException failure) {
       ordered.close();
       disk.close();
