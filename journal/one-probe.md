@@ -7,7 +7,7 @@ Yet a starved node kept its groups for 8 s, a node 500 ms away kept them for goo
 
 ## Three delays, one rule
 
-`DelayProbe` times a wait for a processor, the disk, and a round trip to the nearest majority. A node leaves if one of them is long, and four times its peers' median. Hung reads and stuck checkpoints are now samples of the disk's delay.
+`DelayProbe` times a wait for a processor, the disk, and a round trip to the nearest majority. A node leaves if one of them is long, and three times its peers' median. Hung reads and stuck checkpoints are now samples of the disk's delay.
 
 | Signal for the processor | |
 |---|---|
@@ -21,6 +21,7 @@ Other systems than Linux have only the lateness. The mean is geometric. In the s
 Giving a late tick no more weight than a punctual one was wrong: the mean then rose four times too slowly, and a freeze of 500 ms among starved nodes changed views.
 
 In `starved-node` the groups were served elsewhere after **2.1 s**, and the p99 afterwards was 23 ms. That is one run on 16 cores.
+The factor was four at first. With over four runnable threads to a core, the starved node waited 20 ms and did not stand out, so it is now three.
 
 **Three reasons stay outside the probe.** A full disk and an unreachable destination are facts and no delays. Lost large packets would need padded probes, ten times an idle node's traffic, so only leading shows them still.
 
