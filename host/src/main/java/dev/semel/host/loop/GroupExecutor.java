@@ -93,11 +93,6 @@ final class GroupExecutor implements GroupTasks {
     return tasksRun.getOpaque();
   }
 
-  /** A task was only a request that has been refused, and will come again many times. */
-  void discountTask() {
-    tasksRun.setOpaque(tasksRun.getPlain() - 1);
-  }
-
   /** From any thread: queues a task, which is dropped if the host ends first. */
   @Override
   public void execute(Runnable task) {

@@ -48,10 +48,11 @@ final class LoopPlacement {
       tasks[group] = loopOf[group] == NOT_LED ? 0 : tasks[group] * shareFading + newTasks[group];
     }
     calmNanos =
-        loopsInUse > 1 && work.value() - Placement.OVERHEAD_SHARE < mostWorkFor(loopsInUse - 1)
+        loopsInUse > 1
+                && work.value() - Placement.OVERHEAD_SHARE < Placement.FULL_SHARE * (loopsInUse - 1)
             ? calmNanos + periodNanos
             : 0;
-    if (work.value() > mostWorkFor(loopsInUse) && loopsInUse < loops) {
+    if (work.value() > Placement.FULL_SHARE * loopsInUse && loopsInUse < loops) {
       loopsInUse++;
     } else if (calmNanos >= Placement.CALM_NANOS) {
       loopsInUse--;
@@ -59,10 +60,6 @@ final class LoopPlacement {
       calmNanos = 0;
     }
     return loopsInUse == 1 ? gathered(loopOf) : spread(loopOf);
-  }
-
-  private static double mostWorkFor(int loops) {
-    return loops * (loops < Placement.MANY_LOOPS ? Placement.FULL_SHARE : Placement.FULL_OF_MANY);
   }
 
   /**

@@ -115,7 +115,7 @@ public record ClusterFile(
   }
 
   private static ClusterFile of(SettingsTable top, Path folder) {
-    int defaultLoops = Math.clamp((3L * Runtime.getRuntime().availableProcessors() + 4) / 8, 1, 6);
+    int defaultLoops = Math.clamp((3L * Runtime.getRuntime().availableProcessors() + 4) / 8, 1, 4);
     return new ClusterFile(
         folder,
         top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
