@@ -242,7 +242,7 @@ public final class DestinationQueues {
     if (queue == null) {
       then.run();
     } else {
-      queue.cancel(sequence, then);
+      queue.driver().cancel(sequence, then);
     }
   }
 

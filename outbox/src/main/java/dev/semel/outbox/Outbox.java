@@ -205,6 +205,7 @@ public final class Outbox {
 
   /** Judges the calls that have ended. A turn does this before it takes any outcome. */
   public void beforeOutcomes() {
+    gate.review();
     ended.judgeAll();
   }
 
@@ -264,7 +265,7 @@ public final class Outbox {
     boolean outcomesAreBehind = behind && log.hasRoom();
     long nanos = 0;
     for (DestinationQueue queue : queues) {
-      nanos = Math.max(nanos, queue.behindNanos(outcomesAreBehind, nowNanos));
+      nanos = Math.max(nanos, queue.driver().behindNanos(outcomesAreBehind, nowNanos));
     }
     return nanos;
   }
@@ -279,7 +280,7 @@ public final class Outbox {
    * Returns whether a client may be waiting for just this effect.
    */
   public boolean close(OpenEffect effect) {
-    return queueOf(effect).close(effect);
+    return queueOf(effect).driver().close(effect);
   }
 
   /** Queues an effect again whose outcome was taken, and cannot run now. */
@@ -296,13 +297,13 @@ public final class Outbox {
     cancellations.advance();
     long nowNanos = ports.nanos();
     for (DestinationQueue queue : queues) {
-      queue.onProgress(nowNanos);
+      queue.driver().onProgress(nowNanos);
     }
   }
 
   public boolean needsPromptTicks() {
     for (DestinationQueue queue : queues) {
-      if (queue.needsPromptTicks()) {
+      if (queue.driver().needsPromptTicks()) {
         return true;
       }
     }
@@ -314,7 +315,7 @@ public final class Outbox {
     cancellations.advance();
     long nowNanos = ports.nanos();
     for (DestinationQueue queue : queues) {
-      queue.tick(nowNanos);
+      queue.driver().tick(nowNanos);
     }
 
     watermark.tick(nowNanos);
@@ -334,7 +335,7 @@ public final class Outbox {
     ended.judgeAll();
     boolean finished = true;
     for (DestinationQueue queue : queues) {
-      finished &= queue.finishCalls();
+      finished &= queue.driver().finishCalls();
     }
     return finished;
   }
@@ -348,25 +349,26 @@ public final class Outbox {
     // The log may lack room for all. A new primary could not ask for an at-most-once answer again,
     // and would not believe a repeated keyed refusal, so those go first.
     for (DestinationQueue queue : queues) {
-      queue.logAnswers(_ -> queue.kind() == DestinationKind.AT_MOST_ONCE);
+      queue.driver().logAnswers(_ -> queue.kind() == DestinationKind.AT_MOST_ONCE);
     }
-    List.of(queues).forEach(queue -> queue.logAnswers(effect -> !effect.answer().succeeded()));
-    List.of(queues).forEach(queue -> queue.logAnswers(_ -> true));
+    List.of(queues)
+        .forEach(queue -> queue.driver().logAnswers(effect -> !effect.answer().succeeded()));
+    List.of(queues).forEach(queue -> queue.driver().logAnswers(_ -> true));
   }
 
   /**
    * Removes the marks of effects that will not be sent soon. A fail-over would leave them in doubt.
    */
   public void liftUnusedMarks() {
-    List.of(queues).forEach(DestinationQueue::liftUnusedMarks);
+    List.of(queues).forEach(queue -> queue.driver().liftUnusedMarks());
   }
 
   public void stop() {
-    List.of(queues).forEach(DestinationQueue::stop);
+    List.of(queues).forEach(queue -> queue.driver().stop());
   }
 
   public long unloggedAnswers() {
-    return Stream.of(queues).mapToLong(DestinationQueue::unloggedAnswers).sum();
+    return Stream.of(queues).mapToLong(queue -> queue.driver().unloggedAnswers()).sum();
   }
 
   public long pendingOutcomes() {

@@ -9,11 +9,24 @@ final class SendGate {
   /** See {@link Outbox#isOpened}. */
   boolean opened;
 
+  private boolean allowed;
+
   SendGate(PrimaryLog primaryLog) {
     this.primaryLog = primaryLog;
   }
 
   boolean allows() {
-    return opened && primaryLog.inContact();
+    review();
+    return allowed;
+  }
+
+  /** A turn calls this before its handlers emit. */
+  void review() {
+    allowed = opened && primaryLog.inContact();
+  }
+
+  /** As of the last {@link #review}, which is too costly to make for each effect. */
+  boolean allowedLately() {
+    return allowed;
   }
 }

@@ -75,6 +75,9 @@ final class RestoreCheck {
    * notice its loss.
    */
   long committedReservations() {
+    if (reservations == 0 && reservationsByOp.size() == 1) {
+      return 0; // Most receivers make none.
+    }
     Long next;
     while ((next = reservationsByOp.higherKey(reservationsByOp.firstKey())) != null
         && log.mayLeave(next)) {

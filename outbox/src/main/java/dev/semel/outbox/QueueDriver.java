@@ -1,0 +1,347 @@
+package dev.semel.outbox;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold.Scope;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.EffectTable;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.limit.CallPermits;
+import dev.semel.outbox.limit.Permit;
+import dev.semel.outbox.schedule.ReadyQueues;
+import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.schedule.StoredCommands;
+import dev.semel.outbox.send.CallProtocol;
+import dev.semel.outbox.send.Dispatcher;
+import dev.semel.outbox.send.FencedProtocol;
+import dev.semel.outbox.send.FormerPrimaries;
+import dev.semel.outbox.send.TakeOver;
+import dev.semel.outbox.withdraw.Cancellations;
+import dev.semel.outbox.withdraw.Withdrawals;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.MemoryBudget;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when one destination queue loads effects, asks about them, calls, and logs answers. */
+final class QueueDriver {
+  /** A take-over with fewer effects left to check counts as over, since they may never end. */
+  private static final int STRAGGLERS = 1024;
+
+  /** A third party's answer is logged once it has waited this long for its handler. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A node's drains wait while one destination's open calls hold this part of its memory. */
+  private static final int PARTS_FOR_DRAIN = 32;
+
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final MemoryBudget memory;
+  private final DecisionLog log;
+  private final SendGate gate;
+  private final boolean undeclared;
+  private final long inheritedThrough;
+  private final DestinationState destinationState;
+  private final EffectTable table;
+  private final StoredCommands storedCommands;
+  private final ReadyQueues ready;
+  private final Acknowledgements acknowledgements;
+  private final Withdrawals withdrawals;
+  private final Scheduler scheduler;
+  private final CallPermits permits;
+  private final @Nullable FencedProtocol fence;
+  private final TakeOver takeOver;
+  private final FormerPrimaries formerPrimaries;
+  private final CallProtocol protocol;
+  private final Dispatcher dispatcher;
+  private final EffectLoader loader;
+
+  /** The queues to which this one's outcome handlers have been seen to emit during a drain. */
+  private final Set<QueueDriver> fed = new LinkedHashSet<>();
+
+  /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
+  private boolean unfinished = true;
+
+  /**
+   * Whether a take-over has found more answers than handlers take at once, and some are unlogged.
+   */
+  private boolean recovering;
+
+  QueueDriver(
+      ViewParts view,
+      SendGate gate,
+      boolean undeclared,
+      long inheritedThrough,
+      DestinationState destinationState,
+      EffectTable table,
+      StoredCommands storedCommands,
+      ReadyQueues ready,
+      Acknowledgements acknowledgements,
+      Withdrawals withdrawals,
+      Scheduler scheduler,
+      CallPermits permits,
+      @Nullable FencedProtocol fence,
+      TakeOver takeOver,
+      FormerPrimaries formerPrimaries,
+      CallProtocol protocol,
+      Dispatcher dispatcher,
+      EffectLoader loader) {
+    this.ports = view.ports();
+    this.counters = view.counters();
+    this.memory = view.memory();
+    this.log = view.log();
+    this.gate = gate;
+    this.undeclared = undeclared;
+    this.inheritedThrough = inheritedThrough;
+    this.destinationState = destinationState;
+    this.table = table;
+    this.storedCommands = storedCommands;
+    this.ready = ready;
+    this.acknowledgements = acknowledgements;
+    this.withdrawals = withdrawals;
+    this.scheduler = scheduler;
+    this.permits = permits;
+    this.fence = fence;
+    this.takeOver = takeOver;
+    this.formerPrimaries = formerPrimaries;
+    this.protocol = protocol;
+    this.dispatcher = dispatcher;
+    this.loader = loader;
+  }
+
+  /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
+  void onProgress(long nowNanos) {
+    if (unfinished) {
+      advance(nowNanos);
+    } else if (ready.size() > 0 || dispatcher.isMarking()) {
+      if (!protocol.maySend(nowNanos)) {
+        advance(nowNanos); // An idle queue has no lease, and asks for one while its effects commit.
+      } else if (dispatcher.hasCommitted() && maySend(nowNanos)) {
+        dispatcher.dispatch(nowNanos);
+      } else if (fence != null) {
+        dispatcher.liftUnusedMarks(); // A reserved effect that cannot go on waits as a retry does.
+      }
+    }
+  }
+
+  /** Starts whatever loads, questions and calls are possible now. */
+  private void advance(long nowNanos) {
+    logLateAnswers(nowNanos);
+    cancelOverdue();
+    scheduler.resumeDue(nowNanos);
+    loader.load(nowNanos);
+    if (undeclared || destinationState.holds().stop(Scope.ALL)) {
+      if (fence != null) {
+        fence.letLeaseEnd(nowNanos);
+      }
+      formerPrimaries.advance(false, nowNanos);
+      return;
+    }
+    boolean held = destinationState.holds().stop(Scope.EFFECTS);
+    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !held), nowNanos);
+    boolean fenced = fence == null || fence.isConfirmed();
+    if (fenced && destinationState.allowsCalls()) {
+      takeOver.ask(nowNanos);
+    }
+    if (held
+        || !fenced
+        || permits.isSlowed()
+        || (destinationState.address().isFailing() && !protocol.maySend(nowNanos))) {
+      ready.holdUp(false);
+    }
+    if ((ready.size() > 0 || dispatcher.isMarking()) && maySend(nowNanos)) {
+      dispatcher.dispatch(nowNanos);
+    }
+    // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
+    unfinished =
+        !fenced
+            || recovering
+            || takeOver.size() > 0
+            || scheduler.hasBacklog()
+            || scheduler.hasDueOutcomes(nowNanos)
+            || storedCommands.needsSearch();
+  }
+
+  /** Whether a new effect may be marked as it is emitted. Its call is checked again. */
+  boolean mayMark(long nowNanos) {
+    return gate.allowedLately() && isCallable(nowNanos);
+  }
+
+  private boolean maySend(long nowNanos) {
+    return isCallable(nowNanos) && gate.allows();
+  }
+
+  private boolean isCallable(long nowNanos) {
+    return destinationState.allowsCalls()
+        && !destinationState.holds().stop(Scope.EFFECTS)
+        && acknowledgements.hasRoom()
+        && protocol.maySend(nowNanos);
+  }
+
+  /** See {@link Outbox#behindNanos}. */
+  long behindNanos(boolean outcomesAreBehind, long nowNanos) {
+    long callNanos = dispatcher.behindNanos(nowNanos);
+    OpenEffect oldest = outcomesAreBehind ? acknowledgements.oldest() : null;
+    return Math.max(
+        callNanos > 0 && maySend(nowNanos) ? callNanos : 0,
+        oldest != null && oldest.permit() == Permit.EXEMPT ? nowNanos - oldest.dueNanos() : 0);
+  }
+
+  boolean needsPromptTicks() {
+    return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.spooled() > 0;
+  }
+
+  void tick(long nowNanos) {
+    boolean draining = isDraining();
+    permits.tick(draining, !draining || hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
+    permits.renewRate(ports.node(), gate.allows(), ports::claim, nowNanos);
+    scheduler.tick(nowNanos);
+    dispatcher.readSpooled();
+    advance(nowNanos);
+    table.counts().moveTo(counters);
+  }
+
+  void stop() {
+    permits.close();
+    dispatcher.stop();
+    table.counts().moveTo(counters);
+    table.memory().close();
+  }
+
+  /** Whether all that follows a call keeps up: handlers, commits, checkpoints and other calls. */
+  private boolean hasRoomToDrain(long nowNanos) {
+    long mostBytes = memory.bytes() / PARTS_FOR_DRAIN / permits.drains();
+    return !memory.isTight()
+        // Full disks have stopped the commands already, and only the drain lets records expire.
+        && (!ports.shortOfRoom() || ports.diskRoom().isShort())
+        && !log.isCommitLate(nowNanos)
+        && acknowledgements.keepsUp()
+        && table.memory().activeBytes() < mostBytes
+        && fed.stream()
+            .allMatch(
+                next ->
+                    !next.ready.hasFresh()
+                        && !next.dispatcher.isScarce(nowNanos)
+                        && next.table.memory().activeBytes() < mostBytes);
+  }
+
+  /** Those that no later primary could ask for. */
+  long unloggedAnswers() {
+    return fence != null ? 0 : acknowledgements.unlogged() + dispatcher.spooled();
+  }
+
+  /** See {@link Outbox#finishCalls}. */
+  boolean finishCalls() {
+    logAnswers(_ -> true);
+    boolean atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
+    boolean allLogged = unloggedAnswers() == 0;
+    if (atMostOnce || !allLogged) {
+      dispatcher.holdBack();
+    }
+    return allLogged && (!atMostOnce || dispatcher.inFlight() == 0);
+  }
+
+  void liftUnusedMarks() {
+    dispatcher.liftUnusedMarks();
+  }
+
+  void feeds(QueueDriver next) {
+    fed.add(next);
+  }
+
+  boolean isDraining() {
+    return ready.oldCount() + ready.retryCount() > 0;
+  }
+
+  /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
+  boolean close(OpenEffect effect) {
+    if (effect.sequence <= inheritedThrough && !effect.isKeptRefusal()) {
+      loader.onInheritedClosed();
+      if (fence != null && !effect.isAnswered()) {
+        expediteReport();
+      }
+    }
+    if (effect.hasTerms) {
+      withdrawals.removeRows(effect);
+    }
+    if (effect.hasHandler || effect.answer().succeeded() || effect.answer().isWithdrawn()) {
+      return acknowledgements.close(effect);
+    }
+    acknowledgements.release(effect);
+    return scheduler.keepRefusal(effect);
+  }
+
+  /** See {@link Cancellations.Queues#cancel}. */
+  void cancel(long sequence, Runnable then) {
+    loader.fetch(
+        sequence,
+        () -> {
+          OpenEffect effect = table.get(sequence);
+          if (effect != null && effect.hasTerms && !effect.row().isCancelled()) {
+            scheduler.cancel(effect);
+            unfinished = true;
+          }
+          then.run();
+        });
+  }
+
+  private void cancelOverdue() {
+    for (long sequence;
+        loader.fetching() < Cancellations.AT_ONCE
+            && (sequence = withdrawals.takeOverdue()) != 0; ) {
+      cancel(sequence, () -> {});
+    }
+  }
+
+  /** The receiver has had to keep all inherited outcomes, so it hears soon that they are logged. */
+  private void expediteReport() {
+    if (!scheduler.hasBacklog() && takeOver.size() < STRAGGLERS) {
+      requireNonNull(fence).reports().expedite();
+    }
+  }
+
+  void onRecovered(OpenEffect effect, ServiceAnswer answer) {
+    counters.count(Event.EFFECT_RECOVERED);
+    acknowledgements.acknowledge(effect, answer);
+    recovering |= acknowledgements.isBehind();
+  }
+
+  /**
+   * Logs the answers whose handlers are late. A fenced receiver keeps its own, so those are logged
+   * only after a large take-over. A full disk keeps its room for the handlers' decisions.
+   */
+  private void logLateAnswers(long nowNanos) {
+    boolean full = table.memory().isFull();
+    if ((fence == null || recovering)
+        && acknowledgements.unlogged() > 0
+        && !ports.diskRoom().isShort()) {
+      acknowledgements.logAnswers(
+          effect -> recovering || full || nowNanos - effect.dueNanos() >= PATIENCE_NANOS,
+          log::hasRoom,
+          this::close);
+    }
+    if (recovering && acknowledgements.unlogged() == 0) {
+      recovering = false;
+      expediteReport();
+    }
+    if (full) {
+      acknowledgements.shed(effect -> scheduler.backOff(effect, 0));
+    }
+  }
+
+  /** Logs the chosen answers of a third party before the view ends, as far as there is room. */
+  void logAnswers(Predicate<OpenEffect> chosen) {
+    if (fence == null) {
+      acknowledgements.logAnswers(chosen, log::hasRoomForFreeing, this::close);
+    }
+  }
+}
