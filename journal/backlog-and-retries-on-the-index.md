@@ -59,3 +59,20 @@ An operator who retries an indexed effect leaves its row behind, since nothing l
 a long `Retry-After` is indexed a minute at a time.
 
 The planted mistakes `70a` to `70e` were caught by seeds 8, 106, 18, 46 and 68.
+
+## An outage
+
+One run of `long-outage --third-party --rate 30000` on 16 cores, with the outage cut to 67 s. It was stopped after 226 s, before the drain had ended, so it has no audit.
+The five minutes at peak were not run.
+
+| Phase | p99 wait in most seconds | |
+|---|---|---|
+| Two million charges gather | 15 to 50 ms | The longest wait at the kill was 0.8 s, and 1.4 s after that node's return |
+| The drain | 100 to 300 ms, against a target of 50 | 40,000 to 48,000 orders settled a second |
+
+The drain fills the cores, so at this load it takes about twice as long as the outage. It is paced by the loops' idle time, which does not show that other threads are short of CPU.
+
+## The path of a call that succeeds
+
+The index adds nothing to it. In a profile of `f4311948` at peak, the outbox and what it calls directly took 13% of the loops' time, and no one place over 1.5%. Asking for the
+primary's contact at each emission took 0.9%, and is now done once a turn. That gain is too small to measure by itself.

@@ -46,3 +46,6 @@ An effect with no name and no deadline costs a few tests of one flag, and no byt
 
 The planted mistakes `71a` to `71c` were caught by seeds 1, 19 and 8. `ExactlyOnce` first failed a run in which the operator discarded a pending withdrawal. It now lets an
 operator discard an effect that has a name or a deadline, as it did one that was rejected.
+
+In seed 2041 a lost history had withdrawn a fenced effect, and its receiver had closed the ID. After a restore from an incomplete archive the effect was rightly unknown, but the
+simulated operator found no record of it and repeated it for ever. Its reason now says to resolve it as refused, and that operator does so.

@@ -295,7 +295,7 @@ public final class FencedProtocol implements CallProtocol {
         return new Unknown(
             isUncertain.test(effect.sequence)
                 ? TakeOver.ID_TAKEN
-                : "the receiver has closed it, and forgotten its outcome");
+                : "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused");
       }
       case Result.Failure failure -> {
         noteIfRejected(failure);

@@ -124,6 +124,7 @@ final class Users {
       ask(
           effect.id().group(),
           found == ProviderLedger.Finding.NOTHING
+                  && !effect.detail().contains("resolve it as refused")
               ? new GroupRequest.RepeatEffect(effect.id(), effect.repeats())
               : new GroupRequest.ResolveEffect(
                   effect.id(), answer, effect.state(), effect.repeats()),
