@@ -49,3 +49,7 @@ operator discard an effect that has a name or a deadline, as it did one that was
 
 In seed 2041 a lost history had withdrawn a fenced effect, and its receiver had closed the ID. After a restore from an incomplete archive the effect was rightly unknown, but the
 simulated operator found no record of it and repeated it for ever. Its reason now says to resolve it as refused, and that operator does so.
+
+Seed 2176 found a false withdrawal. An effect was reserved and acted, and its service was restored to between the two. It dropped the reservation, so a new primary heard "not taken".
+That word now counts at a reserving receiver only above the highest sequence that it had seen at the fence, which still covers the backlog of an outage. Without reservations the
+action lies in the restored store, and is undone with it. `RestoreNoticed` now accepts a withdrawal in that case alone.

@@ -258,6 +258,26 @@ class CancellingTest {
   }
 
   @Test
+  void aReservingReceiverThatHasDroppedAnEffectGetsItAgain() {
+    start(DestinationKind.FENCED);
+    pay.reserves = true;
+    app.run(tx -> tx.emit(booking("warm-up")));
+    group.runSeconds(1);
+    pay.delayMillis = _ -> pay.actions.size() > 1 ? 600_000 : 0;
+    app.run(tx -> tx.emit(booking("acted").named("b")));
+    group.runSeconds(1);
+    assertThat(pay.actions).hasSize(2);
+    pause(true);
+    app.run(tx -> tx.emit(booking("unsent").named("b")));
+    pay.taken.clear();
+    group.newView();
+    app.run(tx -> tx.cancel("b"));
+    group.runSeconds(2);
+
+    assertThat(heard).containsEntry("unsent", "withdrawn").doesNotContainKey("acted");
+  }
+
+  @Test
   void aKeyCancelsOnlyItsOwnEffects() {
     start(DestinationKind.FENCED);
     pause(true);

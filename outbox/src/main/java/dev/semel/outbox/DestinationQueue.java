@@ -163,6 +163,7 @@ public final class DestinationQueue {
             sequences,
             restartCheck,
             progress,
+            this::reservedThrough,
             this::onNeverTaken);
     scheduler =
         new Scheduler(
@@ -311,6 +312,10 @@ public final class DestinationQueue {
 
   private void onRecovered(OpenEffect effect, ServiceAnswer answer) {
     driver.onRecovered(effect, answer);
+  }
+
+  private long reservedThrough() {
+    return requireNonNull(fence).reservedThrough();
   }
 
   private void onNeverTaken(long sequence) {

@@ -64,6 +64,7 @@ public final class FencedProtocol implements CallProtocol {
   private final ClosedReports reports;
 
   private boolean confirmed;
+  private long reservedThrough;
 
   /** Whether the store that earlier views called has confirmed it. Another's fence stops none. */
   private boolean earlierViewsFenced;
@@ -152,6 +153,11 @@ public final class FencedProtocol implements CallProtocol {
    */
   public void letLeaseEnd(long nowNanos) {
     lease.advance(false, nowNanos);
+  }
+
+  /** No earlier view had an effect above this sequence reserved. The fence must be confirmed. */
+  public long reservedThrough() {
+    return reservedThrough;
   }
 
   public ClosedReports reports() {
@@ -361,6 +367,7 @@ public final class FencedProtocol implements CallProtocol {
   private void onFenced(Result.Fenced reply, RestoreCheck.Known known, long askedNanos) {
     if (!confirmed) {
       log.requestFlush(); // The view may open now, and calls may go on.
+      reservedThrough = reply.reservations() > 0 ? reply.highestSequence() : 0;
     }
     confirmed = true;
     String store = destinationState.record().receiver().store();

@@ -22,6 +22,7 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.rows.Row;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which of one destination's effects are withdrawn. Until an effect is cancelled or closed,
@@ -39,6 +40,7 @@ public record Withdrawals(
     Sequences sequences,
     RestartCheck restartCheck,
     ProgressLog progress,
+    LongSupplier reservedThrough,
     LongConsumer onWithdrawn) {
 
   /** Adds an effect's rows to the entry that emits it. */
@@ -99,10 +101,13 @@ public record Withdrawals(
 
   /**
    * Notes that a fenced receiver lacks an inherited effect. That is no proof if it may have lost or
-   * forgotten the effect.
+   * forgotten the effect, as a restored service may forget what it did under a reservation.
    */
   public void onUntaken(OpenEffect effect) {
-    if (effect.hasTerms && effect.row().repeats() == 0 && !doubts.covers(effect.row())) {
+    if (effect.hasTerms
+        && effect.row().repeats() == 0
+        && !doubts.covers(effect.row())
+        && effect.sequence > reservedThrough.getAsLong()) {
       effect.onFoundUntaken();
     }
   }

@@ -3,6 +3,7 @@ package dev.semel.simulator.check;
 import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
@@ -28,6 +29,7 @@ public final class RestoreNoticed implements Checker {
   private final Set<EffectId> resolved = new HashSet<>();
 
   private final Set<Provider> backedUp = EnumSet.noneOf(Provider.class);
+  private final Set<Integer> reserved = new HashSet<>();
   private final Set<Integer> reservedAfterBackup = new HashSet<>();
 
   /** The intents that have acted under a reservation that the backup lacks. */
@@ -41,8 +43,18 @@ public final class RestoreNoticed implements Checker {
         lost.addAll(calls);
       }
       case Event.BackedUp(Provider provider) -> backedUp.add(provider);
-      case Event.Reserved(ObservedCall call) when backedUp.contains(call.provider()) ->
+      case Event.Reserved(ObservedCall call) -> {
+        reserved.add(call.intent());
+        if (backedUp.contains(call.provider())) {
           reservedAfterBackup.add(call.intent());
+        }
+      }
+      // An action with no reservation lay in the store, so the restore has undone it.
+      case Event.Committed(Decision decision)
+          when decision.cause() instanceof Decision.Outcome outcome
+              && outcome.withdrawn()
+              && !reserved.contains(outcome.intent().number()) ->
+          lost.removeIf(call -> call.intent() == outcome.intent().number());
       case Event.Acted acted -> onActed(acted.call());
       case Event.Deciding(int _, GroupRequest.ResolveEffect resolve) -> resolved.add(resolve.id());
       case Event.Alarmed(Provider provider, int group, String _) -> {
