@@ -73,6 +73,12 @@ With all of this, two pauses and a deploy were played in one run. The tuned jar 
 
 So a first fault still costs 100 to 160 ms more than a later one. A rehearsal of 300 orders a second cannot show the branches of full buffers and long queues.
 
+## A rolling restart
+
+In one run of `rolling-restart`, at its 5,000 orders a second, the five stops cost 54 to 77 ms, and four returns 48 to 86. A node was ready after 22 to 23 s.
+**The scenario still failed:** during the first return every group stalled for 274 ms, against a limit of 150. The returning node was rehearsing and led nothing, and no node logged a stall.
+All nodes shared one disk with other busy programs, which is the first suspect. The rehearsal's own writes are the second. It was not traced, and not run again.
+
 ## At the peak
 
 **The targets of 600 and 250 ms are missed there.** These are three runs each of the tuned jar at 80,000 a second, in turn on 32 cores, from which the host took 3 to 13%.
