@@ -42,7 +42,7 @@ Its time was 0.92 of the old, on a busy machine where equal builds differ by sev
 
 ## What went wrong, or nearly
 
-- Pins were committed after their own tests but before a run of the simulator, which then lost updates in 5 of 42 seeds. They looked a record up a second time, which moved its row in memory, and the write went to the abandoned copy. "Keep a write whose row another reference has moved" mended that in the index, for every caller.
+- Pins were committed after their own tests but before a run of the simulator, which then lost updates in 5 of 42 seeds. They looked a record up a second time, which moved its row in memory, and the write went to the abandoned copy. "Keep a write whose row another reference has moved" mended that in the index, for every caller. The same look-up could also start to fetch a row that the run then wrote, which halted a node in 2 of 600 seeds, so it is gone.
 - A chain's branches share the rows that count its calls, and a branch that waits cannot name what its sibling writes later. A lost count would give a new call an old key. So a renewal also searches each key for those rows.
 - Older data's records lie just past the watermark, and not past their command's time. Inherited chains therefore hold the watermark where it is, until they end or are renewed.
 

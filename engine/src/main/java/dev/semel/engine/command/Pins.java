@@ -68,7 +68,10 @@ final class Pins {
     }
     if (found.bucket > 0 && parent != null) {
       for (byte[] key : KeptNames.of(parent).rowKeys(appKey)) {
-        found.pins.computeIfAbsent(pending.find(key), _ -> pending.find(appKey.pinOf(key)));
+        // A second look-up could start to fetch a row that this run is about to write.
+        if (!found.pins.containsKey(pending.refOf(key))) {
+          found.pins.put(pending.find(key), pending.find(appKey.pinOf(key)));
+        }
       }
     }
     return found.pins.isEmpty() ? null : found;
