@@ -127,6 +127,7 @@ public final class PendingState {
   public int expect(RowRef ref) {
     if (ref.pageId == RowRef.NO_PAGE) {
       index.putStored(ref, null);
+      fetcher.onLoaded(ref);
     }
     return RowCells.hash(ref.hash);
   }
@@ -195,6 +196,8 @@ public final class PendingState {
         log.entry().put(ref.key, value, bucket, ref.bucket);
       }
       index.put(ref, value, bucket, log.tipOp());
+      // An absent row is not in the index, so a second look-up may have begun to fetch it.
+      fetcher.onLoaded(ref);
     } else if (ref.exists()) {
       log.entry().delete(ref.key, ref.bucket);
       index.put(ref, null, Change.NOTHING, log.tipOp());
