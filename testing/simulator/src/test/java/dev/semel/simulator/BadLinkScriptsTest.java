@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.Engine;
 import dev.semel.host.port.HostSettings;
+import dev.semel.host.port.Network;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.FakeNetwork.Hazard;
+import dev.semel.simulator.world.FakeNetwork.Route;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.port.ReplicaSettings;
@@ -59,6 +62,29 @@ class BadLinkScriptsTest {
       }
       semel.run(SECOND);
     }
+  }
+
+  @Test
+  void aNodeWhoseEntriesReachOnlyOnePeerIsSeldomGivenAGroupAgain() {
+    ScriptedCluster semel = new ScriptedCluster(5, 5, HostSettings.DEFAULTS);
+    Machine faulty = semel.primary(0);
+    Route entries =
+        (from, _, channel) -> from == faulty.node() && channel != Network.HEARTBEAT_CHANNEL;
+    Runnable mend = semel.cluster.network().add(Hazard.cut(entries));
+    semel.run(6 * SECOND);
+    Machine other = semel.primary(0);
+    mend.run();
+    semel
+        .cluster
+        .network()
+        .add(
+            Hazard.cut(
+                (from, to, channel) -> to != other.node() && entries.includes(from, to, channel)));
+    semel.run(35 * SECOND);
+
+    long views = other.process().host().status().viewChanges();
+    semel.run(40 * SECOND);
+    assertThat(other.process().host().status().viewChanges()).isLessThanOrEqualTo(views + 2);
   }
 
   /** On a real network the stuck connection times out every 2 s, and the node dials again. */

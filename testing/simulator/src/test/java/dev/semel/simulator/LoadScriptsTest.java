@@ -171,6 +171,29 @@ class LoadScriptsTest {
   }
 
   @Test
+  void requestsThatWaitForTheirLoopAreAnsweredWhenTheHostCloses() {
+    Machine primary = semel.primary(0);
+    List<GroupReply> replies = new ArrayList<>();
+    int commands = 1_000;
+    primary.withHandler(
+        handler -> {
+          for (int sent = 0; sent < commands; sent++) {
+            byte[] step = {'1'};
+            handler.submit(
+                0,
+                new GroupRequest.Command("ballast", "counter", "count", "n" + sent, step, 0),
+                replies::add);
+          }
+        });
+    while (replies.isEmpty()) {
+      semel.world.step();
+    }
+    requireNonNull(requireNonNull(primary.process()).host()).close();
+    semel.run(SECOND);
+    assertThat(replies.size()).isEqualTo(commands);
+  }
+
+  @Test
   void gapsThatKeepComingChangeNoMoreViewsAndTheirNodeIsRested() {
     Runnable gap =
         () -> {
