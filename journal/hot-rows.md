@@ -30,6 +30,17 @@ Opening a store with 9 million customers took 0.6 s before and 2.5 s after. Grou
 One group was given 2 million orders that never expired, more than its share of 100 million. After the first fifth, each took 4.8, 4.3, 3.5 and 4.2 µs an order, against 6.5, 6.0, 6.7 and 6.7 before.
 So writing does not grow with the store. A whole node of that size was not run, nor was a short page cache. The cliff is at about 100 to 150 million orders for a heap of 4 GB, where a primary's key maps no longer fit.
 
+## At the peak
+
+The headline benchmark ran for 40 s on 32 cores, three times each in turn, with no customers loaded. Both builds were overloaded, and every audit was clean.
+
+| | Store's writers | All | Refused | Longest wait, s | Memory a node |
+|---|---|---|---|---|---|
+| Before, `5d0bd043` | 62.7, 44.2, 48.0 | 350, 358, 314 | 27, 25, 12% | 8.6, 8.4, 8.1 | 5.4 GB |
+| After, `be8a67b2` | 27.1, 38.5, 32.4 | 261, 313, 316 | 3, 11, 15% | 20.0, 11.0, 7.0 | 4.9 GB |
+
+Both cost more than in the replay. We guess that effects outlast checkpoints under overload and are then unpacked into pages, as an earlier overloaded profile showed. The wait of 20 s was not traced.
+
 ## Why it had risen from 23
 
 Two fixes just after `e92b62ad` were never priced. "Admit rows, pages, answers and log by their plain bytes" turned zstd on in RocksDB, which then compressed the recent effects a second time.
@@ -68,7 +79,7 @@ From a profile of the replay that came to 19. The limits are estimates: 0.8 ns f
 | Effects in flight, and their pages | 150 bytes | 2.7 | 0.8 |
 | Small rows | 0.55 rows | 1.2 | 0.3 |
 
-**The budget of 9 is missed,** by about as much again. Backups could skip their open indexes and key maps for 3 µs, but a new primary would have to build them first. The log's writer is at its budget of 6, and was left alone.
+**The budget of 9 is missed,** by a factor of two in the replay and of three at the peak. Backups could skip their open indexes and key maps for 3 µs, but a new primary would have to build them first. The log's writer takes 6 to 7 against its budget of 6, and was left alone.
 
 ## Compression
 
