@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
  * the group.
  */
 final class GroupDemand {
+  /** About how often the Java client sends a request that keeps being refused. */
+  private static final double ATTEMPTS = 10;
+
   private int offered;
   private int refused;
   private long measuredNanos;
@@ -16,7 +19,7 @@ final class GroupDemand {
   private long coveredNanos;
 
   private double offeredPerSecond;
-  private volatile double takenPerSecond;
+  private volatile double wantedPerSecond;
 
   GroupDemand(long nowNanos) {
     measuredNanos = nowNanos;
@@ -44,8 +47,8 @@ final class GroupDemand {
     if (periodNanos > 0) {
       coveredNanos = Math.min(coveredNanos, Balancing.OFFERED_MEMORY_NANOS) + periodNanos;
       offeredPerSecond = averaged(offeredPerSecond, offered, periodNanos);
-      double takenBefore = takenPerSecond;
-      takenPerSecond = averaged(takenBefore, offered - refused, periodNanos);
+      double wantedBefore = wantedPerSecond;
+      wantedPerSecond = averaged(wantedBefore, offered - refused + refused / ATTEMPTS, periodNanos);
       coveredNanos = leading ? coveredNanos : 0;
       measuredNanos = nowNanos;
       offered = 0;
@@ -53,12 +56,12 @@ final class GroupDemand {
     }
   }
 
-  private double averaged(double before, int count, long periodNanos) {
+  private double averaged(double before, double count, long periodNanos) {
     return before + (count * 1e9 - before * periodNanos) / coveredNanos;
   }
 
-  /** From any thread. Refused requests do not count, because each comes back many times. */
-  double takenPerSecond() {
-    return Math.max(0, takenPerSecond);
+  /** From any thread. It counts a refused request about once, however often that comes back. */
+  double wantedPerSecond() {
+    return Math.max(0, wantedPerSecond);
   }
 }

@@ -94,6 +94,15 @@ class BalancerTest {
   }
 
   @Test
+  void aNodeThatRefusesGivesAGroupToABusyOneButNotToOneThatRefusesToo() {
+    node(1, 15, 100, Mood.WELL);
+    node(2, 12, 100, Mood.WELL);
+    assertThat(targets()).isEmpty();
+    node(2, 12, 90, Mood.WELL);
+    assertThat(targets()).isEqualTo(Map.of(2, 1L));
+  }
+
+  @Test
   void aFullNodeGetsNothingFromOneThatHasTime() {
     node(1, 13);
     node(2, 2, 90, Mood.WELL);
