@@ -40,6 +40,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Chaining entries by hash](hash-chain.md)
 - [Importing data folders](importing-folders.md)
 - [Catching up](catching-up.md)
+- [A window of snapshot chunks](snapshot-window.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)
 - [How a caller finds the primary](finding-the-primary.md)
@@ -50,9 +51,11 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Serving a request on its group's loop](aimed-connections.md)
 - [One budget of memory and file descriptors](memory-budget.md)
 - [Refusing work that a loop has no time for](overload.md). *Replaced* by [admission by queueing delay](admission-by-delay.md).
-- [Admission by queueing delay](admission-by-delay.md). *Its one threshold was replaced*: see [slack at the peak](slack-at-peak.md).
+- [Admission by queueing delay](admission-by-delay.md). *Replaced* by the next page.
+- [Admission by rounds](admission-by-rounds.md)
 - [Balance by loop time, and health by comparison](balance-by-loop-time.md). *Its exceptions were replaced* by [balance by room](balance-by-room.md).
-- [Balance by room](balance-by-room.md)
+- [Balance by room](balance-by-room.md). *Replaced* by the next page.
+- [One probe, and no estimate of capacity](one-probe.md)
 - [Groups that went round the cluster, and five machines that do not hold the peak](five-machines.md)
 - [A flood must not starve health checks](floods.md)
 - [Retries that cannot multiply the load](client-retries.md)

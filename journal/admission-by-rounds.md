@@ -47,6 +47,32 @@ A queue that grows faster than the usual rate would show a surge 300 ms sooner. 
 
 **A cold loop refused for ten seconds while it was half idle.** At 35,000 orders a second, a returned node's first groups ran so slowly that its rate fell to nearly nothing, and a rate may grow by only a quarter in 400 ms during an overload.
 It may now double, with eight more a round, whenever the loop had time to spare or is under half of its earlier rate. A queue is also excused for 3 s after a group arrives, since no rate covers that group yet.
-At the full peak that fault had made the longest wait 9 to 16 s, against 3 to 6 s before.
+At the full peak a build with that fault had longest waits of 9 to 16 s, against 3 to 6 s before.
 
-**Refused requests came back ten times,** and made one group look like a fifth of the cluster's load. They no longer count for balancing or for placing groups on loops.
+**A simulator's seed found a request that was never answered.** It was in the queue when its node gave up its disk, and closing the host did not empty the queue.
+
+## Retries
+
+A client's budget for retries comes from all groups' answers, so one refusing loop gets each request about ten times.
+
+| Refused attempts count | Result |
+|---|---|
+| In full | One group looked like over a third of the cluster's load, and groups went back and forth |
+| Not at all | At the peak, a loop that refused 35,000 a second looked light. It stayed 81% busy, and 1.8% of all requests failed. In `overload` on crowded cores, one node refused for 32 s after the load fell, beside peers that were 85 to 90% busy. |
+| **In full among a node's loops, and as a tenth among nodes** | A refusing node also counts as full, and a loop under 85% busy, not 75%, starts more. Not run at the peak. |
+
+## The peak with one node down
+
+The headline ran for 40 s with `--down 1` on 32 cores, in turn with `f4311948`. This build had up to six loops, other features' changes too, and not yet the last row above. Every audit was clean.
+
+| Cores that the host took | Build | Settled | Refused | Loops, µs an order | Hand-overs |
+|---|---|---|---|---|---|
+| 12 | `f4311948` | 19,817 | 72% | 302 | 0 |
+| 10 | This | 30,114 | 62% | 319 | 17 |
+| 5 | `f4311948` | 47,420 | 41% | 224 | 0 |
+| 0 | This | 79,303 | 1.8% | 189 | 0 |
+| 0 | `f4311948` | 79,962 | 0 | 165 | 0 |
+| 0 | This | 79,785 | 0 | 198 | 0 |
+
+**Six loops lost again,** although a node took a fifth only above 85%, and cores were idle. Every node had reached six, and none went back. The default is four again; see "Go back to four loops, and let a loop that refuses count as full".
+No run held a p99 of 25 ms. What calling in turns costs by itself was not measured: the run that alternated it was cut off before its report.

@@ -13,4 +13,6 @@ minutes, and ends once the node has served as much for 15 s. So each node is tri
 **Cost.** A node that has recovered waits out that time before load of that weight is spread to it. Lighter groups, and those of a node that fails or
 stops, still come.
 
-**Test.** `LoadScriptsTest.aGroupThatNoNodeCanServeStopsMoving` and `CapacityCeilingTest`.
+**Replaced.** A group that is most of its node's load [no longer moves](one-probe.md#balance).
+
+**Test.** `LoadScriptsTest.aGroupThatNoNodeCanServeNeverMoves`.

@@ -10,8 +10,8 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
 
 **Cause.** There are several.
 
-- `starved-node`: `HealthMonitor.isStarved` compares the control loop's lag with the peers'. Linux favours a thread that mostly sleeps, so a build that logged the lag showed 1 to 5 ms on the starved
-  node and as much on its busy peers. On 22 cores it shed a group a second, and judged itself starved after 5 s.
+- `starved-node`, fixed: the control loop's lag was the wrong signal, and [the loops' wait for a processor](one-probe.md) has replaced it.
+- `overload`: [only its first second](admission-by-rounds.md) is still slow.
 - `zone-loss`: only the first zone's loss missed, 20 s into the run, when nine cold JVMs already had waits of up to 1 s with no fault. Compilers took 46% of the nodes' processor time.
 - `rolling-restart`: a returning node's code was cold. With [the warm-up](warming-up.md#a-rolling-restart), one return of five still missed, for another cause.
 - `in-doubt`: the successor makes no call for seconds because `SendGate.recovering` holds new calls while inherited outcomes wait. A build that logged the queues, on eight cores, showed them closing
@@ -20,8 +20,5 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
   steadily from 105,000 to 88,000 in that time, and to none within 55 s once the load had stopped. The lost fence request played no part after the first seconds.
   [Logged answers](logged-answers.md) have since ended both causes. Only the follow-ons, and the calls that were never made, can still be late.
 
-**Tried and failed.** No fix for `starved-node` was tried. No other factor would do, since the starved node often lagged less than its peers. It needs another signal, such as the share of
-their runnable time that the loops get, which heartbeats do not carry.
-
-**Test.** `LoadScriptsTest.aStarvedNodesGroupsMoveInThreeSecondsThoughItsPeersLagToo` is marked as expected to fail. `bin/larkfield chaos --scenario NAME` at full size shows the others. They have no
+**Test.** `bin/larkfield chaos --scenario NAME` at full size shows them. They have no
 deterministic test, because their claims are times on real processors.

@@ -29,12 +29,14 @@ A distant node gives its groups away but counts as ready. Otherwise a rolling re
 
 ## Balance
 
-Nodes that are well share the load that they take. A node over 85% busy also gives a group to one that would stay 25 points below it, and then rests, or a slower machine would draw the group back.
+Nodes that are well share the offered load. A node over 85% busy also gives a group to one that would stay 25 points below it, and then rests, or a slower machine would draw the group back.
 A group that is most of its node's load never moves to spread load. A cold node gets the giver's lightest group, one at a time.
 
 ## Gaps
 
 A link's timeout is half as long again as its second longest gap of the last minute, between 300 ms and 1.4 s. The longest would let one pause slow down the next real fail-over.
 A node that most peers take for dead twice in a minute rests. In the simulator, the first two pauses of 400 ms change views, and later ones do not.
+
+A seed found another kind of flapping. Only heartbeats passed between a node and most of its peers. The one peer that it reached handed it a group every 5 s, and each time the group was down for 4 s. A node now also rests when a view that it was to lead times out.
 
 The timeout used to grow with the silent node's own lag too. That only kept groups on a starved node, so now the observer's lag alone counts.

@@ -26,8 +26,8 @@ This was not timed on real machines. There a connection's own buffers, 4 MB by L
 
 ## The log
 
-A node that returned to 35,000 orders a second after 20 s needed 16.5 s, and its loops were under 20% busy for the last half. Each group gained 16 KiB a flush, so the busiest was the last.
-A lagging backup now also gets twice what is new in each flush.
+A node that returned to 35,000 orders a second after 20 s needed 16.5 s, and its loops were under 20% busy for the last half. Each group gained 16 KiB a flush, so by estimate the busiest was the last.
+A lagging backup now also gets twice what is new in each flush. That was not timed by itself. At the full peak, with no cores to spare, a return still took 21 to 37 s.
 
 ## Acknowledging before the snapshot is whole
 
