@@ -110,7 +110,9 @@ public final class Grocer implements Application {
   private static State cancel(Transaction tx, String path) {
     Basket basket = tx.get("basket", Basket.class).orElseThrow();
     tx.emit(Effect.send(NAME, basket.item(), "take", -basket.count()));
-    tx.emit(call(tx, path));
+    // A second firing would draw the same key for the same path, and the partner would not count
+    // it.
+    tx.emit(call(tx, state(tx) == State.CANCELLED ? path + "?again" : path));
     return enter(tx, State.CANCELLED);
   }
 
