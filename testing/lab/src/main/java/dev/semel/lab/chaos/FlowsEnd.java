@@ -1,6 +1,12 @@
 package dev.semel.lab.chaos;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.http.HttpResponse;
 import dev.semel.lab.flows.Flows;
+import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.StatusJson;
 import java.util.List;
 
 /** Ends the second workload on the healed cluster, and makes its audit's findings claims. */
@@ -12,6 +18,14 @@ record FlowsEnd(Flows flows, boolean wasRestored) implements Scenario {
       ScenarioContext.until(
           "every group resumes its timers",
           () -> TotalLoss.semel(context, "resume", "timers", "resume").process().waitFor() == 0);
+    }
+    ClusterMap map = context.clusterStatus().map();
+    for (int group = 0; group < map.groups(); group++) {
+      String list =
+          "/v1/groups/" + group + "/effects?stuck=true&limit=1000&destination=" + Flows.DESTINATION;
+      ScenarioContext.until(
+          "calls with outdated keys are settled",
+          () -> settle(context.operator().client(), map.nodes().getFirst(), list));
     }
     Flows.Verdict verdict = flows.audit();
     for (String way : List.of("delivered", "unpaid", "refunded")) {
@@ -27,5 +41,32 @@ record FlowsEnd(Flows flows, boolean wasRestored) implements Scenario {
                     "no " + kind,
                     found.isEmpty(),
                     found.size() + " " + found.stream().limit(3).toList()));
+  }
+
+  /**
+   * A clock that jumps by more than a key's lifetime makes the calls in doubt unknown. This settles
+   * those, and no others, from the partner's records. It returns whether the list had none.
+   */
+  private boolean settle(OperatorClient operator, NodeEntry node, String list) {
+    HttpResponse page = operator.send(node, "GET", list, new byte[0]).join();
+    boolean done = page.status() == 200;
+    for (JsonNode effect : StatusJson.read(page.body(), JsonNode.class).path("effects")) {
+      if (effect.path("detail").asText().contains("may have forgotten the key")) {
+        String decision =
+            flows
+                .lookUp(effect.path("key").asText(), effect.path("idempotencyKey").asText())
+                .map(
+                    status ->
+                        "resolve?expect=unknown&outcome="
+                            + (status == 200 ? "succeeded&" : "refused&"))
+                .orElse("repeat?");
+        String target =
+            "/v1/effects/%s/%srepeats=%s"
+                .formatted(effect.path("id").asText(), decision, effect.path("repeats"));
+        operator.send(node, "POST", target, new byte[0]).join();
+        done = false;
+      }
+    }
+    return done;
   }
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,11 @@ final class Flow {
   boolean act(String idempotencyKey, String path) {
     return actsByKey.putIfAbsent(idempotencyKey, new FlowAudit.Act(path, System.nanoTime()))
         == null;
+  }
+
+  /** The status that the partner gave under this key, if it has acted on it. */
+  Optional<Integer> answerTo(String idempotencyKey) {
+    return Optional.ofNullable(actsByKey.get(idempotencyKey)).map(act -> statusOf(act.path()));
   }
 
   int statusOf(String path) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * that charges, delivers and notifies. All of it runs in the lab's own process.
  */
 public final class Flows implements AutoCloseable {
+  public static final String DESTINATION = Grocer.PARTNER;
+
   private static final int ITEMS = 100_000;
   private static final double ZIPF_EXPONENT = 0.9;
 
@@ -113,6 +116,11 @@ public final class Flows implements AutoCloseable {
               flow.repeat(requireNonNull(client));
               return flow;
             });
+  }
+
+  /** Looks a call up in the partner's records, as an operator would, and gives its status. */
+  public Optional<Integer> lookUp(String order, String idempotencyKey) {
+    return requireNonNull(flows.get(order)).answerTo(idempotencyKey);
   }
 
   /** Stops ordering, lets the flows end, and audits them. */
