@@ -61,6 +61,9 @@ A client's budget for retries comes from all groups' answers, so one refusing lo
 | Not at all | At the peak, a loop that refused 35,000 a second looked light. It stayed 81% busy, and 1.8% of all requests failed. In `overload` on crowded cores, one node refused for 32 s after the load fell, beside peers that were 85 to 90% busy. |
 | **In full among a node's loops, and as a tenth among nodes** | A refusing node also counts as full, and a loop under 85% busy, not 75%, starts more. Not run at the peak. |
 
+With that last rule, `overload` met every claim but one: admitted commands took 55 ms at p99, and 43 ms without the first fifth. Refusals ended after 2 s, and goodput fell by 4%.
+That host was slower, and may have been refusing before the load rose, which would hide the slow first second.
+
 ## The peak with one node down
 
 The headline ran for 40 s with `--down 1` on 32 cores, in turn with `f4311948`. This build had up to six loops, other features' changes too, and not yet the last row above. Every audit was clean.
