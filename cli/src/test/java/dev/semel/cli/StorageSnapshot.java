@@ -31,8 +31,11 @@ record StorageSnapshot(Path archive, Map<String, byte[]> objects) {
       for (String inner : store.list(name)) {
         add(name + "/" + inner, store);
       }
-    } else if (store.get(name) instanceof byte[] contents) {
-      objects.put(name, contents);
+    } else {
+      byte[] contents = store.get(name);
+      if (contents != null) {
+        objects.put(name, contents);
+      }
     }
   }
 }

@@ -157,7 +157,8 @@ class LoadScriptsTest {
       GroupRequest command =
           new GroupRequest.Command("ballast", "counter", "count", "n" + sent, new byte[] {'1'}, 0);
       semel.world.after(
-          sent * 400 * MICRO, () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
+          sent * 400L * MICRO,
+          () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
     }
     for (int step = 0; step < 100; step++) {
       load.run(100 * MILLI);
