@@ -114,7 +114,7 @@ final class StoredGroup implements Rows {
                 logBytes,
                 number * GOLDEN_RATIO % 1,
                 rows -> batchOf(generation, rows).commit())
-            .write(changes.permanent(), folder, logBytes);
+            .write(changes.permanent(), folder, logBytes, keys::mayContain);
     OrderedStore.Batch batch = batchOf(generation, next.ordered());
     long watermark = Math.max(before.watermarkSeconds(), changes.watermarkSeconds());
     BucketWriter writer = new BucketWriter(folder, fileBytes, before);

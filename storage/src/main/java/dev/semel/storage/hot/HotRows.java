@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One group's hot rows. Any thread may read them, and one at a time prepares the next. */
@@ -106,8 +107,13 @@ public final class HotRows {
         tagMask);
   }
 
-  /** Writes the hot ones among a checkpoint's changes. The caller syncs the names of new files. */
-  public Next write(List<Change> changes, BlockFolder folder, int logBytes) {
+  /**
+   * Writes the hot ones among a checkpoint's changes. The caller syncs the names of new files.
+   *
+   * @param mayBeOrdered false only for a key that the ordered store lacks
+   */
+  public Next write(
+      List<Change> changes, BlockFolder folder, int logBytes, Predicate<byte[]> mayBeOrdered) {
     // A disk that is nearly full gets rows only in compressed form.
     int room =
         folder.freeBytes() < 8L * logBytes ? 0 : logBytes - (log == null ? 0 : log.file().length());
@@ -121,7 +127,11 @@ public final class HotRows {
         if (value != null
             && RowBytes.lengthOf(key, value) <= Math.min(RowBytes.MOST_BYTES, room - out.size())) {
           RowBytes.write(key, value, out);
-          continue;
+          if (!mayBeOrdered.test(key) || (log != null && log.index().hasValue(key))) {
+            continue;
+          }
+          // The row may stay in the log for ever, and its old value must not stay with it.
+          change = new Change(key, null, Row.PERMANENT);
         } else if (log != null && log.find(key, folder) != null) {
           RowBytes.write(key, null, out);
         }

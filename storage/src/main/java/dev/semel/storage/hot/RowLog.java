@@ -80,7 +80,7 @@ record RowLog(BlockFile file, RowLogIndex index) {
     // Another key has the same tag, as for one look-up in a million.
     RowBytes all = read(file, files);
     byte[] value = null;
-    for (int row = 0; row < last; row = all.end(row)) {
+    for (int row = 0; row < Math.min(last, file.length()); row = all.end(row)) {
       value = all.hasKey(row, key) ? all.value(row) : value;
     }
     return value;

@@ -51,17 +51,31 @@ final class RowLogIndex {
 
   /** The offset of the last row that has this key's tag, or -1. */
   int lastOf(byte[] key) {
-    return lastOf(KeyHash.of(key, 0, key.length, salt) & tagMask);
+    return lastOf(tagOf(key));
   }
 
   int lastOf(long tag) {
+    return offsetOf(cellOf(tag));
+  }
+
+  /** Whether some row has this key's tag, and the last such row is no marker. */
+  boolean hasValue(byte[] key) {
+    long cell = cellOf(tagOf(key));
+    return cell != 0 && (cell & MARKER) == 0;
+  }
+
+  private long cellOf(long tag) {
     long[] table = cells;
     for (int at = homeOf(tag, table); ; at = next(at, table)) {
       long cell = (long) CELLS.getAcquire(table, at);
       if (cell == 0 || (cell & WHOLE_TAGS) == tag) {
-        return offsetOf(cell);
+        return cell;
       }
     }
+  }
+
+  private long tagOf(byte[] key) {
+    return KeyHash.of(key, 0, key.length, salt) & tagMask;
   }
 
   long tagOf(RowBytes bytes, int row) {

@@ -72,6 +72,27 @@ class BlockStoreTest {
   }
 
   @Test
+  void aLargeRowThatASmallOneReplacesLeavesTheDiskAndLaterSnapshots() throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
+    byte[] key = {Row.APPLICATION, 1};
+    byte[] large = new byte[100_000];
+    new Random(1).nextBytes(large);
+    // From the second time on, the group has a key filter and its row log has a marker.
+    for (int op = 1; op < 6; ) {
+      for (byte[] value : List.of(large, new byte[] {7})) {
+        List<Change> changes = List.of(new Change(key, value, Row.PERMANENT));
+        rig.store.write(0, Model.checkpoint(op++), new GroupChanges(changes, List.of(), 0));
+      }
+      rig.letSparesGo();
+
+      assertThat(rig.store.rows(0).get(key).value()).containsExactly(7);
+      assertThat(rig.store.bytesOnDisk()).isLessThan(1_000);
+      assertThat(Model.copy(rig.store, new StoreRig(FILE_BYTES, PLENTY).store, 0))
+          .isLessThan(1_000);
+    }
+  }
+
+  @Test
   void filesOfTheSameLengthAndOtherContentsAreNotKept() throws Exception {
     StoreRig source = filled(150);
     StoreRig other = new StoreRig(FILE_BYTES, PLENTY);

@@ -56,9 +56,21 @@ class HotRowsTest {
     assertThat(orderedWrites).isZero();
   }
 
+  @Test
+  void aLookUpThatACheckpointOvertakesSurvivesANewKeyWithTheSameTag() {
+    rows = new HotRows(null, null, 0);
+    write(List.of(new Change(key(0), new byte[] {7}, Row.PERMANENT)), 20_000);
+    HotRows overtaken = rows;
+    for (int key = 1; key <= 2; key++) {
+      write(List.of(new Change(key(key), new byte[1], Row.PERMANENT)), 20_000);
+    }
+    assertThat(overtaken.find(key(0), folder)).containsExactly(7);
+  }
+
   private void write(List<Change> changes, int logBytes) {
     HotRows.Next next =
-        rows.cleaned(folder, logBytes, 0.5, this::commit).write(changes, folder, logBytes);
+        rows.cleaned(folder, logBytes, 0.5, this::commit)
+            .write(changes, folder, logBytes, key -> ordered.containsKey(key[1]));
     commit(next.ordered());
     next.publish().run();
     rows = next.rows();
