@@ -23,7 +23,6 @@ public final class HotRows {
   public static final HotRows NONE = new HotRows(null, null, RowLogIndex.WHOLE_TAGS);
 
   private static final int EVICTED_A_BATCH = 4_096;
-  private static final int WRITES_A_MOVE = 8;
 
   /**
    * What one checkpoint has made durable.
@@ -121,21 +120,17 @@ public final class HotRows {
     ByteWriter out = new ByteWriter(Math.clamp(64L * changes.size(), 0, logBytes));
     List<Change> ordered = new ArrayList<>();
     BlockFile transientRow = files.transientRow();
-    int movable = 0;
     for (Change change : changes) {
       byte[] key = change.key();
       byte[] value = change.value();
       if (Row.isOfApplication(key)) {
-        // A row may stay in the log for ever, so moving there deletes its old value. That costs
-        // as much as writing it, and pays only for rows that change often. So few writes move one.
-        boolean isOrdered = mayBeOrdered.test(key) && (log == null || !log.index().hasValue(key));
         if (value != null
-            && RowBytes.lengthOf(key, value) <= Math.min(RowBytes.MOST_BYTES, room - out.size())
-            && (!isOrdered || movable++ % WRITES_A_MOVE == 0)) {
+            && RowBytes.lengthOf(key, value) <= Math.min(RowBytes.MOST_BYTES, room - out.size())) {
           RowBytes.write(key, value, out);
-          if (!isOrdered) {
+          if (!mayBeOrdered.test(key) || (log != null && log.index().hasValue(key))) {
             continue;
           }
+          // The row may stay in the log for ever, and its old value must not stay with it.
           change = new Change(key, null, Row.PERMANENT);
         } else if (log != null && log.find(key, folder) != null) {
           RowBytes.write(key, null, out);
