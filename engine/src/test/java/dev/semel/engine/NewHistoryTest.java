@@ -169,6 +169,21 @@ class NewHistoryTest {
     assertThat(pay.sent).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aDrillOfALogThatNamesNoDestinationYetCallsNobody(DestinationKind kind) {
+    start(kind);
+    pay.calls.clear();
+
+    new TestRestore(group, group.log.subList(0, 1)).drill().run();
+    group.order("a");
+    release();
+    group.runSeconds(5);
+
+    assertThat(pay.actions).isEmpty();
+    assertThat(pay.calls).isEmpty();
+  }
+
   @Test
   void theFenceGoesAboveAViewThatTheArchiveLacks() {
     start(DestinationKind.FENCED);

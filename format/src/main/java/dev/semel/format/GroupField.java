@@ -34,6 +34,8 @@ public enum GroupField implements Fields.Field {
    * Long#MAX_VALUE} until that is known.
    */
   TWINS_END(15),
+  /** 1 in a drill, whose log may have had no destination to carry the hold. */
+  DRILL(22),
   ;
 
   private final int tag;

@@ -1,5 +1,6 @@
 package dev.semel.outbox;
 
+import dev.semel.format.GroupField;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
@@ -67,9 +68,10 @@ final class DestinationMatching {
    * The holds that a new destination starts with. An operator pauses a name, of any kind, and a
    * rollback or a restore holds the whole group.
    */
-  static Holds firstHolds(String name, List<AppliedDestination> logged) {
-    Holds holds = Holds.NONE;
-    for (AppliedDestination other : logged) {
+  static Holds firstHolds(String name, GroupMetadata metadata) {
+    boolean isDrill = metadata.fields().number(GroupField.DRILL) != 0;
+    Holds holds = isDrill ? Holds.NONE.with(Hold.DRILL, Hold.CALLS_NOBODY) : Holds.NONE;
+    for (AppliedDestination other : metadata.destinations()) {
       if (other.record().holds().has(Hold.EXACT_RESTORE)) {
         holds = holds.with(Hold.RESTORE, "the cluster was restored");
       }

@@ -89,7 +89,7 @@ public final class DestinationQueues {
       DestinationRecord record = queue.record();
       long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
       Holds holds =
-          number == 0 ? DestinationMatching.firstHolds(record.name(), logged) : record.holds();
+          number == 0 ? DestinationMatching.firstHolds(record.name(), metadata) : record.holds();
       DestinationRecord matched = record.withKeyLifetime(lifetimeMillis).withHolds(holds);
       if (number == 0 || !matched.equals(record)) {
         queue.update(matched);

@@ -124,6 +124,9 @@ final class HistoryStart {
       entry().groupField(GroupField.RESTORE_DOUBTS, RestoreDoubts.of(restored).encodeWith(doubt));
       entry().groupField(GroupField.TWINS_END, new ByteWriter().varint(Long.MAX_VALUE).toArray());
     }
+    if (cut.drill()) {
+      entry().groupField(GroupField.DRILL, new byte[] {1});
+    }
     if (TimerTable.hasAny(rows)) {
       entry().groupField(GroupField.TIMER_PAUSE, TimerPause.RESTORE.encode());
     }
@@ -141,7 +144,7 @@ final class HistoryStart {
     DestinationRecord record =
         found.withHolds(found.holds().without(hold -> hold == Hold.EXACT_RESTORE));
     if (cut.drill()) {
-      return record.withHold(Hold.DRILL, "this cluster is a drill, and calls nobody");
+      return record.withHold(Hold.DRILL, Hold.CALLS_NOBODY);
     } else if (exact && record.kind() == DestinationKind.FENCED) {
       return record.withHolds(
           record

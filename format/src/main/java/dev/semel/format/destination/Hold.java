@@ -27,6 +27,9 @@ public enum Hold {
   public static final String RECEIVER_CONFIRMS =
       "the cluster was restored, and this receiver is asked whether the archive was complete";
 
+  /** The reason of a {@link #DRILL}. */
+  public static final String CALLS_NOBODY = "this cluster is a drill, and calls nobody";
+
   /** The calls that a hold stops. Each scope includes those before it. */
   public enum Scope {
     NOTHING,
