@@ -22,6 +22,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Timers](timers.md)
 - [Messages between keys](messages.md)
 - [Deadlines and cancelling](deadlines-and-cancelling.md)
+- [Returning to a withdrawal](returning-to-a-withdrawal.md)
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.
 - [Compressing without dictionaries or Huffman codes](no-dictionaries.md)
 - [Binding values for less](binding-for-less.md)

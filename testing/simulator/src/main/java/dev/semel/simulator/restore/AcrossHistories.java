@@ -1,6 +1,7 @@
 package dev.semel.simulator.restore;
 
 import dev.semel.engine.restore.Finding;
+import dev.semel.format.effect.EffectId;
 import dev.semel.server.restore.RestorePlan;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.EmittedEffect;
@@ -24,6 +25,8 @@ final class AcrossHistories implements Checker {
   private final Set<Sender> senders = new HashSet<>();
   private final Map<Integer, Event.Acted> actions = new HashMap<>();
   private final Set<Integer> exported = new HashSet<>();
+  private final Set<EffectId> dropped = new HashSet<>();
+  private final Set<Integer> failedAfterActing = new HashSet<>();
 
   @Override
   public void observe(Event event) {
@@ -56,6 +59,23 @@ final class AcrossHistories implements Checker {
 
   void onFinding(Finding finding) {
     exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
+    if (finding.kind() == Finding.Kind.DROPPED) {
+      dropped.add(finding.id());
+    }
+  }
+
+  void onFailureHeard(int intent) {
+    if (actions.containsKey(intent)) {
+      failedAfterActing.add(intent);
+    }
+  }
+
+  /**
+   * A restore may return to a history that had withdrawn a call before another history made it. No
+   * handler runs again then, so the restore can only list that action.
+   */
+  private boolean isOfAnotherBranch(ObservedCall call) {
+    return dropped.contains(call.id()) && !failedAfterActing.contains(call.intent());
   }
 
   /** Compares what the last history says of each order with what the services did. */
@@ -79,7 +99,10 @@ final class AcrossHistories implements Checker {
           throw new Violation("a dropped command's actions are listed", what);
         } else if (order.state == Order.State.SETTLED
             && order.outcomes != null
-            && (order.outcomes.charAt(step) == 'Y') != (acted != null && acted.succeeded())) {
+            && (order.outcomes.charAt(step) == 'Y') != (acted != null && acted.succeeded())
+            && !(order.outcomes.charAt(step) == 'N'
+                && acted != null
+                && isOfAnotherBranch(acted.call()))) {
           throw new Violation("true outcomes across histories", what);
         }
       }

@@ -12,13 +12,15 @@ import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.EmittedEffect;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Each order makes its calls one after another, and waits on a timer before a third of them. They
  * are fixed beforehand, so that an action is the same one in every history. Its record has a letter
  * for each outcome: Y for a success, or N.
  */
-record OrderApp(Catalogues catalogues, List<Order> orders) implements Application {
+record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailureHeard)
+    implements Application {
   static final String NAME = "orders";
   static final String PLACE = "place";
   static final String OUTCOMES = "outcomes";
@@ -35,10 +37,14 @@ record OrderApp(Catalogues catalogues, List<Order> orders) implements Applicatio
     registry.command(CALL, Integer.class, registry.destinations(), this::call);
     registry.outcome(
         OUTCOMES,
-        (tx, outcome) ->
-            goOn(
-                tx,
-                tx.get(OUTCOMES, String.class).orElseThrow() + (outcome.succeeded() ? "Y" : "N")));
+        (tx, outcome) -> {
+          String earlier = tx.get(OUTCOMES, String.class).orElseThrow();
+          if (!outcome.succeeded()) {
+            onFailureHeard.accept(
+                orders.get(Integer.parseInt(tx.key())).calls.get(earlier.length()).number());
+          }
+          goOn(tx, earlier + (outcome.succeeded() ? "Y" : "N"));
+        });
     registry.query(
         OUTCOMES,
         (records, _) ->

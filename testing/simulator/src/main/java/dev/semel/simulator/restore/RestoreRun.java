@@ -358,7 +358,10 @@ public final class RestoreRun {
 
   private Engine newEngine() {
     return new Engine(
-        List.of(new OrderApp(catalogues, orders), errands.app, new MapAuthority()),
+        List.of(
+            new OrderApp(catalogues, orders, checker::onFailureHeard),
+            errands.app,
+            new MapAuthority()),
         Map.of(),
         services.configure(shape.destinations()),
         shape.limits().withIdempotencyRetention(RETENTION));
