@@ -170,7 +170,7 @@ class BehindABacklogTest {
   }
 
   @Test
-  void aBacklogDrainsBehindEffectsThatAlwaysFailWhileOthersAreAnswered() {
+  void aBacklogDrainsBehindEffectsThatAlwaysFail() {
     failOverBehindEffectsThat(new Result.Failed("503", false, 0));
     assertThat(pay.actions).contains("behind");
   }
@@ -184,11 +184,8 @@ class BehindABacklogTest {
     group.checkpoint();
     group.newView();
     pause("pay", false);
-    for (int second = 0; second < 60; second++) {
-      if (get != null) {
-        order("live" + second, "live" + second); // Its answer shows that the service is well.
-      }
-      group.runSeconds(1);
+    for (int round = 0; round < 15; round++) {
+      group.runSeconds(4);
       group.checkpoint();
     }
   }

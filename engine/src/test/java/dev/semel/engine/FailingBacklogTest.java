@@ -19,7 +19,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
 class FailingBacklogTest {
@@ -202,8 +201,10 @@ class FailingBacklogTest {
     gatherBadOnes("bad" + "x".repeat(10_000));
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(BAD * 2 / 3);
     failOverWithGoodOnesBehind();
-    assertThat(group.engine.memoryBytes()).isLessThan(group.limits.memoryBytes());
-    group.runSeconds(5);
+    for (int tick = 0; tick < 500; tick++) {
+      assertThat(group.engine.memoryBytes()).isLessThan(group.limits.memoryBytes());
+      group.run(Duration.ofMillis(10));
+    }
 
     assertThat(pay.actions).hasSize(GOOD);
   }
@@ -245,10 +246,7 @@ class FailingBacklogTest {
     }
   }
 
-  /**
-   * Memory is small, so the good ones are on disk: inherited, or else spilled. Only the answers to
-   * other keys' new effects show that the service is well.
-   */
+  /** Memory is small, so the good ones are on disk: inherited, or else spilled. */
   @ParameterizedTest
   @CsvSource({
     "FENCED, 503, true",
@@ -259,28 +257,6 @@ class FailingBacklogTest {
   })
   void goodEffectsAreFoundBetweenTwoRunsOfBadOnes(
       DestinationKind kind, int status, boolean failOver) {
-    gatherGoodOnesBetweenBadOnes(kind, status, failOver);
-    for (int second = 0; second < 90; second++) {
-      for (int i = 0; i < 5; i++) {
-        emitLive("live " + second + " " + i);
-        group.run(Duration.ofMillis(200));
-      }
-      group.checkpoint();
-    }
-
-    assertThat(pay.actions).filteredOn("\"good\""::equals).hasSize(5 * GOOD);
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: bad-run-slows-a-quiet-backlog")
-  void goodEffectsBetweenTwoRunsOfBadOnesAreFoundWithNoOtherTraffic() {
-    gatherGoodOnesBetweenBadOnes(DestinationKind.IDEMPOTENCY_KEY, 500, true);
-    runWithCheckpoints(90);
-
-    assertThat(pay.actions).hasSize(5 * GOOD);
-  }
-
-  private void gatherGoodOnesBetweenBadOnes(DestinationKind kind, int status, boolean failOver) {
     group.limits = Limits.DEFAULT.withLittleMemory(64);
     start(kind, status, 0);
     pause(true);
@@ -292,16 +268,9 @@ class FailingBacklogTest {
       group.newView();
     }
     pause(false);
-  }
+    runWithCheckpoints(90);
 
-  private void emitLive(String key) {
-    GroupRequest.Command command =
-        app.command(
-            tx -> {
-              tx.emit(Effect.call("pay", "", "live"));
-              return 0;
-            });
-    group.ask(new GroupRequest.Command(command.app(), key, command.name(), key, command.body(), 0));
+    assertThat(pay.actions).hasSize(5 * GOOD);
   }
 
   private void gatherAMixedBacklog(int good, int badForEach) {
@@ -315,10 +284,10 @@ class FailingBacklogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 1, 60", "200, 15, 180"})
-  void aBacklogDrainsThoughBadEffectsAreSpreadAllOverIt(int good, int badForEach, int seconds) {
+  @CsvSource({"1800, 1", "200, 15"})
+  void aBacklogDrainsThoughBadEffectsAreSpreadAllOverIt(int good, int badForEach) {
     gatherAMixedBacklog(good, badForEach);
-    runWithCheckpoints(seconds);
+    runWithCheckpoints(60);
 
     assertThat(pay.actions).hasSize(good);
   }

@@ -166,6 +166,43 @@ class KeptRecordsTest {
     assertThat(papersOf("ann", 200) + papersOf("bob", 1)).isZero();
   }
 
+  @Test
+  void twentyThousandKeysThatAreNeverIdleHoldUpNoOthers() {
+    group.limits = Limits.DEFAULT;
+    group.services.get("pay").delayMillis = _ -> 3_000;
+    group.newView().ask(app.command("bob", tx -> write(tx, 0, 1)));
+
+    for (int step = 0; step < 10; step++) {
+      int papers = step == 0 ? 1 : 0;
+      for (int key = 0; key < 20_000; key++) {
+        group.ask(
+            app.command(
+                "busy" + key, tx -> write(tx, 0, papers) + count(tx, 1) + call(tx, "", "")));
+      }
+      group.runSeconds(2);
+      if (step % 3 == 2) {
+        group.checkpoint();
+      }
+    }
+
+    assertThat(papersOf("bob", 1)).isZero();
+    assertThat(papersOf("busy0", 1) + papersOf("busy19999", 1)).isEqualTo(2);
+  }
+
+  @Test
+  void recordsThatHaveBeenRenewedHoldUpNoOthersOnAFullDisk() {
+    group.newView().ask(app.command(tx -> write(tx, 0, 500) + call(tx, STUCK, "")));
+    runWithCheckpoints(45);
+    stuck.clear();
+    runWithCheckpoints(8);
+    group.ask(app.command("bob", tx -> write(tx, 0, 1)));
+    group.diskRoom = new DiskRoom(1L << 40, 1L << 40, 0);
+
+    runWithCheckpoints(11);
+
+    assertThat(papersOf("bob", 1)).isZero();
+  }
+
   /** Only a chain's first and last runs use the record. Views change during renewals too. */
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 8", "3, 600", "4, 1"})

@@ -237,7 +237,7 @@ class LeaseTest {
     assertThat(pay.actions).containsExactly("a");
     pay.down = true;
     long leaseMillis = lastLeaseMillis();
-    assertThat(leaseMillis).isGreaterThan(group.runningMillis());
+    assertThat(leaseMillis).isGreaterThan(group.runningMillis() + 500);
     assertThat(openNextView()).isGreaterThan(leaseMillis);
   }
 }

@@ -26,6 +26,7 @@ import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.MemoryShare;
+import dev.semel.outbox.schedule.BacklogSearch;
 import dev.semel.outbox.schedule.EffectReader;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.RetryQueue;
@@ -140,7 +141,7 @@ public final class DestinationQueue {
     reader = new EffectReader(view.rows(), number, applied, primaryLog.lastOp());
     stored = new StoredEffects(reader, applied.storedThrough(), clock.lastCommandId());
     storedCommands = new StoredCommands(reader, stored);
-    ready = new ReadyQueues(log);
+    ready = new ReadyQueues(log, new BacklogSearch(table, stored, ports.nanos()));
     progress = new ProgressLog(log, clock, destinationState);
     acknowledgements =
         new Acknowledgements(

@@ -173,6 +173,10 @@ final class EffectLoader {
         && stored.isSurveyed()) {
       destinationState.endRestore(); // Every effect of the copy has its mark by now.
     }
+    long sample = ready.pickSample(sequences.issued(), nowNanos);
+    if (sample != 0) {
+      fetch(sample, () -> {});
+    }
     // An effect that fails can leave memory again only if its row of the index can be logged.
     if (reading || scheduler.awaitsIndex() || (memory.isFull() && !log.hasRoomForFreeing())) {
       return;

@@ -40,7 +40,13 @@ final class Window {
   /** Effects are suspected once this many of their calls have failed where others succeed. */
   private static final double SUSPECT = 4;
 
-  /** While they are, each answer excuses this many failures. */
+  /** In a window below this size, few limits are met, so a failed retry counts at least half. */
+  private static final int LEAST_SIZE = 2;
+
+  /** While effects are suspected, an answer earns this many slots, since answers may be rare. */
+  private static final double GAIN_AMONG_SUSPECTS = 4;
+
+  /** While effects are suspected, each answer excuses this many failures. */
   private static final double EXCUSES = 128;
 
   /** Answers are late once latency has risen by this part of the way to the timeout. */
@@ -190,6 +196,8 @@ final class Window {
     } else if (queueing > LATE) {
       onTrouble();
       size = Math.max(0, size - count * LATE);
+    } else if (full && excuses >= 1 && !atLimit && size + resting < SIZE_FOR_SUSPECTS) {
+      size = Math.min(size + count * GAIN_AMONG_SUSPECTS, SIZE_FOR_SUSPECTS - resting);
     } else if (full) {
       size += count * (slowStart ? 1 : atLimit && permit != Permit.EXEMPT ? GAIN_AT_LIMIT : GAIN);
     }
@@ -258,7 +266,8 @@ final class Window {
     if (!retry) {
       answeredShare -= answeredShare / SUSPECT;
     } else if (suspicion < SUSPECT) {
-      suspicion += answeredShare;
+      boolean belowLimits = !call.showsLimit() && size + resting < LEAST_SIZE;
+      suspicion += Math.max(belowLimits ? 0.5 : 0, answeredShare);
       suspicionNanos = nowNanos;
     }
     suspectsWait = retry ? !call.retriedSoon() : suspectsWait;

@@ -42,19 +42,6 @@ final class KeyTurns {
     return size == 0 ? null : Objects.requireNonNull(byKey.get(byKey.firstKey())).getFirst();
   }
 
-  OpenEffect peekLast() {
-    return Objects.requireNonNull(byKey.get(byKey.lastKey())).getLast();
-  }
-
-  OpenEffect removeLast() {
-    ArrayDeque<OpenEffect> effects = Objects.requireNonNull(byKey.get(byKey.lastKey()));
-    if (effects.size() == 1) {
-      byKey.removeLast();
-    }
-    size--;
-    return effects.removeLast();
-  }
-
   OpenEffect remove() {
     ArrayDeque<OpenEffect> effects = byKey.getAndMoveToLast(byKey.firstKey());
     if (effects.size() == 1) {

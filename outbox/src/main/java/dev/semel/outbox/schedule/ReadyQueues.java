@@ -33,6 +33,7 @@ public final class ReadyQueues {
   private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(13);
 
   private final DecisionLog log;
+  private final BacklogSearch search;
 
   /** Emitted in this view, in order of sequence, and not yet known to be committed and archived. */
   private final ArrayDeque<OpenEffect> emitted = new ArrayDeque<>();
@@ -53,15 +54,6 @@ public final class ReadyQueues {
   private final KeyTurns retries = new KeyTurns();
   private int retryTurn;
 
-  /**
-   * Whether the last old effect failed. The rest then wait as retries, behind other groups'
-   * backlogs.
-   */
-  private boolean oldFailed;
-
-  /** How many more old effects are taken from the end, since a run of bad ones may lie in front. */
-  private long fromTheEnd;
-
   /** Effects from a sequence on that were spilled unarchived. They come back without their ops. */
   private record Unarchived(long fromSequence, long lastOp) {}
 
@@ -70,8 +62,9 @@ public final class ReadyQueues {
 
   private int size;
 
-  public ReadyQueues(DecisionLog log) {
+  public ReadyQueues(DecisionLog log, BacklogSearch search) {
     this.log = log;
+    this.search = search;
   }
 
   public void addFresh(OpenEffect effect) {
@@ -110,15 +103,21 @@ public final class ReadyQueues {
     return newestRetries.size() + retries.size();
   }
 
-  /** How many effects wait in a line, or 0 if the next of them may not leave yet. */
+  /**
+   * How many effects wait in a line, or 0 if the next of them may not leave yet. A backlog whose
+   * head fails waits among the retries, behind other groups' backlogs.
+   */
   public int sendable(Line line) {
     return switch (line) {
       case NEW -> !fresh.isEmpty() || hasFresh() ? fresh.size() : 0;
-      case BACKLOG -> oldFailed ? 0 : sendable(old);
+      case BACKLOG ->
+          !search.headFails()
+              ? sendable(old)
+              : search.isPromising() && mayLeave(search.queuedSample()) ? 1 : 0;
       case RETRY ->
           (newestMayLeave() ? newestRetries.size() : 0)
               + sendable(retries)
-              + (oldFailed ? sendable(old) : 0);
+              + (search.headFails() ? sendable(old) : 0);
     };
   }
 
@@ -127,11 +126,13 @@ public final class ReadyQueues {
   }
 
   /** Notes how the first call for an old effect has ended. */
-  public void onOldTried(boolean answered) {
-    oldFailed = !answered;
-    if (!answered) {
-      fromTheEnd = fromTheEnd > 0 ? 0 : MOST_WAITING;
-    }
+  public void onOldTried(long sequence, boolean answered) {
+    search.onTried(sequence, answered);
+  }
+
+  /** See {@link BacklogSearch#pick}. */
+  public long pickSample(long issued, long nowNanos) {
+    return search.pick(issued, nowNanos);
   }
 
   private boolean newestMayLeave() {
@@ -174,7 +175,6 @@ public final class ReadyQueues {
     }
     while (!fresh.isEmpty() && old.hasKeyOf(fresh.getLast())) {
       old.addFirst(fresh.removeLast());
-      fromTheEnd = 0;
     }
   }
 
@@ -189,7 +189,12 @@ public final class ReadyQueues {
   }
 
   private OpenEffect takeOld() {
-    return fromTheEnd-- > 0 && mayLeave(old.peekLast()) ? old.removeLast() : old.remove();
+    OpenEffect sample = search.queuedSample();
+    if (sample == null || !mayLeave(sample)) {
+      return old.remove();
+    }
+    remove(sample);
+    return sample;
   }
 
   /** A failing backlog gets every other turn, and the two queues of retries share the rest. */
@@ -200,7 +205,7 @@ public final class ReadyQueues {
         return newestRetries.removeLast();
       } else if (retryTurn == 0 && sendable(retries) > 0) {
         return retries.remove();
-      } else if (retryTurn % 2 == 1 && oldFailed && sendable(old) > 0) {
+      } else if (retryTurn % 2 == 1 && search.headFails() && sendable(old) > 0) {
         return takeOld();
       }
     }
@@ -217,6 +222,11 @@ public final class ReadyQueues {
 
   /** Removes an effect from whichever queue holds it. */
   public void withdraw(OpenEffect effect) {
+    remove(effect);
+    size--;
+  }
+
+  private void remove(OpenEffect effect) {
     Invariant.check(
         old.remove(effect)
             || newestRetries.remove(effect)
@@ -224,7 +234,6 @@ public final class ReadyQueues {
             || fresh.remove(effect)
             || emitted.remove(effect),
         "a queued effect is in one of the queues");
-    size--;
   }
 
   /** Offers the oldest new effects to {@code spill}, until it declines or {@code keep} are left. */

@@ -449,7 +449,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void noteIfOld(OpenEffect effect, boolean answered) {
     if (permitOf(effect).line() != Line.NEW && effect.attempts() == 1) {
-      ready.onOldTried(answered);
+      ready.onOldTried(effect.sequence, answered);
     }
   }
 

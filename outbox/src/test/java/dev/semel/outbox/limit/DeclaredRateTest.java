@@ -31,8 +31,11 @@ class DeclaredRateTest {
   @CsvSource({
     "4, 4, 1, 1",
     "4, 4, 4, 4",
+    "4, 100, 1, 1",
     "4, 100, 16, 4",
+    "4, 8000, 1, 1",
     "4, 8000, 3, 4",
+    "4, 8000, 16, 4",
     "5, 200, 1, 1",
     "20, 200, 1, 1",
     "64, 200, 1, 1",
@@ -54,8 +57,17 @@ class DeclaredRateTest {
   }
 
   @Test
+  void idleNodesLendTheirPartsAndTakeThemBack() {
+    runWithBusyNodes(0b01, 5);
+    runWithBusyNodes(0b01, 5);
+    assertThat(cluster.groups.get(0).answered).isCloseTo(5 * LIMIT, withinPercentage(2));
+    runWithBusyNodes(0b11, 5);
+    assertThat(cluster.groups.get(1).answered).isGreaterThan(4 * LIMIT / 2);
+  }
+
+  @Test
   void theLimitHoldsWhileDemandAndTheBrokerMove() {
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < 200; round++) {
       int busy = cluster.random.nextInt(1, 16);
       if (round % 3 == 0) {
         cluster.broker = new RateBroker(ModelCluster.GROUPS, cluster.nanos());

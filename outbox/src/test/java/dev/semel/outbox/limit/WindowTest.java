@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes call a service that has a limit, a queue or an outage, and are not told of it. */
 class WindowTest {
@@ -41,12 +42,10 @@ class WindowTest {
                 : new Reply(200, cluster.around(answerMillis));
   }
 
-  private void assertNearTheLimitForAMinute(int limit, int offered, double most) {
+  private void assertNearTheLimitForAMinute(int limit, int offered, double least, double most) {
     cluster.run(60, offered);
     assertThat(cluster.callMillis.size() / 60.0 / limit).as("calls, in limits").isLessThan(most);
-    assertThat(cluster.answered / 60.0 / limit)
-        .as("answers, in limits")
-        .isGreaterThan(limit < 100 ? 0.85 : 0.9);
+    assertThat(cluster.answered / 60.0 / limit).as("answers, in limits").isGreaterThan(least);
   }
 
   @ParameterizedTest(name = "{0} a second, bursts of {1} s, answers in {2} ms, {3} in {4} ms")
@@ -71,7 +70,7 @@ class WindowTest {
       double most) {
     TokenBucket tokens =
         limitTo(limit, burstSeconds, answerMillis, new Reply(status, refusalMillis));
-    assertNearTheLimitForAMinute(limit, 2 * limit, most);
+    assertNearTheLimitForAMinute(limit, 2 * limit, 0.9, most);
 
     tokens.setRate(1e9, 1e9);
     cluster.run(20, 0);
@@ -79,11 +78,17 @@ class WindowTest {
   }
 
   @ParameterizedTest(name = "{0} calls a second")
-  @ValueSource(ints = {50, 2000})
-  void aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(int limit) {
+  @CsvSource({"50, 0.85", "2000, 0.9"})
+  void aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(int limit, double least) {
     limitTo(limit, 0.1, 1, new Reply(429, 1));
     cluster.groups.forEach(group -> group.inherit(10 * limit));
-    assertNearTheLimitForAMinute(limit, 0, 1.45);
+    assertNearTheLimitForAMinute(limit, 0, least, 1.45);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: small-limit-is-not-used-up")
+  void aBacklogUsesNineTenthsOfASmallLimit() {
+    aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(50, 0.9);
   }
 
   @ParameterizedTest(name = "{0} calls a second")
