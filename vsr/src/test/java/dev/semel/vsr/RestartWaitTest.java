@@ -33,6 +33,18 @@ class RestartWaitTest extends Script {
   }
 
   @Test
+  void theWaitEndsThoughViewsKeepPassingOverSilentMembers() {
+    a.append("x");
+    cutOff(a, d);
+    List.of(b, c, e).forEach(ScriptedNode::restart);
+    runMillis(55_000);
+    assertThat(List.of(b, c, e)).allMatch(node -> node.replica.primaryRole() == null);
+
+    runMillis(10_000);
+    assertThat(List.of(b, c, e)).anyMatch(node -> node.replica.primaryRole() != null);
+  }
+
+  @Test
   void aViewThatOnlyRestartedReplicasBeganFollowsAFullRestart() {
     a.append("x");
     crash(a, b, c, d, e);

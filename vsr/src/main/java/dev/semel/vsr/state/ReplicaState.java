@@ -47,6 +47,9 @@ public final class ReplicaState {
   /** When a majority had answered this replica's boot, or when it was last cut off. */
   private long recoveredNanos;
 
+  /** The last tick at which no silence cut this replica off. */
+  private long notCutOffNanos;
+
   public ReplicaState(
       Member self,
       ReplicaHost host,
@@ -125,8 +128,15 @@ public final class ReplicaState {
    * @param lags whether this replica knows of commits that it lacks
    */
   public void noteIfCutOff(boolean lags) {
-    if (cutOffs.tick(members, primary(), lags)) {
-      cutOffView = view;
+    boolean wasCutOff = cutOffs.wasCutOff();
+    if (!cutOffs.tick(members, primary(), lags)) {
+      notCutOffNanos = now();
+      return;
+    }
+    cutOffView = view;
+    // Views pass over each silent member in turn while a group waits. If those moments began the
+    // wait anew, it would never end.
+    if (!wasCutOff || now() - notCutOffNanos >= ReplicaTimeouts.CONTACT_NANOS) {
       recoveredNanos = now();
     }
   }
