@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class LoadScriptsTest {
   private static final int GROUPS = 10;
   private static final int RATE = 300;
+  private static final int OVERLOAD_COMMANDS = 12_000;
 
   private final ScriptedCluster semel = new ScriptedCluster(5, GROUPS, 1, HostSettings.DEFAULTS, 0);
   private final ScriptedLoad load = new ScriptedLoad(semel, RATE);
@@ -150,25 +151,47 @@ class LoadScriptsTest {
     load.setRate(1);
     load.sendOnlyTo(1);
     Machine primary = semel.primary(0);
-    requireNonNull(primary.process()).slowDown(400 * MICRO, 8 * SECOND);
-    List<GroupReply> replies = new ArrayList<>();
-    int commands = 12_000;
-    for (int sent = 0; sent < commands; sent++) {
-      GroupRequest command =
-          new GroupRequest.Command("ballast", "counter", "count", "n" + sent, new byte[] {'1'}, 0);
-      semel.world.after(
-          sent * 400L * MICRO,
-          () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
-    }
+    List<GroupReply> replies = overload(primary);
     for (int step = 0; step < 100; step++) {
       load.run(100 * MILLI);
       assertThat(forwardsTo(primary, 0)).isEqualTo(primary.node());
     }
 
     long done = replies.stream().filter(GroupReply.Done.class::isInstance).count();
-    assertThat(replies).hasSize(commands);
+    assertThat(replies).hasSize(OVERLOAD_COMMANDS);
     assertThat(replies.contains(GroupLoops.BUSY)).isTrue();
     assertThat(semel.count(0)).isEqualTo(done + 1);
+  }
+
+  @Test
+  void aFailOverInAnOverloadAnswersEachRequestOnceAndRunsNoRefusedCommand() {
+    load.setRate(1);
+    load.sendOnlyTo(1);
+    Machine primary = semel.primary(0);
+    List<GroupReply> replies = overload(primary);
+    load.run(4 * SECOND);
+    requireNonNull(primary.process()).pause(SECOND);
+    load.run(900 * MILLI);
+    assertThat(semel.cluster.machines()).anyMatch(it -> forwardsTo(it, 0) != primary.node());
+    load.run(10 * SECOND);
+
+    long done = replies.stream().filter(GroupReply.Done.class::isInstance).count();
+    long refused = replies.stream().filter(GroupLoops.BUSY::equals).count();
+    assertThat(replies.size()).isEqualTo(OVERLOAD_COMMANDS);
+    assertThat(refused).isPositive();
+    assertThat(semel.count(0) - 1).isBetween(done, OVERLOAD_COMMANDS - refused);
+  }
+
+  private List<GroupReply> overload(Machine primary) {
+    requireNonNull(primary.process()).slowDown(400 * MICRO, 8 * SECOND);
+    List<GroupReply> replies = new ArrayList<>();
+    for (int sent = 0; sent < OVERLOAD_COMMANDS; sent++) {
+      GroupRequest command =
+          new GroupRequest.Command("ballast", "counter", "count", "n" + sent, new byte[] {'1'}, 0);
+      semel.world.after(
+          sent * 400L * MICRO, () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
+    }
+    return replies;
   }
 
   @Test

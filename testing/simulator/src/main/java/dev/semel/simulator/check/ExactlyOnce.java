@@ -1,5 +1,7 @@
 package dev.semel.simulator.check;
 
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
@@ -24,8 +26,8 @@ public final class ExactlyOnce implements Checker {
   private final Map<Integer, ObservedCall> acted = new HashMap<>();
 
   /**
-   * The intents that a third party has rejected as invalid, or that can be withdrawn. No other can
-   * be discarded without having acted or been resolved.
+   * The intents that a third party has rejected as invalid, or that were listed as cancelled. No
+   * other can be discarded without having acted or been resolved.
    */
   private final Set<Integer> discardable = new HashSet<>();
 
@@ -37,16 +39,15 @@ public final class ExactlyOnce implements Checker {
     resolved.observe(event);
     switch (event) {
       case Event.Committed(Decision decision) -> {
-        for (EmittedEffect intent : decision.intents()) {
-          owed.put(intent.number(), intent);
-          if (intent.isNamed() || intent.patience() != null) {
-            discardable.add(intent.number());
-          }
-        }
+        decision.intents().forEach(intent -> owed.put(intent.number(), intent));
         if (decision.cause() instanceof Decision.Outcome outcome && !outcome.succeeded()) {
           owed.remove(outcome.intent().number());
         }
       }
+      case Event.Answered(var _, GroupReply.Effects reply, var _) ->
+          reply.effects().stream()
+              .filter(EffectReport::cancelled)
+              .forEach(effect -> discardable.add(EmittedEffect.numberIn(effect.path())));
       case Event.Acted(ObservedCall call, int _, boolean _) -> onActed(call);
       case Event.Deciding(int intent, GroupRequest.DiscardEffect _)
           when discardable.contains(intent) ->
