@@ -13,16 +13,16 @@ The aim was to keep every bound that the tests pinned, except those of the searc
 | Scenario | Before | Now |
 |---|---|---|
 | A service is down | Two calls a second from each node | The same |
-| It allows half of what is offered | 1.3 times its limit, and 90% of the limit used | 1.2 from 2,000 a second up. At ten a second for each node, 85% used. |
+| It allows half of what is offered | 1.3 times its limit, and 90% of the limit used | 1.2 from 2,000 a second up. At ten a second for each node, [85% used](bug-small-limit-is-not-used-up.md) by a backlog. |
 | The same with 429s that take a second | Failed: over ten times | 1.2 |
 | A small receiver queues its calls | Failed: never drained | Drains |
 | New effects behind 300 that fail or hang, in one group or 32 | 5 s | The same |
 | One of 600 stuck effects would now succeed, after a take-over or a freeze | Failed: minutes to hours | 15 s |
 | A first retry behind a bad batch | Failed: minutes | 5 s |
 | The end of an outage | At most 200 calls in the first second | At most 200 before the first answer |
-| One good effect among 15 bad, all through a backlog | 60 s | 180 s |
+| One good effect among 15 bad, all through a backlog | 60 s | The same, [after 180 s at first](bug-bad-run-slows-a-quiet-backlog.md) |
 | Good effects behind bad ones, in memory; in one of 13 groups | 60 s; 120 s | The same |
-| Good effects on disk behind bad ones | 90 s | The same while other calls are answered. [With none, much longer](bug-bad-run-slows-a-quiet-backlog.md). |
+| Good effects on disk behind bad ones | 90 s | The same, since [a search came back](bug-bad-run-slows-a-quiet-backlog.md) |
 | A drain beside live traffic | By idle time and late commits | The same |
 
 ## The design

@@ -189,7 +189,8 @@ class LoadScriptsTest {
       GroupRequest command =
           new GroupRequest.Command("ballast", "counter", "count", "n" + sent, new byte[] {'1'}, 0);
       semel.world.after(
-          sent * 400L * MICRO, () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
+          sent * 400L * MICRO,
+          () -> primary.withHandler(it -> it.submit(0, command, replies::add)));
     }
     return replies;
   }
