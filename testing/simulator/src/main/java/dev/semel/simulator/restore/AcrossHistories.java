@@ -60,8 +60,12 @@ final class AcrossHistories implements Checker {
   void onFinding(Finding finding) {
     exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
     if (finding.kind() == Finding.Kind.DROPPED) {
-      dropped.add(finding.id());
+      onDropped(finding.id());
     }
+  }
+
+  void onDropped(EffectId id) {
+    dropped.add(id);
   }
 
   void onFailureHeard(int intent) {
