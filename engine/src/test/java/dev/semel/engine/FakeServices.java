@@ -75,6 +75,11 @@ final class FakeServices implements Sender {
     /** Whether it acts on a reservation at once, as the library of build 2521bc68 does. */
     boolean ignoresCounts;
 
+    /** Whether a group's latest lease covers a call on any clock, as in build e92b62ad. */
+    boolean ignoresClocks;
+
+    long leaseMillis;
+
     final Map<Long, Long> reservedAt = new TreeMap<>();
 
     /** The most outcomes that fit in a reply that the sender can receive. */
@@ -170,10 +175,12 @@ final class FakeServices implements Sender {
       return new Result.Closed();
     }
     if (call instanceof EffectCall.Fenced fenced && !service.outdated) {
+      memory.leaseMillis = Math.max(memory.leaseMillis, fenced.lease().millis());
+      long leaseMillis = service.ignoresClocks ? memory.leaseMillis : fenced.lease().millis();
       if (fenced.acknowledged() > memory.highest
           || (!service.ignoresCounts && fenced.reservations() > service.reservations)) {
         return Result.Alarm.RESTORED;
-      } else if (fenced.lease().millis() <= millis.getAsLong()) {
+      } else if (leaseMillis <= millis.getAsLong()) {
         return new Result.LeaseExpired();
       } else if (service.reserves) {
         long count = service.reservedAt.computeIfAbsent(sequence, _ -> ++service.reservations);
@@ -215,6 +222,7 @@ final class FakeServices implements Sender {
         service -> {
           if (lease != null) {
             service.onLease.accept(lease);
+            memoryOf(channel).leaseMillis = Math.max(memoryOf(channel).leaseMillis, lease.millis());
           }
           Result.Fenced reply = position(service);
           return () -> then.accept(reply);

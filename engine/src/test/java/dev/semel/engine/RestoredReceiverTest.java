@@ -217,6 +217,28 @@ class RestoredReceiverTest {
     assertThat(group.report("pay").alarm()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReceiverThatTakesDryRunsNeverActsUnheard(boolean refusesTheFirst) {
+    pay.reserves = true;
+    pay.ignoresCounts = true;
+    group.startWithPay(DestinationKind.FENCED).order("its first reservation");
+    group.runSeconds(2);
+    for (int order = 0; order < 20; order++) {
+      pay.ignoresClocks = !refusesTheFirst || group.report("pay").outdatedReceiver();
+      pay.leaseMillis = Long.MAX_VALUE;
+      group.order("o" + order);
+      group.runSeconds(1);
+    }
+    assertThat(pay.actions).hasSize(refusesTheFirst ? 1 : 2);
+    assertThat(group.report("pay").open()).isEqualTo(21 - pay.actions.size());
+    assertThat(group.report("pay").outdatedReceiver()).isTrue();
+
+    pay.ignoresCounts = false;
+    group.runSeconds(5);
+    assertThat(pay.actions).hasSize(21).doesNotHaveDuplicates();
+  }
+
   @Test
   void aReservationActsOnlyOnceItsCountHasCommitted() {
     pay.reserves = true;

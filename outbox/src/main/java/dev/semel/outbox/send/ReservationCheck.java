@@ -1,6 +1,7 @@
 package dev.semel.outbox.send;
 
 import dev.semel.outbox.effect.DestinationState;
+import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReceiverTime;
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Finds out whether a receiver that makes reservations reads the count in each call. One that does
  * not acts before the log has its count, so its restore could repeat an action unnoticed.
  *
- * <p>Until that is known, each call is a <i>dry run</i>, which no receiver can take: its count is
- * too high, and its lease is on another clock. A receiver that reads counts says "restored", and
- * any other says "lease-expired".
+ * <p>Until that is known, each call is a <i>dry run</i>: its count is too high, and its lease is on
+ * another clock. A receiver that reads counts says "restored", and another says "lease-expired".
+ * One of build e92b62ad takes the call if it remembers a lease.
  */
 final class ReservationCheck {
   private static final long IMPOSSIBLE_COUNT = (1L << 53) - 1;
@@ -69,9 +70,12 @@ final class ReservationCheck {
     EffectCall.Fenced dryRun = inFlight.isEmpty() ? null : inFlight.remove(sequence);
     boolean passes = dryRun != null && result.equals(Result.Alarm.RESTORED);
     boolean fails = dryRun != null && result instanceof Result.LeaseExpired;
+    boolean taken =
+        dryRun != null
+            && (result instanceof Result.Accepted || result instanceof Result.InProgress);
     if ((passes || result instanceof Result.Reserved) && calledNanos - clockSinceNanos >= 0) {
       passed = true;
-    } else if (fails) {
+    } else if (fails || taken) {
       failed = dryRun;
       repeatDueNanos = ports.nanos() + REPEAT_NANOS;
     }
@@ -81,8 +85,18 @@ final class ReservationCheck {
   void advance(long nowNanos) {
     if (failed != null && nowNanos - repeatDueNanos >= 0) {
       repeatDueNanos = nowNanos + REPEAT_NANOS;
-      ports.sender().send(destinationState.channel(), failed, (_, result) -> onRepeated(result));
+      ports.sender().send(unleasedChannel(), failed, (_, result) -> onRepeated(result));
     }
+  }
+
+  /**
+   * Nothing logs a repeat's answer, and its effect may be withdrawn meanwhile, so no receiver may
+   * take it. It therefore names another cluster, for which none has ever been given a lease.
+   */
+  private DestinationChannel unleasedChannel() {
+    DestinationChannel own = destinationState.channel();
+    return new DestinationChannel(
+        own.destination(), own.cluster() ^ 1, own.group(), own.number(), own.view(), own.store());
   }
 
   private void onRepeated(Result.OfSend result) {
