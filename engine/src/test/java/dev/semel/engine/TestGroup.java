@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.api.Application;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
@@ -94,6 +95,10 @@ final class TestGroup {
   int featureLevel = Engine.FEATURE_LEVEL;
 
   long wallMillis = 1_800_000_000_000L;
+
+  /** Whether only a bare majority is up, and one of its clocks is an hour slow. */
+  boolean clocksDisagree;
+
   long view;
   int commit;
 
@@ -418,6 +423,13 @@ final class TestGroup {
     @Override
     public long wallMillis() {
       return wallMillis;
+    }
+
+    @Override
+    public AgreedTime agreedTime() {
+      return clocksDisagree
+          ? new AgreedTime(wallMillis - 3_600_000, AgreedTime.UNKNOWN)
+          : new AgreedTime(wallMillis, wallMillis);
     }
 
     @Override

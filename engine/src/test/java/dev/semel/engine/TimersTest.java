@@ -218,6 +218,27 @@ class TimersTest {
   }
 
   @Test
+  void aTimerThatWaitsForASlowClockKeepsItsRecords() {
+    byte[] input = running(tx -> note(tx, tx.get("order", String.class).orElse("gone")));
+    app.run(
+        tx -> {
+          tx.put("order", "kept", SECOND);
+          tx.schedule("a", SECOND, "run", input);
+        });
+    group.clocksDisagree = true;
+    for (int second = 0; second < 60; second++) {
+      app.run(tx -> tx.put("traffic", "", SECOND));
+      group.runSeconds(1);
+      group.checkpoint();
+    }
+    assertThat(fired()).isEmpty();
+
+    group.clocksDisagree = false;
+    group.runSeconds(1);
+    assertThat(fired()).isEqualTo("kept");
+  }
+
+  @Test
   void aLateOrStuckTimerKeepsItsRecordsAndOthersExpire() {
     group.limits = group.limits.withIdempotencyRetention(Duration.ofSeconds(5));
     group.newView();

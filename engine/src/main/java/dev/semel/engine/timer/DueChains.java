@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the records of the timers that are due and have not fired. Those of the others last until
- * their due times by themselves.
+ * their due times by themselves. It goes by the latest time that may be true, since a timer that
+ * waits for a slow clock is late too.
  */
 public record DueChains(TimerTable table, TimerWriter timers, GroupClock clock) implements Waiting {
   private static final int TIMERS_PER_PAGE = 1024;
 
   @Override
   public long oldestSeconds() {
-    long nowMillis = timers.reachedMillis();
+    long nowMillis = timers.presentMillis();
     if (table.size() == 0) {
       return Long.MAX_VALUE;
     } else if (table.stuck().size() > 0 || nowMillis == AgreedTime.UNKNOWN) {
@@ -38,7 +39,7 @@ public record DueChains(TimerTable table, TimerWriter timers, GroupClock clock) 
 
   @Override
   public long count() {
-    return table.waiting().floor() <= timers.reachedMillis() ? table.size() : table.stuck().size();
+    return table.waiting().floor() <= timers.presentMillis() ? table.size() : table.stuck().size();
   }
 
   /** It ends with the stuck timers, since a timer only ever moves to a later place among those. */
@@ -51,7 +52,7 @@ public record DueChains(TimerTable table, TimerWriter timers, GroupClock clock) 
   }
 
   private Page pageOf(ScanPage<DueRow> page, boolean amongStuck) {
-    long nowMillis = timers.reachedMillis();
+    long nowMillis = timers.presentMillis();
     List<Chain> chains = new ArrayList<>();
     for (DueRow row : page.rows()) {
       if (amongStuck || row.due() <= nowMillis || nowMillis == AgreedTime.UNKNOWN) {
