@@ -151,6 +151,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A second check from outside](second-outside-check.md)
 - [A third check from outside](third-outside-check.md)
 - [Checking restores and deploys from outside](checking-restores-and-deploys.md)
+- [Checking level 6 from outside](checking-level-6.md), which found [a dry run that was taken](bug-dry-run-is-taken.md), [a timer's expired records](bug-slow-clock-expires-a-timers-records.md) and [a checker that was too strict](bug-refusal-across-three-histories.md)
 - [Checking changed tests](checking-changed-tests.md)
 - [Checking the tests that level 5 changed](checking-the-tests-of-level-5.md)
 - [A scenario that counted twice](counted-twice.md)
