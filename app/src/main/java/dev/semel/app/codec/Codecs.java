@@ -200,11 +200,14 @@ public final class Codecs {
     } else if (Containers.isKnown(raw)) {
       requireOrderOfOneClass(type);
       ValueCodec elements = of(type.getContentType(), format);
+      Class<?> element = type.getContentType().getRawClass();
+      boolean mayClash =
+          type.isTypeOrSubTypeOf(Set.class) && !element.isEnum() && Scalars.of(element) == null;
       if (raw == List.class || raw == Set.class) {
         return Containers.readable(
-            elements, raw == List.class ? ArrayList::new : LinkedHashSet::new);
+            elements, mayClash, raw == List.class ? ArrayList::new : LinkedHashSet::new);
       }
-      return type.isMapLikeType() ? map(type, elements) : Containers.collection(elements);
+      return type.isMapLikeType() ? map(type, elements) : Containers.collection(elements, mayClash);
     } else if (raw == Object.class || raw == Number.class) {
       requireNoFormat(format);
       return (value, out) -> UNDECLARED.get(value.getClass()).write(value, out);

@@ -4,6 +4,7 @@ import dev.semel.app.json.ApplicationTypes;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -100,21 +101,34 @@ final class Containers {
     };
   }
 
-  static ValueCodec collection(ValueCodec elements) {
+  /**
+   * A collection.
+   *
+   * @param elementsMayClash whether it is a set in which two elements can have the same JSON, as 1
+   *     and 1L have
+   */
+  static ValueCodec collection(ValueCodec elements, boolean elementsMayClash) {
     return (collection, out) -> {
       requireOnlyElements(collection);
+      Set<ByteBuffer> written = elementsMayClash && out.isRecord ? new HashSet<>() : null;
       out.open('[');
       for (Object element : (Collection<?>) collection) {
+        int start = out.size();
         elements.writeOrNull(element, out);
+        if (written != null && !written.add(out.since(start))) {
+          throw new NotStorable(
+              "has a set in which two elements would read back as one", "Use a List");
+        }
       }
       out.close(']');
     };
   }
 
   /** A codec for a {@code List} or a {@code Set}, which {@code empty} makes. */
-  static ValueCodec readable(ValueCodec elements, Supplier<Collection<@Nullable Object>> empty) {
+  static ValueCodec readable(
+      ValueCodec elements, boolean elementsMayClash, Supplier<Collection<@Nullable Object>> empty) {
     return new ValueCodec.WithReader(
-        collection(elements),
+        collection(elements, elementsMayClash),
         in -> {
           Collection<@Nullable Object> all = empty.get();
           for (boolean more = in.open('[', ']'); more; more = in.next(']')) {

@@ -2,6 +2,7 @@ package dev.semel.app.codec;
 
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
@@ -59,6 +60,15 @@ final class JsonOutput {
   byte[] toArray() {
     spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
     return Arrays.copyOf(bytes, size - 1);
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** What has been written since it had this size. */
+  ByteBuffer since(int start) {
+    return ByteBuffer.wrap(bytes, start, size - start);
   }
 
   void open(char bracket) {

@@ -28,12 +28,15 @@ class RecordAnnotations extends JacksonAnnotationIntrospector {
 
   /**
    * Jackson would drop a stored field that has the name of the map which is to carry it. So the map
-   * gets a name that no JSON can hold.
+   * gets a name that no JSON can hold. So does an unwrapped part, which may have a field of its own
+   * name.
    */
   @Override
   public @Nullable PropertyName findNameForDeserialization(Annotated annotated) {
-    return annotated instanceof AnnotatedParameter && annotated.hasAnnotation(JsonAnySetter.class)
-        ? new PropertyName(String.valueOf(Character.MIN_SURROGATE))
+    return annotated instanceof AnnotatedParameter parameter
+            && (parameter.hasAnnotation(JsonAnySetter.class)
+                || findUnwrappingNameTransformer(parameter) != null)
+        ? new PropertyName(Character.MIN_SURROGATE + Integer.toString(parameter.getIndex()))
         : super.findNameForDeserialization(annotated);
   }
 

@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -484,6 +485,25 @@ class RecordsReadBackTest {
   private static void assertStoredAs(Object value, String json) {
     assertThat(Codecs.write(value)).asString(UTF_8).isEqualTo(json.replace('\'', '"'));
     assertReadsBack(value);
+  }
+
+  @Test
+  void aSetWhoseElementsWouldReadBackAsOneIsNotWritten() {
+    record Ids(Set<Object> all) {}
+    record Line(int count, @JsonIgnore @Nullable String note) {}
+    record Lines(Set<Line> all) {}
+    assertNotWritten(new Ids(Set.of(1, 1L)), "would read back as one");
+    assertNotWritten(
+        new Lines(Set.of(new Line(1, "a"), new Line(1, "b"))), "would read back as one");
+    assertReadsBack(new Ids(Set.of(1, "1", 11)));
+    assertReadsBack(new Lines(Set.of(new Line(1, null), new Line(2, null))));
+  }
+
+  @Test
+  void anUnwrappedPartMayHaveAFieldOfItsOwnName() {
+    record Street(String street, Map<Integer, String> doors) {}
+    record Address(@JsonUnwrapped Street street, @JsonUnwrapped In cents) {}
+    assertReadsBack(new Address(new Street("Elm Road", Map.of(1, "red")), new In(5)));
   }
 
   @Test
