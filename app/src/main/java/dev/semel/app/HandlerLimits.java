@@ -1,5 +1,7 @@
 package dev.semel.app;
 
+import java.time.Instant;
+
 /** The bounds on what goes into one run of a handler, and on what comes out of it. */
 public final class HandlerLimits {
   /** The largest body of a command. */
@@ -16,6 +18,9 @@ public final class HandlerLimits {
 
   /** The most characters in a timer's name. */
   public static final int TIMER_NAME_LENGTH = 256;
+
+  /** The latest time of a timer or a deadline. */
+  public static final Instant LATEST_TIME = Instant.parse("9999-12-31T23:59:59Z");
 
   /** The longest line of messages in which the command of each sends the next. */
   public static final int MESSAGE_HOPS = 32;

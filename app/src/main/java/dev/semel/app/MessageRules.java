@@ -1,14 +1,31 @@
 package dev.semel.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Effect;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.format.AppKey;
+import dev.semel.format.effect.ServiceAnswer;
 
-/** Refuses, as it is emitted, a message that no jar could ever run. */
-final class MessageRules {
+/** Refuses the messages that no jar could ever run, on a primary and in the test kit. */
+public final class MessageRules {
+  /** The answer to a message beyond {@link HandlerLimits#MESSAGE_HOPS}. */
+  public static final ServiceAnswer TOO_DEEP =
+      refusal(
+          508,
+          "commands may pass a message on at most "
+              + HandlerLimits.MESSAGE_HOPS
+              + " times in a row; look for a loop");
+
+  private static final int LONGEST_NAME = 1024;
+
   private MessageRules() {}
+
+  /** A refusal that no command has made. The detail must need no escaping in JSON. */
+  public static ServiceAnswer refusal(int status, String detail) {
+    return new ServiceAnswer(false, status, ("{\"detail\":\"" + detail + "\"}").getBytes(UTF_8));
+  }
 
   static void check(Effect message) {
     Handlers.BadRequest bad = Handlers.check(requireNonNull(message.targetKey()), 0);
@@ -17,6 +34,9 @@ final class MessageRules {
       throw new MalformedInput("a message cannot go to its key: " + bad.detail());
     } else if (message.destination().isEmpty() || message.path().isEmpty()) {
       throw new IllegalArgumentException("a message must name an application and a command");
+    } else if (Math.max(message.destination().length(), message.path().length()) > LONGEST_NAME) {
+      throw new MalformedInput(
+          "a message's application and command have at most " + LONGEST_NAME + " characters each");
     } else if (message.destination().equals(AppKey.MAP_APP)) {
       throw new IllegalArgumentException(Handlers.noneNamed(AppKey.MAP_APP));
     }

@@ -9,7 +9,6 @@ import java.util.function.Function;
 
 /** What one run has done to its key's timers so far, and the limits on that. */
 final class TimerChanges<R> {
-  static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
 
   private final Function<String, R> find;
   private final List<TimerChange<R>> changes = new ArrayList<>(2);
@@ -25,7 +24,7 @@ final class TimerChanges<R> {
 
   /** Rounds up, so that no timer is early. */
   static long millisOf(Instant due) {
-    if (due.isAfter(LATEST)) {
+    if (due.isAfter(HandlerLimits.LATEST_TIME)) {
       throw new MalformedInput("a timer must be due before the year 10000, not at " + due);
     }
     return due.isBefore(Instant.EPOCH) ? 0 : due.plusNanos(999_999).toEpochMilli();

@@ -283,7 +283,7 @@ public abstract class WriteSet<R> implements Transaction {
     }
     // Instant.MAX is a usual way to say that there is no deadline.
     long millis =
-        deadline == null || deadline.isAfter(TimerChanges.LATEST)
+        deadline == null || deadline.isAfter(HandlerLimits.LATEST_TIME)
             ? 0
             : Math.max(
                 Terms.LONG_AGO, deadline.isBefore(Instant.EPOCH) ? 0 : deadline.toEpochMilli());

@@ -166,10 +166,16 @@ final class RestoreCommand implements Callable<Integer> {
       text.append(
           result.droppedCommands() + " later commands are dropped, and their retries get 409.\n");
     }
-    if (result.messageGaps() > 0) {
+    if (!result.messageGaps().isEmpty()) {
+      long sinceMillis = result.messageGapsMillis();
       text.append(
-          "In %d pairs of groups, one has lost messages or answers that the other has heard. Check what messages did in the archive's last moments.\n"
-              .formatted(result.messageGaps()));
+          """
+          Groups %s have lost entries that other groups have heard of%s.
+          Messages to their keys may count as done though their runs are lost, and messages from their keys may have run though their commands are lost. Compare those keys' records with their partners'.
+          """
+              .formatted(
+                  result.messageGaps(),
+                  sinceMillis == 0 ? "" : ", from " + Instant.ofEpochMilli(sinceMillis) + " on"));
     }
     if (result.findings() > 0) {
       text.append(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.restore.Finding;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
@@ -275,6 +276,22 @@ class CancellingTest {
     group.runSeconds(2);
 
     assertThat(heard).containsEntry("unsent", "withdrawn").doesNotContainKey("acted");
+  }
+
+  @Test
+  void aRestoreThatDropsACancellationListsTheCallThatStaysWithdrawn() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    pause(true);
+    app.run(tx -> tx.emit(Effect.call("pay", "/book", "b").named("b")));
+    group.runSeconds(1);
+    long atMillis = group.wallMillis;
+    group.runSeconds(1);
+    app.run(tx -> tx.cancel("b"));
+    group.runSeconds(1);
+
+    assertThat(new TestRestore(group, group.log).at(atMillis).run())
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.WITHDRAWN_LATER);
   }
 
   @Test

@@ -335,6 +335,50 @@ class MessagesTest {
     assertThat(List.of(read(1, "sum"), read(0, "reply"))).containsExactly(2, 9);
   }
 
+  @Test
+  void timersThatSendWaitWhileTheirGroupKeepsTooManyMessages() {
+    commands.put(
+        "burst",
+        (tx, _) -> {
+          IntStream.range(0, 8).forEach(_ -> tx.emit(Effect.send("shop", keyIn(1), "add", 1)));
+          return 0;
+        });
+    commands.put(
+        "plan",
+        (tx, _) -> {
+          IntStream.range(0, 64).forEach(i -> tx.schedule("t" + i, Duration.ZERO, "burst", 1));
+          return 0;
+        });
+    newViews();
+    deaf.add(1);
+    send("plan", 2);
+    runWithCheckpoints(2);
+    assertThat(counts(2).waiting()).isEqualTo(64L * groups.get(2).limits.window());
+    deaf.clear();
+    runWithCheckpoints(15);
+    assertThat(read(1, "sum")).isEqualTo(512);
+  }
+
+  @Test
+  void onlyTheStartOfAHugeFailureIsSent() {
+    commands.put(
+        "throw",
+        (_, _) -> {
+          throw new IllegalStateException("x".repeat(20_000));
+        });
+    newViews();
+    send("throw", 1);
+    assertThat(counts(0).stuck()).isEqualTo(1);
+    assertThat(delivered).allMatch(batch -> batch.bytes.length < 1000);
+  }
+
+  private void runWithCheckpoints(int seconds) {
+    for (int i = 0; i < 10 * seconds; i++) {
+      run(100);
+      groups.forEach(TestGroup::checkpoint);
+    }
+  }
+
   private static Set<String> keysSentBy(TestGroup group) {
     return group.services.get("pay").sent.stream()
         .map(it -> ((EffectCall.ThirdParty) it).idempotencyKey())

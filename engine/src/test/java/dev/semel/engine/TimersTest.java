@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.engine.restore.Finding;
 import dev.semel.format.AppKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.timer.TimerPause;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters.Event;
@@ -382,5 +384,44 @@ class TimersTest {
     assertThat(pay.actions)
         .isEqualTo(IntStream.rangeClosed(1, pay.actions.size()).mapToObj(String::valueOf).toList());
     assertThat(lastHeld == 0).isEqualTo(kind == DestinationKind.IDEMPOTENCY_KEY);
+  }
+
+  @Test
+  void aTimerOfAForkedChainRepeatsNoCallAfterARestoreThoughItsInputDiffers() {
+    group.isArchived = true;
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    app.onOutcome =
+        (tx, outcome) -> {
+          if (outcome.context().equals("a")) {
+            // Each run gives another input, as it would if that held the due time.
+            tx.schedule("t", SECOND, "run", running(it -> it.emit(Effect.call("pay", "/fee", 7))));
+          }
+        };
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    app.run(
+        tx -> {
+          tx.emit(Effect.call("pay", "/a", 1).then(Scripted.OUTCOME, "a"));
+          tx.emit(Effect.call("pay", "/b", 2).then(Scripted.OUTCOME, "b"));
+        });
+    group.runSeconds(1);
+    long atMillis = group.wallMillis;
+    group.runSeconds(1);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+    assertThat(pay.actions).containsExactlyInAnyOrder("1", "2", "7");
+
+    List<Finding> findings = new TestRestore(group, group.log).at(atMillis).run();
+    group.release();
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(60);
+
+    assertThat(pay.actions).containsExactlyInAnyOrder("1", "2", "7");
+    GroupReply open = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
+    assertThat(((GroupReply.Effects) open).effects())
+        .extracting(EffectReport::state)
+        .containsExactly(EffectReport.State.UNKNOWN);
+    assertThat(findings)
+        .extracting(it -> it.row().fields().number(EffectField.TIMED))
+        .containsExactly(1L);
   }
 }

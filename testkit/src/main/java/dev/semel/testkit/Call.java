@@ -9,7 +9,6 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
   final Decision.Emitted effect;
 
-  /** The records that its chain of runs has used. */
-  final Set<Store.Name> kept;
+  final Chain chain;
 
   private final Sandbox sandbox;
 
@@ -33,8 +31,8 @@ public final class Call {
    */
   @Nullable ServiceAnswer delivered;
 
-  Call(Sandbox sandbox, String key, Decision.Emitted effect, Set<Store.Name> kept) {
-    this.kept = kept;
+  Call(Sandbox sandbox, String key, Decision.Emitted effect, Chain chain) {
+    this.chain = chain;
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;

@@ -7,7 +7,9 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
+import dev.semel.app.MessageRules;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.effect.Intent;
@@ -24,8 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,7 @@ public final class Sandbox {
     Run run = start(key, ValueJson.normalize(body), command.destinations());
     try {
       Decision<Store.Name> decision = decide(run, command::run);
-      apply(key, Set.of(), decision);
+      apply(key, Chain.begin(0), decision);
       return new Reply(decision.reply());
     } catch (MalformedInput e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
@@ -184,7 +184,7 @@ public final class Sandbox {
         found(handlers.command(timer.command()), "command", timer.command());
     try {
       Run run = start(timer.key(), timer.change.input(), command.destinations());
-      apply(timer.key(), Set.of(), decide(run, command::run));
+      apply(timer.key(), Chain.begin(0), decide(run, command::run));
     } catch (Refusal refusal) {
       // As on a node, a refusal changes nothing and uses the timer up.
     }
@@ -200,7 +200,7 @@ public final class Sandbox {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       apply(
           call.key(),
-          call.kept,
+          call.chain,
           decide(
               run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler())));
     }
@@ -215,7 +215,10 @@ public final class Sandbox {
           message
               + " is no open message to this application; answer others with succeed or refuse");
     }
-    if (message.delivered == null) {
+    int hops = message.chain.hops() + 1;
+    if (hops > HandlerLimits.MESSAGE_HOPS) {
+      message.delivered = MessageRules.TOO_DEEP;
+    } else if (message.delivered == null) {
       String key = message.targetKey().orElseThrow();
       Handlers.Command<?> command =
           found(handlers.command(message.path()), "command", message.path());
@@ -223,7 +226,7 @@ public final class Sandbox {
         Run run =
             start(key, ValueJson.normalize(message.body(byte[].class)), command.destinations());
         Decision<Store.Name> decision = decide(run, command::run);
-        apply(key, Set.of(), decision);
+        apply(key, Chain.begin(hops), decision);
         message.delivered = ServiceAnswer.ofStatus(200, decision.reply(), false);
       } catch (Refusal refusal) {
         message.delivered =
@@ -271,8 +274,8 @@ public final class Sandbox {
     }
   }
 
-  private void apply(String key, Set<Store.Name> usedBefore, Decision<Store.Name> decision) {
-    Set<Store.Name> used = new HashSet<>(usedBefore);
+  private void apply(String key, Chain before, Decision<Store.Name> decision) {
+    Set<Store.Name> used = new HashSet<>();
     for (Decision.Touched<Store.Name> record : decision.records()) {
       used.add(record.row());
       if (record.isWritten()) {
@@ -282,7 +285,9 @@ public final class Sandbox {
     for (Decision.TimerChange<Store.Name> change : decision.timers()) {
       Instant due = Instant.ofEpochMilli(Math.max(change.dueMillis(), now().toEpochMilli() + 1));
       timers.compute(
-          change.row(), (_, _) -> change.schedules() ? new Timer(key, due, change, used) : null);
+          change.row(),
+          (_, _) ->
+              change.schedules() ? new Timer(key, due, change, before.namesWith(used)) : null);
     }
     open.stream()
         .filter(
@@ -290,17 +295,23 @@ public final class Sandbox {
                 call.key().equals(key)
                     && call.name().filter(decision.cancelled()::contains).isPresent())
         .forEach(Call::cancel);
-    decision.effects().forEach(effect -> open.add(new Call(this, key, effect, used)));
+    Chain chain = before.after(handlers.appKey(key), used);
+    decision.effects().forEach(effect -> open.add(new Call(this, key, effect, chain)));
   }
 
   /** A timer, or an open call with a handler, keeps the records that its chain has used. */
   private void expire() {
-    store.expire(
-        Stream.concat(
-                open.stream()
-                    .filter(call -> call.effect.intent().hasHandler())
-                    .flatMap(call -> call.kept.stream()),
-                timers.values().stream().flatMap(timer -> timer.kept.stream()))
-            .collect(Collectors.toSet()));
+    Set<Store.Name> names = new HashSet<>();
+    Set<String> wholeKeys = new HashSet<>();
+    timers.values().forEach(timer -> names.addAll(timer.kept));
+    for (Call call : open) {
+      if (call.effect.intent().hasHandler()) {
+        names.addAll(call.chain.names());
+        if (call.chain.keepsWholeKey()) {
+          wholeKeys.add(call.key());
+        }
+      }
+    }
+    store.expire(name -> names.contains(name) || wholeKeys.contains(name.key()));
   }
 }

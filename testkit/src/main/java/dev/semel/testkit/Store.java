@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Committed records, and the clock by which they expire. */
@@ -45,13 +45,13 @@ final class Store {
   }
 
   /** Drops what is due by now, but for the records that are kept. */
-  void expire(Set<Name> kept) {
+  void expire(Predicate<Name> isKept) {
     values
         .entrySet()
         .removeIf(
             each -> {
               Duration expiry = each.getValue().expiry;
-              return expiry != null && expiry.compareTo(now) <= 0 && !kept.contains(each.getKey());
+              return expiry != null && expiry.compareTo(now) <= 0 && !isKept.test(each.getKey());
             });
   }
 }

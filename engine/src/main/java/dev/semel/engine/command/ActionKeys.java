@@ -12,6 +12,7 @@ import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.Lineage;
+import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.state.PendingState;
@@ -147,6 +148,11 @@ final class ActionKeys {
     }
   }
 
+  /** Whether this run draws from bodies and inputs too. */
+  boolean isForked() {
+    return chain.forked();
+  }
+
   @Nullable LiveChain chain() {
     return live;
   }
@@ -174,9 +180,17 @@ final class ActionKeys {
     return root(out.bytes(recordKey));
   }
 
-  /** The root of the chain that a timer begins, from its ID and {@link #drawForTimer}. */
-  static Lineage rootOfTimer(long secret, byte[] id, long drawn) {
-    return root(new ByteWriter(32 + id.length).int8(TIMER).int64(secret).int64(drawn).bytes(id));
+  /**
+   * The root of the chain that a timer begins, from its ID and {@link #drawForTimer}. As a forked
+   * chain's, its keys are not trusted to recur if its twin may have drawn another.
+   */
+  static Lineage rootOfTimer(long secret, byte[] id, StoredTimer timer) {
+    return root(new ByteWriter(32 + id.length)
+            .int8(TIMER)
+            .int64(secret)
+            .int64(timer.root())
+            .bytes(id))
+        .with(timer.fields().number(StoredTimer.Field.FORKED) != 0, NO_HASHES, Lineage.NO_CALL);
   }
 
   /**

@@ -206,9 +206,7 @@ final class Commands {
             answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Returned(var decision) when runs.exceedsTimerQuota(decision) ->
             answers.refuse(TOO_MANY_TIMERS, then);
-        case HandlerRun.Returned(var decision)
-            when !decision.cancelled().isEmpty() && outbox.cancellations().isFull() ->
-            answers.refuse("too many cancellations of this group wait for the disk", then);
+
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(
                 recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);

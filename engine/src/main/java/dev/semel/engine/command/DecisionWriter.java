@@ -54,7 +54,7 @@ record DecisionWriter(
     return deletes && grownBytes < 0 && !decision.needsKeys();
   }
 
-  /** Why the messages of a client's command cannot be taken now, or null. */
+  /** Why the decision of a client's command cannot be taken now, or null. */
   @Nullable String overload(Decision<RowRef> decision) {
     for (Emitted effect : decision.effects()) {
       String why = effect.target() == null ? null : messages.overload(effect.target());
@@ -62,7 +62,17 @@ record DecisionWriter(
         return why;
       }
     }
-    return null;
+    return whyFull(decision);
+  }
+
+  /** Why the decision of a timer's or a message's command must wait for room, or null. */
+  @Nullable String whyFull(Decision<RowRef> decision) {
+    if (messages.isFull() && decision.effects().stream().anyMatch(it -> it.target() != null)) {
+      return "the command sends messages, and its group keeps too many already";
+    }
+    return !decision.cancelled().isEmpty() && outbox.cancellations().isFull()
+        ? "too many cancellations of this group wait for the disk"
+        : null;
   }
 
   /**
@@ -116,8 +126,7 @@ record DecisionWriter(
     List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
     for (int i = 0; i < fields.size(); i++) {
       Emitted effect = decision.effects().get(i);
-      Fields<EffectField> own =
-          run.hops() == 0 ? fields.get(i) : fields.get(i).with(EffectField.HOPS, run.hops());
+      Fields<EffectField> own = run.withOrigin(fields.get(i));
       EffectRow row =
           new EffectRow(commandId, run.appKey, effect.intent(), EffectProgress.PLAIN)
               .withFields(

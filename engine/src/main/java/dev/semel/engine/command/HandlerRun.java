@@ -13,6 +13,7 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
+import dev.semel.format.Fields;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
@@ -149,6 +150,8 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** Those of the message whose command began the chain, or 0. */
   private int hops;
 
+  private boolean beganByTimer;
+
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
 
@@ -249,6 +252,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     parent = effect;
     live = chain;
     hops = (int) effect.fields().number(EffectField.HOPS);
+    beganByTimer = effect.fields().number(EffectField.TIMED) != 0;
   }
 
   /** Makes this the run of a message's command. */
@@ -256,8 +260,17 @@ final class HandlerRun extends WriteSet<RowRef> {
     hops = messageHops;
   }
 
-  int hops() {
-    return hops;
+  /** Makes this the run of a timer's command. */
+  void fires() {
+    beganByTimer = true;
+  }
+
+  /** Adds to an effect's fields what began its chain, unless that was a client. */
+  Fields<EffectField> withOrigin(Fields<EffectField> fields) {
+    if (beganByTimer) {
+      return fields.with(EffectField.TIMED, 1);
+    }
+    return hops == 0 ? fields : fields.with(EffectField.HOPS, hops);
   }
 
   /** The keys of the effects that an outcome handler has emitted, or null if there are none. */
@@ -290,7 +303,11 @@ final class HandlerRun extends WriteSet<RowRef> {
       if (change.schedules()) {
         long twinMillis = followOns == null ? 0 : followOns.earliestMillis();
         timers.schedule(
-            change, Objects.requireNonNull(drawn).drawForTimer(i), keptNames(), twinMillis);
+            change,
+            Objects.requireNonNull(drawn).drawForTimer(i),
+            keptNames(),
+            twinMillis,
+            drawn.isForked());
       } else {
         timers.unschedule(change);
       }

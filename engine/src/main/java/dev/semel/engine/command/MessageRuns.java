@@ -1,10 +1,9 @@
 package dev.semel.engine.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.semel.app.Decision;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
+import dev.semel.app.MessageRules;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.engine.message.GroupMessages;
@@ -50,13 +49,7 @@ record MessageRuns(
     HandlerFailures failures) {
 
   private static final ServiceAnswer CANCELLED =
-      refusal(410, "an operator has cancelled this message");
-  private static final ServiceAnswer TOO_DEEP =
-      refusal(
-          508,
-          "commands may pass a message on at most "
-              + HandlerLimits.MESSAGE_HOPS
-              + " times in a row; look for a loop");
+      MessageRules.refusal(410, "an operator has cancelled this message");
 
   /** Outcomes and commands take turns, so that neither kind starves the other. */
   void run(BooleanSupplier hasTime) {
@@ -95,7 +88,7 @@ record MessageRuns(
       incoming.putBack(message);
       return;
     } else if (message.cancelled() || message.hops() > HandlerLimits.MESSAGE_HOPS) {
-      answer(message, message.cancelled() ? CANCELLED : TOO_DEEP);
+      answer(message, message.cancelled() ? CANCELLED : MessageRules.TOO_DEEP);
       return;
     }
     String appName = message.target().app();
@@ -137,17 +130,14 @@ record MessageRuns(
   }
 
   private void decide(Notice.Message message, HandlerRun run, Decision<RowRef> decision) {
-    if (ports.shortOfRoom() && !writer.makesRoom(decision)) {
-      messages.incoming().fail(message, Commands.SHORT_OF_ROOM);
-      return;
-    } else if (runs.exceedsTimerQuota(decision)) {
-      messages.incoming().fail(message, Commands.TOO_MANY_TIMERS);
-      return;
-    } else if (messages.isFull()
-        && decision.effects().stream().anyMatch(it -> it.target() != null)) {
-      messages
-          .incoming()
-          .fail(message, "the command sends messages, and its group keeps too many already");
+    String whyNot =
+        ports.shortOfRoom() && !writer.makesRoom(decision)
+            ? Commands.SHORT_OF_ROOM
+            : runs.exceedsTimerQuota(decision)
+                ? Commands.TOO_MANY_TIMERS
+                : writer.whyFull(decision);
+    if (whyNot != null) {
+      messages.incoming().fail(message, whyNot);
       return;
     }
     if (decision.needsKeys()) {
@@ -217,9 +207,5 @@ record MessageRuns(
     messages.outgoing().close(message);
     settlements.check(message.row().effect().commandId());
     log.sealIfFull();
-  }
-
-  private static ServiceAnswer refusal(int status, String detail) {
-    return new ServiceAnswer(false, status, ("{\"detail\":\"" + detail + "\"}").getBytes(UTF_8));
   }
 }

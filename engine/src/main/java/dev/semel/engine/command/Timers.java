@@ -208,6 +208,7 @@ public final class Timers {
         return;
       }
       HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
+      run.fires();
       switch (run.run("command", timer.command(), declared::run, this::fail)) {
         case HandlerRun.NeedsRow(RowRef ref) -> {
           if (waiting.putIfAbsent(key(), new ArrayList<>(List.of(this))) == null) {
@@ -218,8 +219,13 @@ public final class Timers {
         case HandlerRun.Threw(Throwable cause) -> fail(cause);
         case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
         case HandlerRun.Returned(var decision) -> {
-          write(run, decision);
-          consume(Event.TIMER_FIRED);
+          String full = writer.whyFull(decision);
+          if (full != null) {
+            postpone(full);
+          } else {
+            write(run, decision);
+            consume(Event.TIMER_FIRED);
+          }
         }
       }
     }
@@ -241,7 +247,7 @@ public final class Timers {
         writer.write(run, decision, CommandId.NONE, null, null);
         return;
       }
-      Lineage root = ActionKeys.rootOfTimer(log.secret(), row.id(), timer.root());
+      Lineage root = ActionKeys.rootOfTimer(log.secret(), row.id(), timer);
       long twinMillis = timers.twinMillis(timer, row.due());
       writer.write(
           run,

@@ -101,7 +101,9 @@ public final class IncomingMessages {
   /** Tells the sender that the command cannot run now. Nothing is remembered of that. */
   public void fail(Notice.Message message, String why) {
     dismiss(message.ticket());
-    sender.send(message.ticket().group(), new Notice.Failure(message.ticket(), why, false));
+    sender.send(
+        message.ticket().group(),
+        new Notice.Failure(message.ticket(), Notice.shortened(why), false));
   }
 
   /** Reads the inherited receipts. No notice may be given until it {@link #isLoaded}. */

@@ -54,4 +54,9 @@ public sealed interface Notice {
 
   /** To the sender: the target has long kept this receipt, and may have missed its closing. */
   record Reminder(Ticket ticket) implements Notice {}
+
+  /** An exception's message can be larger than a frame, so only its start is sent and stored. */
+  static String shortened(String failure) {
+    return failure.substring(0, Math.min(failure.length(), 500));
+  }
 }

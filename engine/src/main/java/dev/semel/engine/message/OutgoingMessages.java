@@ -45,7 +45,6 @@ public final class OutgoingMessages {
   private static final long FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int LONGEST_FAILURE = 500;
 
   private final PrimaryPorts ports;
   private final Counters counters;
@@ -215,7 +214,7 @@ public final class OutgoingMessages {
   }
 
   private void fail(MessageRow row, EffectProgress progress, String why) {
-    String reason = why.substring(0, Math.min(why.length(), LONGEST_FAILURE));
+    String reason = Notice.shortened(why);
     MessageRow next = row.with(progress, reason);
     if (row.state() != MessageState.WAITING && sweepNanos - ports.nanos() < LONGEST_REST_NANOS) {
       sweepNanos += FAILURE_NANOS;

@@ -17,6 +17,8 @@ public record Finding(
     /** Its command came after the time that was restored. */
     DROPPED,
     /** Its outcome is in an entry that may never have committed, and another may have followed. */
-    UNPROVED_OUTCOME
+    UNPROVED_OUTCOME,
+    /** It stays withdrawn, although what cancelled it may have been dropped. */
+    WITHDRAWN_LATER
   }
 }

@@ -33,11 +33,16 @@ public final class GroupRestore {
    * What a group was restored to.
    *
    * @param wallMillis the time of the last entry that was kept, or 0 if it has none
-   * @param messageGaps how many other groups have lost messages or answers that this one has heard
+   * @param messageGaps the other groups that have lost messages or answers that this one has heard
    * @param highestView among all the entries that were read
    */
   public record Result(
-      long wallMillis, long openEffects, long droppedCommands, int messageGaps, long highestView) {}
+      int group,
+      long wallMillis,
+      long openEffects,
+      long droppedCommands,
+      List<Integer> messageGaps,
+      long highestView) {}
 
   /** The state once the last entry to be kept has been stored. */
   private record AfterCut(HistoryStart start, RestoreLedger ledger) {}
@@ -97,6 +102,7 @@ public final class GroupRestore {
     after.start.write(after.ledger, cut.complete() && !droppedAny && proved == null, proved);
     long open = restored.destinations().stream().mapToLong(it -> it.sequences().open()).sum();
     return new Result(
+        cut.group(),
         restored.time().wallMillis(),
         open,
         droppedCommands,

@@ -42,7 +42,7 @@ final class HistoryStart {
   private final Consumer<List<Entry>> store;
   private final EntryWriter writer;
   private long op;
-  private int messageGaps;
+  private List<Integer> messageGaps = List.of();
 
   HistoryStart(Cut cut, Rows rows, GroupMetadata restored, Consumer<List<Entry>> store) {
     this.cut = cut;
@@ -60,7 +60,7 @@ final class HistoryStart {
   }
 
   /** See {@link MessageCut#write}. */
-  int messageGaps() {
+  List<Integer> messageGaps() {
     return messageGaps;
   }
 

@@ -26,12 +26,12 @@ public record MessageCut(boolean exact, List<Long> wholeOps) {
   private static final int ROWS_PER_SCAN = 1024;
 
   /**
-   * Starts a group's messages in the new history, and returns how many other groups have lost
+   * Starts a group's messages in the new history, and returns the other groups that have lost
    * something that this one has heard of.
    */
-  int write(Rows rows, GroupMetadata restored, Supplier<EntryWriter> entry) {
+  List<Integer> write(Rows rows, GroupMetadata restored, Supplier<EntryWriter> entry) {
     if (restored.fields().number(GroupField.USES_MESSAGES) == 0) {
-      return 0;
+      return List.of();
     }
     if (!exact) {
       entry
@@ -45,11 +45,14 @@ public record MessageCut(boolean exact, List<Long> wholeOps) {
     while (contacts.addAll(rows.scan(from, SystemTable.CONTACTS.endKey(), ROWS_PER_SCAN))) {
       from = RowKey.after(contacts.getLast().key());
     }
-    int gaps = 0;
+    List<Integer> gaps = new ArrayList<>();
     for (Row row : contacts) {
       Contact contact = Contact.decode(row.value());
-      boolean isGap = contact.heardOp() > wholeOps.get(Contact.groupOf(row.key()));
-      gaps += isGap ? 1 : 0;
+      int other = Contact.groupOf(row.key());
+      boolean isGap = contact.heardOp() > wholeOps.get(other);
+      if (isGap) {
+        gaps.add(other);
+      }
       // No batch of the old history can arrive, since its nodes are refused.
       Contact next = new Contact(0, contact.hasGap() || isGap);
       entry.get().put(row.key(), next.encode(), Row.PERMANENT, Row.PERMANENT);

@@ -6,6 +6,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.LedgerCall;
@@ -159,6 +160,16 @@ final class RestoreLedger {
             isSilent ? null : call.progress));
   }
 
+  private void reportIfWithdrawn(
+      EffectId id, String destination, EffectRow row, EffectProgress fate) {
+    if (fate instanceof EffectProgress.Answered(ServiceAnswer answer)
+        && answer.isWithdrawn()
+        && EffectName.of(row) != null
+        && !row.isCancelled()) {
+      findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, fate));
+    }
+  }
+
   /** The progress that an effect which is open in the restored state must go on from. */
   EffectProgress fateOf(EffectId id, String destination, EffectRow row) {
     Call call = calls.get(id);
@@ -166,6 +177,7 @@ final class RestoreLedger {
     if (row.progress() instanceof EffectProgress.Answered) {
       return row.progress();
     } else if (end != null) {
+      reportIfWithdrawn(id, destination, row, end);
       return end;
     } else if (emittedElsewhere.contains(
         new Target(row.commandId(), row.appKey().key(), destination))) {
@@ -195,6 +207,7 @@ final class RestoreLedger {
             new EffectProgress.Unknown(
                 "the history that a restore dropped may have sent it as " + call.id);
       }
+      reportIfWithdrawn(call.id, call.destination, row, fate);
       ByteWriter value =
           rows.computeIfAbsent(new RowKey(LedgerCall.rowKey(row)), _ -> new ByteWriter());
       if (value.size() < MOST_ROW_BYTES) {

@@ -91,8 +91,10 @@ public final class TimerWriter {
    *
    * @param twinRunMillis the earliest wall time at which a lost history can have made the run that
    *     schedules it, or 0 if none can have
+   * @param forked whether the chain of that run is forked
    */
-  public void schedule(TimerChange<RowRef> change, long root, KeptNames kept, long twinRunMillis) {
+  public void schedule(
+      TimerChange<RowRef> change, long root, KeptNames kept, long twinRunMillis, boolean forked) {
     // One that is due already queues behind the others, so a chain that catches up starves none.
     long dueMillis = Math.max(change.dueMillis(), reachedMillis + 1);
     Fields<StoredTimer.Field> fields =
@@ -104,8 +106,9 @@ public final class TimerWriter {
       // The twin had either the same due time or the same delay.
       long delayMillis = Math.max(0, dueMillis - Math.max(presentMillis(), ports.wallMillis()));
       fields =
-          fields.with(
-              StoredTimer.Field.TWIN_MILLIS, Math.min(dueMillis, twinRunMillis + delayMillis));
+          fields
+              .with(StoredTimer.Field.TWIN_MILLIS, Math.min(dueMillis, twinRunMillis + delayMillis))
+              .with(StoredTimer.Field.FORKED, forked ? 1 : 0);
     }
     table.set(
         change.row(), dueMillis, new StoredTimer(change.command(), change.input(), root, fields));

@@ -19,6 +19,8 @@ public enum EffectField implements Fields.Field {
   DOUBTS_CLEARED(8),
   /** The hops of the message whose command began this chain, if one did. */
   HOPS(16),
+  /** 1 if a timer's command began this chain. */
+  TIMED(17),
   /**
    * If its chain began after a restore, and a lost history may have begun that chain too, the
    * earliest wall time at which it can have.

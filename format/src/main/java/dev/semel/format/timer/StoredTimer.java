@@ -31,6 +31,11 @@ public record StoredTimer(
     FAILURES(5),
     /** Of a stuck timer, why the last run failed. */
     FAILURE(6),
+    /**
+     * 1 if its twin may have had another root, because a forked chain draws that from the input
+     * too.
+     */
+    FORKED(7),
     ;
 
     private final int tag;

@@ -3,6 +3,7 @@ package dev.semel.server.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.engine.restore.Finding;
+import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
@@ -30,9 +31,18 @@ final class FindingsFile implements Closeable {
 
   void add(Finding finding) {
     Map<String, Object> line = new LinkedHashMap<>();
+    Fields<EffectField> fields = finding.row().fields();
     String dropped =
-        finding.row().fields().number(EffectField.HOPS) > 0 ? "dropped-message" : "dropped";
-    line.put("why", finding.kind() == Finding.Kind.DROPPED ? dropped : "unproved-outcome");
+        fields.number(EffectField.HOPS) > 0
+            ? "dropped-message"
+            : fields.number(EffectField.TIMED) > 0 ? "dropped-timer" : "dropped";
+    line.put(
+        "why",
+        switch (finding.kind()) {
+          case DROPPED -> dropped;
+          case UNPROVED_OUTCOME -> "unproved-outcome";
+          case WITHDRAWN_LATER -> "withdrawn-later";
+        });
     line.put("id", finding.id().toString());
     line.put("destination", finding.destination());
     line.put("app", finding.row().appKey().app());
@@ -41,6 +51,8 @@ final class FindingsFile implements Closeable {
     putBody(line, "body", finding.row().intent().body());
     switch (finding.fate()) {
       case null -> line.put("state", "closed");
+      case EffectProgress.Answered(ServiceAnswer answer) when answer.isWithdrawn() ->
+          line.put("state", "withdrawn");
       case EffectProgress.Answered(ServiceAnswer answer) -> {
         line.put("state", answer.succeeded() ? "succeeded" : "refused");
         line.put("status", answer.status());

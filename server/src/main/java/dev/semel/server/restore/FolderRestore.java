@@ -34,6 +34,9 @@ public final class FolderRestore {
    *
    * @param source the history that the state was taken from
    * @param lastEntryMillis the wall time of the latest entry that was kept, or 0 if none has one
+   * @param messageGaps the groups that have lost messages or answers which others have heard
+   * @param messageGapsMillis the wall time at which the first of their logs ends, or 0 if this node
+   *     holds none
    * @param findings how many effects {@code findingsFile} lists
    */
   public record Result(
@@ -46,7 +49,8 @@ public final class FolderRestore {
       int groups,
       long openEffects,
       long droppedCommands,
-      int messageGaps,
+      List<Integer> messageGaps,
+      long messageGapsMillis,
       long findings,
       String findingsFile) {}
 
@@ -125,6 +129,8 @@ public final class FolderRestore {
         progress.accept(
             "The archive lacks " + lacking + ", so run `semel deploy` once the nodes run");
       }
+      List<Integer> gaps =
+          groups.stream().flatMap(it -> it.messageGaps().stream()).distinct().sorted().toList();
       return new Result(
           plan.map().cluster(),
           source,
@@ -135,9 +141,12 @@ public final class FolderRestore {
           groups.size(),
           groups.stream().mapToLong(GroupRestore.Result::openEffects).sum(),
           groups.stream().mapToLong(GroupRestore.Result::droppedCommands).sum(),
-          plan.whyIncomplete() == null
-              ? 0
-              : groups.stream().mapToInt(GroupRestore.Result::messageGaps).sum(),
+          gaps,
+          groups.stream()
+              .filter(it -> gaps.contains(it.group()))
+              .mapToLong(GroupRestore.Result::wallMillis)
+              .min()
+              .orElse(0),
           findings.count(),
           findingsFile.toString());
     }

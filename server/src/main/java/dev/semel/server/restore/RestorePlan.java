@@ -1,5 +1,6 @@
 package dev.semel.server.restore;
 
+import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.server.map.ClusterMap;
 import java.util.List;
@@ -50,12 +51,27 @@ public record RestorePlan(
         groups.stream().map(it -> wholeOp(it, history)).toList());
   }
 
+  /**
+   * Nothing passes between groups before it is archived. So if a group has heard more of another
+   * than an archive holds that counts as complete, that archive has lost objects.
+   */
+  void checkMessageGaps(int group, List<Integer> gaps) throws BadArchive {
+    String history = groups.get(group).source().history();
+    for (int other : gaps) {
+      if (groups.get(other).complete() && groups.get(other).source().history().equals(history)) {
+        throw new BadArchive(
+            "the archive has lost entries of group %d whose messages or answers group %d has heard; put its newest objects back and add --afresh, or add --incomplete --afresh"
+                .formatted(other, group));
+      }
+    }
+  }
+
   private long wholeOp(Group other, String history) {
     if (!other.source().history().equals(history)) {
       // The ops of two histories do not compare.
       return whyIncomplete == null ? Long.MAX_VALUE : 0;
     }
-    return other.complete() ? Long.MAX_VALUE : other.provedOp();
+    return other.complete() ? other.source().endOp() : other.provedOp();
   }
 
   /** The folder of the archive that holds what restores have noted about a history. */

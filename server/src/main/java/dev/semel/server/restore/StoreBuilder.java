@@ -292,6 +292,7 @@ public final class StoreBuilder {
 
     void finish() throws IOException {
       result = restore.finish();
+      plan.checkMessageGaps(number, result.messageGaps());
       GroupMetadata metadata = metadata();
       int last = Members.epochOf(Math.max(highestView, result.highestView()));
       Members members =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.json.Verbatim;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param at a time with its offset, in place of {@code after}
  */
 record Scheduled(@Nullable String after, @Nullable OffsetDateTime at, Verbatim transact) {
-  private static final Duration LONGEST_DELAY = ChronoUnit.MILLENNIA.getDuration().multipliedBy(8);
+  private static final Duration LONGEST_DELAY = ChronoUnit.MILLENNIA.getDuration().multipliedBy(7);
 
   Scheduled {
     if ((after == null) == (at == null)) {
       throw new IllegalArgumentException("a timer has either an after, such as \"15m\", or an at");
-    } else if (after != null && delay(after).abs().compareTo(LONGEST_DELAY) > 0) {
-      throw new IllegalArgumentException("a timer must be due before the year 10000");
+    } else if (at != null
+        ? at.toInstant().isAfter(HandlerLimits.LATEST_TIME)
+        : delay(requireNonNull(after)).abs().compareTo(LONGEST_DELAY) > 0) {
+      throw new IllegalArgumentException(
+          "a timer must be due before the year 10000, and within 7,000 years");
     }
   }
 

@@ -109,13 +109,22 @@ class OutboxApplicationTest {
   @Test
   void aMistakeInATimerFailsTheCommandThatSchedulesIt() {
     Map.of(
-            "'transact': {}", "either an after",
-            "'after': 'soon', 'transact': {}", "such as 250ms",
-            "'at': '2030-01-01T09:00:00', 'transact': {}", "schedule.t.at",
-            "'after': 'P9999999999999D', 'transact': {}", "year 10000",
-            "'after': '1s'", "schedule.t.transact is required",
-            "'after': '1s', 'transact': {'putt': {}}", "schedule.t.transact: putt is not a known",
-            "'after': '1s', 'transact': {'effects': [{'destination': 'x'}]}", "may not call x")
+            "'transact': {}",
+            "either an after",
+            "'after': 'soon', 'transact': {}",
+            "such as 250ms",
+            "'at': '2030-01-01T09:00:00', 'transact': {}",
+            "schedule.t.at",
+            "'after': 'P9999999999999D', 'transact': {}",
+            "year 10000",
+            "'after': '1s'",
+            "schedule.t.transact is required",
+            "'after': '1s', 'transact': {'schedule': {'u': {'at': '+10000-01-01T00:00Z', 'transact': {}}}}",
+            "year 10000",
+            "'after': '1s', 'transact': {'putt': {}}",
+            "schedule.t.transact: putt is not a known",
+            "'after': '1s', 'transact': {'effects': [{'destination': 'x'}]}",
+            "may not call x")
         .forEach(
             (timer, words) ->
                 assertThatThrownBy(() -> transact("{'schedule': {'t': {" + timer + "}}}"))
