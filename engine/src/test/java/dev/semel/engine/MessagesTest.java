@@ -372,6 +372,24 @@ class MessagesTest {
     assertThat(delivered).allMatch(batch -> batch.bytes.length < 1000);
   }
 
+  @Test
+  void afterAFullRestartTheAtMostOnceCallOfAnEarlierMessageIsHeld() {
+    TestGroup target = groups.get(1).startWithPay(DestinationKind.AT_MOST_ONCE);
+    deaf.add(1);
+    send("pay", 1);
+    List<Integer> snapshots = groups.stream().map(it -> it.commit).toList();
+    deaf.clear();
+    run(1000);
+    groups.forEach(it -> it.restartAll(snapshots.get(it.number)));
+    run(5000);
+    assertThat(target.services.get("pay").sent).hasSize(1);
+    assertThat(target.report("pay").hold()).contains("restarted");
+
+    send("pay", 1);
+    run(1000);
+    assertThat(target.services.get("pay").sent).hasSize(2);
+  }
+
   private void runWithCheckpoints(int seconds) {
     for (int i = 0; i < 10 * seconds; i++) {
       run(100);

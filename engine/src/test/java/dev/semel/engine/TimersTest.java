@@ -424,4 +424,33 @@ class TimersTest {
         .extracting(it -> it.row().fields().number(EffectField.TIMED))
         .containsExactly(1L);
   }
+
+  @Test
+  void afterAFullRestartOnlyTheCallsThatALostHistoryCanHaveMadeAreHeld() {
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    byte[] call =
+        running(
+            tx -> {
+              int count = tx.get("count", Integer.class).orElse(0) + 1;
+              tx.put("count", count);
+              tx.emit(Effect.call("pay", "/rent", count));
+              tx.schedule("rent", Duration.ofSeconds(5), "run", tx.rawInput());
+            });
+    app.run(tx -> tx.schedule("rent", Duration.ofSeconds(5), "run", call));
+    int snapshot = group.commit;
+    group.runSeconds(17);
+    assertThat(pay.actions).containsExactly("1", "2", "3");
+
+    group.restartAll(snapshot);
+    group.runSeconds(7);
+    group.newView();
+    group.runSeconds(15);
+    assertThat(pay.actions).containsExactly("1", "2", "3", "4", "5");
+    assertThat(group.report("pay").open()).isEqualTo(3);
+    assertThat(group.report("pay").hold()).contains("restarted");
+
+    group.release();
+    group.runSeconds(2);
+    assertThat(group.report("pay").open()).isZero();
+  }
 }

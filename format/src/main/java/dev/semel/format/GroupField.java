@@ -36,6 +36,8 @@ public enum GroupField implements Fields.Field {
   TWINS_END(15),
   /** 1 in a drill, whose log may have had no destination to carry the hold. */
   DRILL(22),
+  /** The op of a {@link #FULL_RESTART}, and a wall time by which its lost history had stopped. */
+  RESTART_END(18),
   ;
 
   private final int tag;

@@ -401,10 +401,7 @@ public final class DestinationQueue {
     EffectProgress.Marked mark = null;
     if (fence == null) {
       // A mark in the row itself saves a third party's effect a second entry, and its commit.
-      mark =
-          !begun && driver.mayMark(nowNanos)
-              ? dispatcher.markAtOnce(decided.commandId(), nowNanos)
-              : null;
+      mark = !begun && driver.mayMark(nowNanos) ? dispatcher.markAtOnce(decided, nowNanos) : null;
       row = row.withNonce(Nonce.at(ports.wallMillis()));
       row = mark == null ? row : row.with(mark);
     }

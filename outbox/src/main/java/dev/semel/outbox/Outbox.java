@@ -141,7 +141,7 @@ public final class Outbox {
             named,
             cancellations,
             ended,
-            FullRestart.of(metadata),
+            FullRestart.of(metadata.fields()),
             doubts,
             Math.max(1, declared.size()));
     destinations = new DestinationQueues(view, gate, declared, metadata);

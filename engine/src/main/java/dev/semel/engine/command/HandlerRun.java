@@ -152,6 +152,9 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private boolean beganByTimer;
 
+  /** See {@link EffectField#RESTART_MILLIS}; or 0. */
+  private long restartMillis;
+
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
 
@@ -253,20 +256,25 @@ final class HandlerRun extends WriteSet<RowRef> {
     live = chain;
     hops = (int) effect.fields().number(EffectField.HOPS);
     beganByTimer = effect.fields().number(EffectField.TIMED) != 0;
+    restartMillis = timers.restart().earliestMillis(effect);
   }
 
   /** Makes this the run of a message's command. */
-  void receives(int messageHops) {
+  void receives(int messageHops, boolean predatesRestart) {
+    restartMillis = predatesRestart ? Math.max(1, timers.restart().wallMillis()) : 0;
     hops = messageHops;
   }
 
   /** Makes this the run of a timer's command. */
-  void fires() {
+  void fires(long timersRestartMillis) {
+    restartMillis = timersRestartMillis;
     beganByTimer = true;
   }
 
   /** Adds to an effect's fields what began its chain, unless that was a client. */
-  Fields<EffectField> withOrigin(Fields<EffectField> fields) {
+  Fields<EffectField> withOrigin(Fields<EffectField> own) {
+    Fields<EffectField> fields =
+        restartMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, restartMillis);
     if (beganByTimer) {
       return fields.with(EffectField.TIMED, 1);
     }
@@ -307,6 +315,7 @@ final class HandlerRun extends WriteSet<RowRef> {
             Objects.requireNonNull(drawn).drawForTimer(i),
             keptNames(),
             twinMillis,
+            restartMillis,
             drawn.isForked());
       } else {
         timers.unschedule(change);

@@ -114,7 +114,7 @@ record MessageRuns(
             ValueJson.normalize(message.input()),
             declared.destinations(),
             restarts);
-    run.receives(message.hops());
+    run.receives(message.hops(), message.predatesRestart());
     switch (run.run("command", message.command(), declared::run, fail)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(

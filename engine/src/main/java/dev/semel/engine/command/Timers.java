@@ -208,7 +208,7 @@ public final class Timers {
         return;
       }
       HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
-      run.fires();
+      run.fires(timers.restartMillis(timer, row.due()));
       switch (run.run("command", timer.command(), declared::run, this::fail)) {
         case HandlerRun.NeedsRow(RowRef ref) -> {
           if (waiting.putIfAbsent(key(), new ArrayList<>(List.of(this))) == null) {

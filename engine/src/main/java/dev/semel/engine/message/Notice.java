@@ -29,6 +29,8 @@ public sealed interface Notice {
    * @param root with the ticket's call, it names the message in every history
    * @param forked as in {@link dev.semel.format.effect.Lineage}
    * @param hops 1, and 1 more for each message whose command has led to this one
+   * @param predatesRestart whether a history that was lost when every member restarted may have
+   *     sent it
    * @param cancelled whether an operator wants it refused, unless it has run
    */
   record Message(
@@ -40,6 +42,7 @@ public sealed interface Notice {
       boolean forked,
       int hops,
       Handling handling,
+      boolean predatesRestart,
       boolean cancelled)
       implements Notice {}
 

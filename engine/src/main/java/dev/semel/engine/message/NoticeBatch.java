@@ -41,7 +41,9 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
       case Notice.Message message -> {
         out.int8(0).bytes(message.target().prefix()).text(message.command()).bytes(message.input());
         out.int64(message.root()).bool(message.forked()).varint(message.hops());
-        out.int8(message.handling().ordinal()).bool(message.cancelled());
+        out.int8(message.handling().ordinal())
+            .bool(message.predatesRestart())
+            .bool(message.cancelled());
       }
       case Notice.Answer answer -> writeAnswer(answer.answer(), out.int8(1));
       case Notice.Failure failure -> out.int8(2).text(failure.why()).bool(failure.unknown());
@@ -73,6 +75,7 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
               in.bool(),
               in.varint32(),
               in.oneOf(HANDLINGS),
+              in.bool(),
               in.bool());
       case 1 -> new Notice.Answer(ticket, readAnswer(in));
       case 2 -> new Notice.Failure(ticket, in.text(), in.bool());

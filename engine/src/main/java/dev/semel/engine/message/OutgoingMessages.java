@@ -7,6 +7,7 @@ import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Lineage;
+import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.format.message.MessageRow;
 import dev.semel.format.message.MessageState;
@@ -53,6 +54,7 @@ public final class OutgoingMessages {
   private final MessageTable table;
   private final NoticeSender sender;
   private final int window;
+  private final FullRestart restart;
 
   /**
    * The messages through this sequence were open at a restore after which another history may have
@@ -86,6 +88,7 @@ public final class OutgoingMessages {
     this.sender = sender;
     window = Math.min(LARGEST_WINDOW, limits.window());
     doubtedSequence = log.groupFields().number(GroupField.DOUBTED_MESSAGES);
+    restart = FullRestart.of(log.groupFields());
     sweepNanos = ports.nanos();
   }
 
@@ -325,6 +328,7 @@ public final class OutgoingMessages {
         lineage.forked(),
         1 + (int) effect.fields().number(EffectField.HOPS),
         handlingOf(row),
+        restart.earliestMillis(effect) != 0,
         row.ruling() == MessageRow.Ruling.CANCELLED);
   }
 

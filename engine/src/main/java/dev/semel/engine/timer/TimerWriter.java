@@ -1,9 +1,12 @@
 package dev.semel.engine.timer;
 
 import dev.semel.app.Decision.TimerChange;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
 import dev.semel.format.effect.KeptNames;
+import dev.semel.format.entry.FullRestart;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.AgreedTime;
@@ -28,6 +31,14 @@ public final class TimerWriter {
   private final Outbox outbox;
   private final TimerTable table;
   private final long quota;
+  private final FullRestart restart;
+
+  /**
+   * A wall time by which the history that the restart may have lost had stopped, once one is known.
+   */
+  private long restartEndMillis;
+
+  private boolean isRestartEndLogged;
 
   /** As of the last tick. */
   private long reachedMillis;
@@ -45,7 +56,11 @@ public final class TimerWriter {
     this.outbox = outbox;
     this.table = table;
     quota = limits.timerQuota();
+    restart = FullRestart.of(log.groupFields());
+    ByteReader end = new ByteReader(log.groupFields().bytes(GroupField.RESTART_END));
+    isRestartEndLogged = end.hasMore() && end.varint() == restart.op();
     reachedMillis = ports.agreedTime().reachedMillis();
+    restartEndMillis = isRestartEndLogged ? end.varint() : reachedMillis;
   }
 
   /** See {@link AgreedTime#reachedMillis}. It changes only at a tick. */
@@ -61,6 +76,13 @@ public final class TimerWriter {
   public void tick() {
     AgreedTime time = ports.agreedTime();
     reachedMillis = time.reachedMillis();
+    if (restartEndMillis == AgreedTime.UNKNOWN) {
+      restartEndMillis = reachedMillis;
+    } else if (!isRestartEndLogged && restart.op() != 0 && table.size() > 0) {
+      isRestartEndLogged = true;
+      byte[] end = new ByteWriter().varint(restart.op()).varint(restartEndMillis).toArray();
+      log.setGroupFields(log.groupFields().with(GroupField.RESTART_END, end));
+    }
     // An operator releases a restored cluster's destinations only once the old one has stopped.
     if (twinsEndMillis() == Long.MAX_VALUE
         && time.presentMillis() != AgreedTime.UNKNOWN
@@ -91,10 +113,16 @@ public final class TimerWriter {
    *
    * @param twinRunMillis the earliest wall time at which a lost history can have made the run that
    *     schedules it, or 0 if none can have
+   * @param restartRunMillis the same, for a history that was lost when every member restarted
    * @param forked whether the chain of that run is forked
    */
   public void schedule(
-      TimerChange<RowRef> change, long root, KeptNames kept, long twinRunMillis, boolean forked) {
+      TimerChange<RowRef> change,
+      long root,
+      KeptNames kept,
+      long twinRunMillis,
+      long restartRunMillis,
+      boolean forked) {
     // One that is due already queues behind the others, so a chain that catches up starves none.
     long dueMillis = Math.max(change.dueMillis(), reachedMillis + 1);
     Fields<StoredTimer.Field> fields =
@@ -103,12 +131,14 @@ public final class TimerWriter {
       fields = fields.with(StoredTimer.Field.RESTORES, outbox.doubts().all().size());
     }
     if (twinRunMillis != 0) {
-      // The twin had either the same due time or the same delay.
-      long delayMillis = Math.max(0, dueMillis - Math.max(presentMillis(), ports.wallMillis()));
       fields =
           fields
-              .with(StoredTimer.Field.TWIN_MILLIS, Math.min(dueMillis, twinRunMillis + delayMillis))
+              .with(StoredTimer.Field.TWIN_MILLIS, earliestDue(dueMillis, twinRunMillis))
               .with(StoredTimer.Field.FORKED, forked ? 1 : 0);
+    }
+    if (restartRunMillis != 0) {
+      fields =
+          fields.with(StoredTimer.Field.RESTART_MILLIS, earliestDue(dueMillis, restartRunMillis));
     }
     table.set(
         change.row(), dueMillis, new StoredTimer(change.command(), change.input(), root, fields));
@@ -122,6 +152,23 @@ public final class TimerWriter {
       millis = timer.dueMillis(indexMillis);
     }
     return millis != 0 && millis <= twinsEndMillis() ? millis : 0;
+  }
+
+  /** The same, for a history that was lost when every member restarted. */
+  public long restartMillis(StoredTimer timer, long indexMillis) {
+    long millis = timer.fields().number(StoredTimer.Field.RESTART_MILLIS);
+    millis = millis == 0 ? timer.dueMillis(indexMillis) : millis;
+    return restart.op() != 0 && millis <= restartEndMillis ? millis : 0;
+  }
+
+  public FullRestart restart() {
+    return restart;
+  }
+
+  /** A twin that was scheduled from this time on had either the same due time or the same delay. */
+  private long earliestDue(long dueMillis, long runMillis) {
+    long delayMillis = Math.max(0, dueMillis - Math.max(presentMillis(), ports.wallMillis()));
+    return Math.min(dueMillis, runMillis + delayMillis);
   }
 
   private long twinsEndMillis() {

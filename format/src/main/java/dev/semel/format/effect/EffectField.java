@@ -21,6 +21,8 @@ public enum EffectField implements Fields.Field {
   HOPS(16),
   /** 1 if a timer's command began this chain. */
   TIMED(17),
+  /** As {@link #TWIN_MILLIS}, for a history that was lost when every member restarted. */
+  RESTART_MILLIS(18),
   /**
    * If its chain began after a restore, and a lost history may have begun that chain too, the
    * earliest wall time at which it can have.

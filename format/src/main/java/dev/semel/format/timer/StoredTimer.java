@@ -36,6 +36,8 @@ public record StoredTimer(
      * too.
      */
     FORKED(7),
+    /** As {@link #TWIN_MILLIS}, for a history that was lost when every member restarted. */
+    RESTART_MILLIS(8),
     ;
 
     private final int tag;

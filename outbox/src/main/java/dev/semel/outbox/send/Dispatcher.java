@@ -2,6 +2,7 @@ package dev.semel.outbox.send;
 
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
@@ -219,9 +220,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * The mark for an effect that is about to be emitted, if nothing would keep it waiting. The
    * caller must then pass the effect to {@link #awaitFirstMark}.
    */
-  public EffectProgress.@Nullable Marked markAtOnce(long commandId, long nowNanos) {
+  public EffectProgress.@Nullable Marked markAtOnce(EffectRow row, long nowNanos) {
     boolean free =
-        !restartCheck.covers(commandId)
+        !restartCheck.covers(row)
             && nowNanos - heldUntilNanos >= 0
             && permits.isFree(used())
             && !ready.hasFresh()
