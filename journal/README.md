@@ -24,7 +24,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Deadlines and cancelling](deadlines-and-cancelling.md)
 - [Returning to a withdrawal](returning-to-a-withdrawal.md)
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.
-- [Compressing without dictionaries or Huffman codes](no-dictionaries.md)
+- [Compressing without dictionaries](no-dictionaries.md)
+- [What the peak costs after the rebuilt outbox, store and warm-up](the-peak-at-level-6.md)
 - [Binding values for less](binding-for-less.md)
 - [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
 - [Five modules in place of the engine](modules-of-the-engine.md)

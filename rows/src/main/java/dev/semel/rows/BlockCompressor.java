@@ -12,8 +12,8 @@ import java.util.Arrays;
  * from below feature level 6 has dictionaries.
  */
 public final class BlockCompressor {
-  /** Below 1, zstd codes no literals, which takes half its time on blocks as small as these. */
-  private static final int LEVEL = -1;
+  /** The lowest that codes literals. Lower ones save time, but cost an eighth more disk. */
+  private static final int LEVEL = 1;
 
   /** A table of 2,048 places finds nearly all of a block's matches, and takes little cache. */
   private static final int HASH_LOG = 11;

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class OrderCountsTest {
   private static final double ALLOCATED_BYTES = 35_600;
-  private static final double LOGGED_BYTES = 880;
+  private static final double LOGGED_BYTES = 805;
   private static final double STORE_READS = 4;
 
   private static final int SLICES = 10;
