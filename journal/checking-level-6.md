@@ -3,6 +3,8 @@
 A model that had written none of level 6 repeated [the check from outside](checking-restores-and-deploys.md), and extended it to timers, messages and cancelling. Its program is kept out of the repository.
 It found no lost command and no double action, and two wrong answers: [a dry run that was taken](bug-dry-run-is-taken.md), and [a timer's expired records](bug-slow-clock-expires-a-timers-records.md).
 
+Older fault scripts showed [retries that starved](bug-good-retries-among-bad-ones.md).
+
 ## The new rules
 
 A third client sends trees of steps, which schedule, replace and unschedule timers, send messages, refuse, and call services. Each key of its jar logs every step and outcome, and the check replays those logs.

@@ -110,6 +110,12 @@ final class Window {
   /** When {@link #suspicion} last rose. */
   private long suspicionNanos;
 
+  /**
+   * Whether answers have excused the failing effects, and no first attempt has failed unexcused
+   * since. It outlasts {@link #suspicion}, because some of those effects may recover before others.
+   */
+  private boolean onlySuspectsFail;
+
   /** Whether the last failed retry was asked to wait. If not, it vouches for no call that was. */
   private boolean suspectsWait;
 
@@ -259,6 +265,7 @@ final class Window {
         suspicion >= SUSPECT && answeredCallNanos - suspicionNanos >= 0
             ? Math.min(excuses + EXCUSES * answers, EXCUSES + 2 * (size + resting))
             : 0;
+    onlySuspectsFail |= excuses > 0;
   }
 
   private boolean isExcused(FailedCall call) {
@@ -275,8 +282,11 @@ final class Window {
       excuses--;
       return true;
     }
-    boolean suspect = retry && (suspicion >= SUSPECT || call.attempts() > SUSPECT);
-    return suspect && !call.showsOutage() && !limitsNew && size + resting <= SIZE_FOR_SUSPECTS;
+    onlySuspectsFail &= retry;
+    boolean suspect = retry && !limitsNew && (suspicion >= SUSPECT || call.attempts() > SUSPECT);
+    return (onlySuspectsFail || suspect)
+        && !call.showsOutage()
+        && size + resting <= SIZE_FOR_SUSPECTS;
   }
 
   private void weighFailure(FailedCall call) {

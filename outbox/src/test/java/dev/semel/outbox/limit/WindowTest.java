@@ -122,6 +122,34 @@ class WindowTest {
     assertThat(cluster.answered).isGreaterThan(5000);
   }
 
+  /** Calls for closed accounts fail beside others. Traffic ends, and a small account reopens. */
+  @ParameterizedTest(name = "after {0} failed first attempts")
+  @ValueSource(ints = {1, 20})
+  void aFewAnsweredRetriesAmongManyThatFailAreNoSignOfALimit(int burst) {
+    Window window = new Window(MILLISECONDS.toNanos(5000), 0);
+    for (int call = 0; call < burst; call++) {
+      window.onFailure(Permit.EXEMPT, new FailedCall(429, 1, true, 0));
+    }
+    int answered = 0;
+    for (long millis = 0; millis < 80_000; millis += 50) {
+      long nanos = MILLISECONDS.toNanos(millis);
+      window.setFull(true);
+      window.advance(nanos);
+      if (millis < 10_000) {
+        window.onAnswers(Permit.NEW, false, 200, 1e6, nanos);
+      }
+      for (int call = 0; window.exceeds(call); call++) {
+        if (millis >= 20_000 && cluster.random.nextInt(11) == 0) {
+          answered++;
+          window.onAnswers(Permit.RETRY, true, 1, 1e6, nanos);
+        } else {
+          window.onFailure(Permit.RETRY, new FailedCall(429, 2, true, nanos));
+        }
+      }
+    }
+    assertThat(answered).isGreaterThan(1000);
+  }
+
   @Test
   void neitherATakeOverNorASuddenlySlowServiceBuildsABacklog() {
     fail(0.001, 300);
