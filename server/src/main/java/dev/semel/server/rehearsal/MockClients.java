@@ -3,8 +3,10 @@ package dev.semel.server.rehearsal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.client.SemelException;
 import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.security.Credentials;
@@ -23,22 +25,24 @@ import java.util.concurrent.atomic.LongAdder;
 final class MockClients implements AutoCloseable {
   private static final int ORDERS_A_BURST = 6;
   private static final Duration BURST_GAP = Duration.ofMillis(20);
-  private static final Duration LONGEST = Duration.ofSeconds(45);
+  private static final int MOST_OPEN_CALLS = 256;
 
   private final SemelClient client;
   private final SplittableRandom random = new SplittableRandom();
-  private final Semaphore openCalls = new Semaphore(256);
+  private final Semaphore openCalls = new Semaphore(MOST_OPEN_CALLS);
   private final LongAdder answered = new LongAdder();
-  private final long endNanos = System.nanoTime() + LONGEST.toNanos();
+  private final long endNanos;
   private int orders;
 
-  MockClients(ClusterFile file) throws IOException {
+  MockClients(ClusterFile file, Duration patience) throws IOException {
+    endNanos = System.nanoTime() + patience.toNanos();
     Credentials credentials = requireNonNull(file.credentials());
     client =
         SemelClient.builder(
                 file.nodes().stream().map(it -> OperatorClient.origin(it, credentials)).toList())
             .tls(credentials.clientTls())
             .token(credentials.clientToken())
+            .deadline(patience)
             .build();
   }
 
@@ -46,11 +50,11 @@ final class MockClients implements AutoCloseable {
     for (int end = orders + count; orders < end; orders++) {
       Call place =
           Call.command(MockShop.NAME, keyOf(orders), "place", noise(), body().getBytes(UTF_8));
-      var _ = send(place).thenRun(answered::increment);
+      send(place, answered::increment);
       if (random.nextInt(3) == 0) {
         int earlier = random.nextInt(orders + 1);
         Call read = Call.query(MockShop.NAME, keyOf(earlier), "order", "id", "o" + earlier);
-        var _ = send(random.nextInt(8) == 0 ? place : read);
+        send(random.nextInt(8) == 0 ? place : read, () -> {});
       }
       if (orders % ORDERS_A_BURST == 0) {
         Thread.sleep(BURST_GAP);
@@ -58,7 +62,9 @@ final class MockClients implements AutoCloseable {
     }
   }
 
-  long answered() {
+  /** Waits for the open calls, and must be the last use. */
+  long awaitAnswers() throws InterruptedException, TimeoutException {
+    awaitRoom(MOST_OPEN_CALLS);
     return answered.sum();
   }
 
@@ -67,11 +73,26 @@ final class MockClients implements AutoCloseable {
     client.close();
   }
 
-  private CompletableFuture<?> send(Call call) throws InterruptedException, TimeoutException {
-    if (!openCalls.tryAcquire(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-      throw new TimeoutException("it took over " + LONGEST.toSeconds() + " s");
+  private void send(Call call, Runnable onAnswer) throws InterruptedException, TimeoutException {
+    awaitRoom(1);
+    var _ = sendUntilAdmitted(call).thenRun(onAnswer).whenComplete((_, _) -> openCalls.release());
+  }
+
+  /** On busy cores the made-up nodes refuse more calls than a client repeats by itself. */
+  private CompletableFuture<Answer> sendUntilAdmitted(Call call) {
+    return client
+        .send(call)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof SemelException refusal && refusal.status() == 429
+                    ? sendUntilAdmitted(call)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private void awaitRoom(int calls) throws InterruptedException, TimeoutException {
+    if (!openCalls.tryAcquire(calls, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+      throw new TimeoutException("its orders took too long");
     }
-    return client.send(call).whenComplete((_, _) -> openCalls.release());
   }
 
   private static String keyOf(int order) {

@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class MockCluster implements AutoCloseable {
   private static final String HOST = ReservedPorts.HOST;
   private static final int NODES = 3;
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   private final Path config;
   private final ClusterFile file;
@@ -65,7 +63,7 @@ final class MockCluster implements AutoCloseable {
     return file;
   }
 
-  void start() throws Exception {
+  void start(Duration patience) throws Exception {
     Credentials credentials = requireNonNull(file.credentials());
     Authority.complete(credentials, file.nodes());
     service = new MockService();
@@ -75,9 +73,9 @@ final class MockCluster implements AutoCloseable {
       start(id);
     }
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
-      admin.found(PATIENCE);
+      admin.found(patience);
+      admin.await(ClusterStatus::healthy, patience);
     }
-    awaitWhole();
   }
 
   private void start(int id) throws IOException {
@@ -97,12 +95,6 @@ final class MockCluster implements AutoCloseable {
 
   void handOver(int id) {
     requireNonNull(nodes.get(id)).stop();
-  }
-
-  void awaitWhole() throws IOException, InterruptedException, TimeoutException {
-    try (ClusterAdmin admin = new ClusterAdmin(file)) {
-      admin.await(ClusterStatus::healthy, PATIENCE);
-    }
   }
 
   @Override

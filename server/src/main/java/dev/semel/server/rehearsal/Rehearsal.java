@@ -30,6 +30,9 @@ public final class Rehearsal implements Jit {
   /** Long enough for the other nodes to take over. */
   private static final Duration PAUSE = Duration.ofMillis(800);
 
+  /** The longest wait for each step of the start, and then for all orders. */
+  private static final Duration PATIENCE = Duration.ofSeconds(45);
+
   private final ClusterFile real;
   private final Path data;
   private final AtomicBoolean begun = new AtomicBoolean();
@@ -71,7 +74,7 @@ public final class Rehearsal implements Jit {
     try {
       if (Math.min(Runtime.getRuntime().maxMemory(), data.toFile().getUsableSpace()) >= LEAST_BYTES
           && Transport.maxOpenFiles() >= LEAST_FILES) {
-        long orders = play(real, DataFolder.rehearsalOf(data));
+        long orders = play(real, DataFolder.rehearsalOf(data), PATIENCE);
         LOG.info(
             "rehearsed {} made-up orders and some faults in {} ms",
             orders,
@@ -85,13 +88,13 @@ public final class Rehearsal implements Jit {
   }
 
   /** Returns how many orders were answered. It leaves no file, socket or thread behind. */
-  static long play(ClusterFile real, Path folder) throws Exception {
+  static long play(ClusterFile real, Path folder, Duration patience) throws Exception {
     Files.createDirectories(folder);
     try (var _ = MutedThreads.begin();
         ReservedPorts ports = new ReservedPorts(real.nodes());
         MockCluster cluster = new MockCluster(real, folder, ports)) {
-      cluster.start();
-      try (MockClients clients = new MockClients(cluster.file())) {
+      cluster.start(patience);
+      try (MockClients clients = new MockClients(cluster.file(), patience)) {
         clients.order(300);
         for (int node = 1; node <= 2; node++) {
           cluster.pause(node, PAUSE);
@@ -102,7 +105,7 @@ public final class Rehearsal implements Jit {
         stop.join();
         cluster.kill(3);
         clients.order(150);
-        return clients.answered();
+        return clients.awaitAnswers();
       }
     } finally {
       Folders.delete(folder);

@@ -35,9 +35,13 @@ class RehearsalTest {
       real.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       real.configureBlocking(false);
 
-      long orders = Rehearsal.play(fileNaming(real.socket().getLocalPort()), folder.resolve("own"));
+      long orders =
+          Rehearsal.play(
+              fileNaming(real.socket().getLocalPort()),
+              folder.resolve("own"),
+              Duration.ofMinutes(5));
 
-      assertThat(orders).isGreaterThan(900);
+      assertThat(orders).isEqualTo(1_400);
       assertThat(real.accept()).isNull();
       assertThat(folder.resolve("own")).doesNotExist();
       await()
