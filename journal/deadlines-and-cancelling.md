@@ -53,3 +53,8 @@ simulated operator found no record of it and repeated it for ever. Its reason no
 Seed 2176 found a false withdrawal. An effect was reserved and acted, and its service was restored to between the two. It dropped the reservation, so a new primary heard "not taken".
 That word now counts at a reserving receiver only above the highest sequence that it had seen at the fence, which still covers the backlog of an outage. Without reservations the
 action lies in the restored store, and is undone with it. `RestoreNoticed` now accepts a withdrawal in that case alone.
+
+## A rare false alarm of the checker
+
+One seed in about 2,300 failed with "no call starts after its cancellation". The primary had started the call before the cancelling command ran. But `GroupCalls` may lend a fenced call to a helper loop,
+and `TrueWithdrawals` dates it by when that loop sends it. Such an effect counts as in flight, so it is not withdrawn. The checker should date the call by its lending, and does not yet.

@@ -96,3 +96,8 @@ Five of the six runs ended in an overload, and the sixth had one just before its
 - A port that the system had just called free was taken before the made-up node listened on it, in one rehearsal of three. Each port now stays bound throughout.
 - The first ramp never ran. A node that had heard no peer yet took the cluster for quiet, and stayed "warm".
 - A rehearsal on a node that has been busy for long would do the harm that it should prevent, since it throws the same code away. So it runs once, and early.
+
+## The rehearsal on busy cores
+
+Its test once counted 334 answers among 1,400 orders. We blamed the client's deadline, but a longer one still gave 1,245: starved nodes answer 429 more often than a client repeats.
+The made-up clients now repeat those calls and wait for the last ones, and the test wants all 1,400. A real node still gives up on the orders after 45 s.
