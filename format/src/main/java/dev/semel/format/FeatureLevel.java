@@ -27,11 +27,14 @@ public final class FeatureLevel {
   /** Whatever waits is in the index by due time, and names the records that it keeps. */
   public static final int DUE_INDEX = 6;
 
+  /** Calls' methods, headers and trace context, webhooks' events, and purged keys. */
+  public static final int CALL_SHAPES = 7;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
   public static final int LOWEST_WRITTEN = DUE_INDEX;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = DUE_INDEX;
+  public static final int HIGHEST = CALL_SHAPES;
 
   private FeatureLevel() {}
 
