@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimersTest {
   private static final Duration SECOND = Duration.ofSeconds(1);
@@ -228,16 +229,54 @@ class TimersTest {
           tx.schedule("a", SECOND, "run", input);
         });
     group.clocksDisagree = true;
-    for (int second = 0; second < 60; second++) {
-      app.run(tx -> tx.put("traffic", "", SECOND));
-      group.runSeconds(1);
-      group.checkpoint();
-    }
+    runWithTraffic(60);
     assertThat(fired()).isEmpty();
 
     group.clocksDisagree = false;
     group.runSeconds(1);
     assertThat(fired()).isEqualTo("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 3_600})
+  void aTimerKeepsItsRecordsThoughEveryClockIsSetBack(int longestHoldSeconds) {
+    group.limits = group.limits.withIdempotencyRetention(Duration.ofSeconds(longestHoldSeconds));
+    byte[] input = running(tx -> note(tx, tx.get("order", String.class).orElse("gone")));
+    app.run(
+        tx -> {
+          tx.put("order", "kept", SECOND);
+          tx.schedule("a", Duration.ofSeconds(5), "run", input);
+        });
+    for (String other : List.of("b", "c")) {
+      group.wallMillis -= 40_000;
+      group.newView();
+      schedule(other, 900);
+    }
+    runWithTraffic(80);
+    assertThat(fired()).isEmpty();
+    runWithTraffic(10);
+    assertThat(fired()).isEqualTo("kept");
+  }
+
+  @Test
+  void expiryCatchesUpOnceTheTimersFromBeforeTheClocksFellAreGone() {
+    schedule("a", 1);
+    group.wallMillis -= 60_000;
+    group.newView();
+    app.run(tx -> tx.unschedule("a"));
+    schedule("b", 20);
+    app.run(tx -> tx.put("other", "o", SECOND));
+    runWithTraffic(8);
+    app.run(tx -> note(tx, tx.get("other", String.class).orElse("gone")));
+    assertThat(fired()).isEqualTo("gone");
+  }
+
+  private void runWithTraffic(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      app.run(tx -> tx.put("traffic", "", SECOND));
+      group.runSeconds(1);
+      group.checkpoint();
+    }
   }
 
   @Test

@@ -16,6 +16,8 @@ public enum GroupField implements Fields.Field {
 
   /** The latest bucket until which a timer has pinned a record. */
   LATEST_PIN(21),
+  /** Bounds on the wall time less the group time, at the moments when timers were set. */
+  PIN_OFFSETS(37),
   /** See {@link Attachment}. */
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */

@@ -70,7 +70,8 @@ public final class HandlerRunner {
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
-    TimerWriter timerWriter = new TimerWriter(ports, limits, log, pending, outbox, timerTable);
+    TimerWriter timerWriter =
+        new TimerWriter(ports, limits, log, clock, pending, outbox, timerTable);
     runs = new HandlerRun.Factory(log, clock, pending, outbox, turn, bars, apps, timerWriter);
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the records of the timers that are due and have not fired. Those of the others last until
  * their due times by themselves. It goes by the latest time that may be true, since a timer that
- * waits for a slow clock is late too.
+ * waits for a slow clock, or for clocks that were set back, is late too.
  */
 public record DueChains(TimerTable table, TimerWriter timers, GroupClock clock) implements Waiting {
   private static final int TIMERS_PER_PAGE = 1024;
 
   @Override
   public long oldestSeconds() {
-    long nowMillis = timers.presentMillis();
+    long nowMillis = timers.unpinnedThroughMillis();
     if (table.size() == 0) {
       return Long.MAX_VALUE;
     } else if (table.stuck().size() > 0 || nowMillis == AgreedTime.UNKNOWN) {
@@ -39,7 +39,9 @@ public record DueChains(TimerTable table, TimerWriter timers, GroupClock clock) 
 
   @Override
   public long count() {
-    return table.waiting().floor() <= timers.presentMillis() ? table.size() : table.stuck().size();
+    return table.waiting().floor() <= timers.unpinnedThroughMillis()
+        ? table.size()
+        : table.stuck().size();
   }
 
   /** It ends with the stuck timers, since a timer only ever moves to a later place among those. */
@@ -52,7 +54,7 @@ public record DueChains(TimerTable table, TimerWriter timers, GroupClock clock) 
   }
 
   private Page pageOf(ScanPage<DueRow> page, boolean amongStuck) {
-    long nowMillis = timers.presentMillis();
+    long nowMillis = timers.unpinnedThroughMillis();
     List<Chain> chains = new ArrayList<>();
     for (DueRow row : page.rows()) {
       if (amongStuck || row.due() <= nowMillis || nowMillis == AgreedTime.UNKNOWN) {

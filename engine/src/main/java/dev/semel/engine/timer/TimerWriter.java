@@ -3,6 +3,7 @@ package dev.semel.engine.timer;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
 import dev.semel.format.effect.KeptNames;
@@ -13,6 +14,7 @@ import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class TimerWriter {
 
   private final PrimaryPorts ports;
   private final DecisionLog log;
+  private final GroupClock clock;
   private final PendingState pending;
   private final Outbox outbox;
   private final TimerTable table;
@@ -43,15 +46,20 @@ public final class TimerWriter {
   /** As of the last tick. */
   private long reachedMillis;
 
+  private PinOffsets offsets;
+  private PinOffsets loggedOffsets;
+
   public TimerWriter(
       PrimaryPorts ports,
       Limits limits,
       DecisionLog log,
+      GroupClock clock,
       PendingState pending,
       Outbox outbox,
       TimerTable table) {
     this.ports = ports;
     this.log = log;
+    this.clock = clock;
     this.pending = pending;
     this.outbox = outbox;
     this.table = table;
@@ -61,6 +69,8 @@ public final class TimerWriter {
     isRestartEndLogged = end.hasMore() && end.varint() == restart.op();
     reachedMillis = ports.agreedTime().reachedMillis();
     restartEndMillis = isRestartEndLogged ? end.varint() : reachedMillis;
+    loggedOffsets = PinOffsets.decode(log.groupFields().bytes(GroupField.PIN_OFFSETS));
+    offsets = loggedOffsets;
   }
 
   /** See {@link AgreedTime#reachedMillis}. It changes only at a tick. */
@@ -73,9 +83,44 @@ public final class TimerWriter {
     return ports.agreedTime().presentMillis();
   }
 
+  /**
+   * The timers that are due by this wall time may have outlived their pins. It is the present,
+   * unless the clocks have been set back; or {@link AgreedTime#UNKNOWN}.
+   */
+  long unpinnedThroughMillis() {
+    long nowMillis = presentMillis();
+    return nowMillis == AgreedTime.UNKNOWN
+        ? nowMillis
+        : Math.max(nowMillis, offsets.unpinnedThrough(clock.millis(), table.waiting().floor()));
+  }
+
+  private void noteOffset(long wallMillis) {
+    offsets =
+        offsets.with(
+            wallMillis - clock.millis(),
+            table.waiting().size() == 0 ? Long.MAX_VALUE : table.waiting().floor(),
+            outbox.watermark().latestPinSeconds());
+  }
+
+  private void logOffsets() {
+    if (!offsets.equals(loggedOffsets) && log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+      loggedOffsets = offsets;
+      log.setGroupFields(log.groupFields().with(GroupField.PIN_OFFSETS, offsets.encode()));
+    }
+  }
+
   public void tick() {
     AgreedTime time = ports.agreedTime();
     reachedMillis = time.reachedMillis();
+    if (table.size() > 0 && loggedOffsets.equals(PinOffsets.NONE)) {
+      // Timers from below feature level 7 are taken to have been set by the present clocks.
+      if (offsets.equals(PinOffsets.NONE) && time.presentMillis() != AgreedTime.UNKNOWN) {
+        noteOffset(time.presentMillis());
+      }
+      if (!ports.shortOfRoom()) {
+        logOffsets();
+      }
+    }
     if (restartEndMillis == AgreedTime.UNKNOWN) {
       restartEndMillis = reachedMillis;
     } else if (!isRestartEndLogged && restart.op() != 0 && table.size() > 0) {
@@ -139,6 +184,10 @@ public final class TimerWriter {
     if (restartRunMillis != 0) {
       fields =
           fields.with(StoredTimer.Field.RESTART_MILLIS, earliestDue(dueMillis, restartRunMillis));
+    }
+    if (reachedMillis != AgreedTime.UNKNOWN) { // Otherwise it has no pins.
+      noteOffset(reachedMillis);
+      logOffsets();
     }
     table.set(
         change.row(), dueMillis, new StoredTimer(change.command(), change.input(), root, fields));

@@ -40,7 +40,7 @@ public final class TimersFire implements Checker {
       wrongClocks.add(node);
     } else if (event instanceof Event.Committed(Decision decision)) {
       if (decision.cause() instanceof Decision.Fired(Decision scheduledBy, boolean found)) {
-        if (!found && mostClocksAreRight()) {
+        if (!found) {
           throw new Violation("nothing expires that a timer needs", decision.toString());
         }
         onFired(decision, scheduledBy);
