@@ -51,6 +51,22 @@ The last alone [proved too little](bug-command-that-runs-again-draws-its-old-key
 
 An operator's `repeat` keeps the key, as the manual promised: if the operator is wrong, the provider can still recognise the call.
 
+## Timers
+
+Level 6 drew a timer's root from its name. A name such as `remind-<time>` differs when its run is made again in a restored history, so the provider acted twice.
+
+| Option | |
+|---|---|
+| Hold every call of a timer that a lost history may have scheduled too | Safe for those, but each recurring charge needs an operator after a restore. Nothing shows that a client's command is a retry, so its timers still double. |
+| Drop the name at once | Changes the keys of stored timers, and of every history that is restored across the upgrade |
+| **From level 7, draw from the timer's command and a count** | As for calls to one path, timers of one command must be scheduled in a fixed order. Sorting by name would fail for random names. |
+
+Roots of level 6 all have their top bit set, so the new ones have it clear, and a timer stores nothing more. The first draft went by the group's level alone. That would have doubled calls with *fixed* names
+when a history of level 6 is restored by a later release. So such a group draws by names until its period ends, after which a retry draws new keys anyway, and it holds the calls of timers that it schedules anew.
+Two cases remain, both in an archive of level 6 that has lost commands: their timers' names differ at the retry, or the upgrade itself is among what was lost.
+
+An effect's name was never in a key. A message's target and a call's path stay in it: without them, a handler that now picks another warehouse or another charge would get the first one's answer.
+
 ## Cost
 
 `testing/primary-cost/run` with the plain Larkfield and `-DthirdParty=true`, so two keyed calls an order, builds in turn. The machine's load was about 50 on 32 cores, so go by the ratios.

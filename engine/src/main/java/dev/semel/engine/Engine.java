@@ -159,6 +159,7 @@ public final class Engine {
             group,
             primaryLog,
             ports,
+            limits,
             requests,
             recovered,
             applier -> assemble(group, primaryLog, recovered.rows, ports, applier));

@@ -6,11 +6,13 @@ import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.Operations;
 import dev.semel.format.Attachment;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.Applier;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.limit.RateBroker;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.MessageCounts;
@@ -77,6 +79,7 @@ public final class GroupEngine {
   private final GroupId group;
   private final PrimaryLog primaryLog;
   private final PrimaryPorts ports;
+  private final Limits limits;
   private final RequestQueue requests;
   private final RateBroker rates;
   private final RecoveredState recovered;
@@ -94,12 +97,14 @@ public final class GroupEngine {
       GroupId group,
       PrimaryLog primaryLog,
       PrimaryPorts ports,
+      Limits limits,
       RequestQueue requests,
       RecoveredState recovered,
       Function<Applier, Parts> assemble) {
     this.group = group;
     this.primaryLog = primaryLog;
     this.ports = ports;
+    this.limits = limits;
     this.requests = requests;
     this.rates = new RateBroker(group.groupCount(), ports.nanos());
     this.recovered = recovered;
@@ -322,7 +327,11 @@ public final class GroupEngine {
     if (parts == null) {
       return Integer.MAX_VALUE;
     }
+    int before = parts.log.featureLevel();
     parts.log.raiseFeatureLevel(supported);
+    if (before < FeatureLevel.CALL_SHAPES && parts.log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+      parts.runner.timers().onRootsChange(limits);
+    }
     return parts.log.featureLevel();
   }
 

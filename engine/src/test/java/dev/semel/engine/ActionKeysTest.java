@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A drawn key is the same for one action in every history, and differs between two actions. */
 class ActionKeysTest {
@@ -39,7 +41,7 @@ class ActionKeysTest {
     return Effect.call("pay", path, body.getBytes(UTF_8));
   }
 
-  private GroupRequest command(Consumer<Transaction> handler) {
+  private GroupRequest.Command command(Consumer<Transaction> handler) {
     return app.command(
         tx -> {
           handler.accept(tx);
@@ -238,5 +240,63 @@ class ActionKeysTest {
     var shown =
         (GroupReply.Effects) group.ask(new GroupRequest.ShowEffect(done.effects().getFirst()));
     assertThat(takeCalls()).containsOnlyKeys(shown.effects().getFirst().idempotencyKey());
+  }
+
+  /** Schedules two timers that each charge, under names that begin alike. */
+  private void scheduleFees(Transaction tx, String name) {
+    for (String fee : List.of("1", "2")) {
+      Effect charge = call("/fee", fee);
+      byte[] input = command(it -> it.emit(charge.named("at " + it.now()))).body();
+      tx.schedule(name + fee, Duration.ofSeconds(1), "run", input);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 7, true", "6, 7, false", "6, 6, false"})
+  void theTimersOfALostCommandsRetryDrawTheSameKeys(int lost, int restored, boolean namesDiffer) {
+    startAt(lost);
+    GroupRequest order = command(tx -> scheduleFees(tx, namesDiffer ? "at " + tx.now() : "fee"));
+    int archived = group.commit;
+    group.ask(order);
+    group.runSeconds(2);
+    Map<String, String> first = takeCalls();
+
+    group.featureLevel = restored;
+    group.restore(archived);
+    group.ask(order);
+    group.runSeconds(2);
+    assertThat(takeCalls()).hasSize(2).isEqualTo(first);
+  }
+
+  /** Calls are repeated under their keys where those surely recur, and are held otherwise. */
+  @ParameterizedTest
+  @CsvSource({"7, 7, false, 0", "6, 7, false, 2", "6, 6, false, 2", "6, 7, true, 0"})
+  void aRestoredHistoryRepeatsNoCallOfATimerWithATimeInItsName(
+      int lost, int restored, boolean areTimersArchived, int held) {
+    startAt(lost);
+    app.onOutcome = (tx, _) -> scheduleFees(tx, "at " + tx.now());
+    pay.delayMillis = _ -> 100;
+    app.run(tx -> tx.emit(call("/start", "0").then(Scripted.OUTCOME, "")));
+    group.run(Duration.ofMillis(areTimersArchived ? 500 : 0));
+    assertThat(group.primary.report().timers().pending()).isEqualTo(areTimersArchived ? 2 : 0);
+    int archived = group.commit;
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactlyInAnyOrder("0", "1", "2");
+
+    group.featureLevel = restored;
+    group.restore(archived);
+    group.ask(new GroupRequest.SetTimersPaused(false));
+    group.runSeconds(10);
+    assertThat(pay.actions).containsExactlyInAnyOrder("0", "1", "2");
+    assertThat(group.primary.report().timers().pending()).isZero();
+    assertThat(group.primary.report().destinations().stream().mapToLong(it -> it.unknown()).sum())
+        .isEqualTo(held);
+  }
+
+  /** Begins again with an empty log, whose members support this feature level. */
+  private void startAt(int level) {
+    group.featureLevel = level;
+    goBackTo(0);
+    group.runSeconds(1);
   }
 }

@@ -15,6 +15,7 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.nio.ByteBuffer;
@@ -37,7 +38,8 @@ final class ActionKeys {
   private static final int COMMAND = 1;
   private static final int COMMAND_OF_OLDER_DATA = 2;
   private static final int MESSAGE = 4;
-  private static final int TIMER = 3;
+  private static final int TIMER_BY_NAME = 3;
+  private static final int TIMER = 5;
 
   private static final byte[] NOTHING = new byte[0];
   private static final long[] NO_HASHES = {};
@@ -68,6 +70,7 @@ final class ActionKeys {
   private final Lineage chain;
   private final @Nullable LiveChain live;
   private final boolean forked;
+  private final TimerRoots timerRoots;
   private long[] earlier;
   private final List<Count> counts = new ArrayList<>(1);
 
@@ -81,8 +84,7 @@ final class ActionKeys {
    * @param followsOutcome false for the run that begins the chain
    */
   ActionKeys(
-      PendingState pending,
-      Outbox outbox,
+      HandlerRun.Factory primary,
       AppKey appKey,
       Lineage chain,
       @Nullable LiveChain live,
@@ -92,7 +94,12 @@ final class ActionKeys {
     this.live = live;
     earlier = chain.earlier();
     int calls = 0;
-    this.pending = pending;
+    pending = primary.pending();
+    Outbox outbox = primary.outbox();
+    timerRoots =
+        decision.timers().isEmpty()
+            ? TimerRoots.BY_COMMAND
+            : TimerRoots.of(primary.log(), primary.clock());
     effects = decision.effects();
     countOf = new Count[effects.size() + decision.timers().size()];
     int handlers = 0;
@@ -121,7 +128,8 @@ final class ActionKeys {
     for (int i = effects.size(); i < countOf.length; i++) {
       Decision.TimerChange<RowRef> timer = decision.timers().get(i - effects.size());
       if (timer.schedules()) {
-        countOf[i] = count(hashOfCall(chain, followsOutcome, "", timer.name(), timer.input()));
+        String path = timerRoots == TimerRoots.BY_NAME ? timer.name() : timer.command();
+        countOf[i] = count(hashOfCall(chain, followsOutcome, "", path, timer.input()));
         calls++;
       }
     }
@@ -148,13 +156,18 @@ final class ActionKeys {
     }
   }
 
-  /** Whether this run draws from bodies and inputs too. */
-  boolean isForked() {
-    return chain.forked();
+  /** Whether the same run in another history may have drawn other roots for its timers. */
+  boolean mayTimersDiffer() {
+    return chain.forked() || timerRoots != TimerRoots.BY_COMMAND;
   }
 
   @Nullable LiveChain chain() {
     return live;
+  }
+
+  /** For how long an idempotency record stays, and so the length of the periods of roots. */
+  static long periodSeconds(Limits limits, Outbox outbox) {
+    return Math.max(limits.idempotencyRetention().toSeconds(), outbox.keyMemory().toSeconds());
   }
 
   /**
@@ -181,25 +194,27 @@ final class ActionKeys {
   }
 
   /**
-   * The root of the chain that a timer begins, from its ID and {@link #drawForTimer}. As a forked
+   * The root of the chain that a timer begins, from its key and {@link #drawForTimer}. As a forked
    * chain's, its keys are not trusted to recur if its twin may have drawn another.
    */
-  static Lineage rootOfTimer(long secret, byte[] id, StoredTimer timer) {
+  static Lineage rootOfTimer(long secret, AppKey appKey, byte[] id, StoredTimer timer) {
+    boolean byName = timer.root() < 0;
     return root(new ByteWriter(32 + id.length)
-            .int8(TIMER)
+            .int8(byName ? TIMER_BY_NAME : TIMER)
             .int64(secret)
             .int64(timer.root())
-            .bytes(id))
+            .bytes(byName ? id : appKey.prefix()))
         .with(timer.fields().number(StoredTimer.Field.FORKED) != 0, NO_HASHES, Lineage.NO_CALL);
   }
 
   /**
-   * Tells the run's timer at this index from all others of its name. Call it once, after {@link
+   * Tells the run's timer at this index from all others of its key. Call it once, after {@link
    * #commit}.
    */
   long drawForTimer(int index) {
     Count count = Objects.requireNonNull(countOf[effects.size() + index]);
-    return count.hash + count.next++;
+    long root = count.hash + count.next++;
+    return timerRoots == TimerRoots.BY_NAME ? root : root & Long.MAX_VALUE;
   }
 
   /**

@@ -219,17 +219,15 @@ final class Commands {
           long commandId = nextCommandId(decision.needsKeys());
           ActionKeys keys = null;
           if (decision.needsKeys()) {
-            long keptSeconds =
-                Math.max(limits.idempotencyRetention().toSeconds(), outbox.keyMemory().toSeconds());
             Lineage root =
                 ActionKeys.rootOf(
                     log.secret(),
                     recordRef.key,
                     fingerprint,
                     earlierCommandId,
-                    keptSeconds,
+                    ActionKeys.periodSeconds(limits, outbox),
                     clock.seconds());
-            keys = new ActionKeys(pending, outbox, appKey, root, new LiveChain(), false, decision);
+            keys = new ActionKeys(runs, appKey, root, new LiveChain(), false, decision);
           }
           List<EffectId> ids = new ArrayList<>();
           writer

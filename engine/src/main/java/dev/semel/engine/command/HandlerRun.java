@@ -238,7 +238,7 @@ final class HandlerRun extends WriteSet<RowRef> {
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.needsKeys()) {
       Lineage chain = primary.chainOf(parent);
-      keys = new ActionKeys(primary.pending, primary.outbox, appKey, chain, live, true, decision);
+      keys = new ActionKeys(primary, appKey, chain, live, true, decision);
     }
     RowRef missing = missingRow();
     if (missing != null) {
@@ -316,7 +316,7 @@ final class HandlerRun extends WriteSet<RowRef> {
             keptNames(),
             twinMillis,
             restartMillis,
-            drawn.isForked());
+            drawn.mayTimersDiffer());
       } else {
         timers.unschedule(change);
       }

@@ -20,6 +20,7 @@ import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
 import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
@@ -136,6 +137,11 @@ public final class Timers {
     lacksJars = false;
   }
 
+  /** See {@link TimerRoots#onRaised}. */
+  public void onRootsChange(Limits limits) {
+    TimerRoots.onRaised(log, clock, limits, outbox);
+  }
+
   public TimerStatus status() {
     AgreedTime time = ports.agreedTime();
     DueRow first = table.waiting().peek(time.reachedMillis());
@@ -247,13 +253,13 @@ public final class Timers {
         writer.write(run, decision, CommandId.NONE, null, null);
         return;
       }
-      Lineage root = ActionKeys.rootOfTimer(log.secret(), row.id(), timer);
+      Lineage root = ActionKeys.rootOfTimer(log.secret(), appKey, row.id(), timer);
       long twinMillis = timers.twinMillis(timer, row.due());
       writer.write(
           run,
           decision,
           clock.nextCommandId(),
-          new ActionKeys(pending, outbox, appKey, root, new LiveChain(), false, decision),
+          new ActionKeys(runs, appKey, root, new LiveChain(), false, decision),
           twinMillis == 0 ? null : runs.followOnsSince(twinMillis));
     }
 

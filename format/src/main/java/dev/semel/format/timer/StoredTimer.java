@@ -11,7 +11,7 @@ import dev.semel.format.entry.RestoreDoubts;
  *
  * @param input the command's body; never modified
  * @param root what its effects' keys derive from. It is drawn as the key of a call is, so it recurs
- *     in a restored history.
+ *     in a restored history. It is negative if it was drawn from the timer's name.
  */
 public record StoredTimer(
     String command, byte[] input, long root, Fields<StoredTimer.Field> fields) {
@@ -33,7 +33,7 @@ public record StoredTimer(
     FAILURE(6),
     /**
      * 1 if its twin may have had another root, because a forked chain draws that from the input
-     * too.
+     * too, or because either may have drawn it from the name.
      */
     FORKED(7),
     /** As {@link #TWIN_MILLIS}, for a history that was lost when every member restarted. */
