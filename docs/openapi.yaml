@@ -271,10 +271,13 @@ paths:
     post:
       operationId: releaseDestination
       tags: [Effects]
-      summary: End a destination's hold; a pause and an alarm stay
-      description: It is safe to repeat. In a drill the answer is 409.
+      summary: The same as /v1/release, for one destination in one group
       security: [{ operatorToken: [] }]
-      parameters: *destination
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/AddressesChecked"
+        - $ref: "#/components/parameters/WithoutReceivers"
       responses: *effects
   /v1/groups/{group}/archive/detach:
     post:
@@ -306,14 +309,43 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
       responses: *effects
+  /v1/release:
+    post:
+      operationId: release
+      tags: [Effects]
+      summary: End the holds that a restore, a rollback or a restart has left; a pause and an alarm stay
+      description: >-
+        It is safe to repeat. After a restore the answer is 503 until every fenced receiver has confirmed
+        that the archive was complete, and 409 if one has seen more. In a drill it is 409.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - { name: destination, in: query, description: Every one if absent., schema: { type: string } }
+        - { name: groups, in: query, description: "Such as `3,17`. Every one if absent.", schema: { type: string } }
+        - $ref: "#/components/parameters/AddressesChecked"
+        - $ref: "#/components/parameters/WithoutReceivers"
+      responses:
+        "200":
+          description: The groups were asked. Those in `failures` may still be held.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups, failures, stillStopped]
+                properties:
+                  groups: { type: array, items: { type: integer }, description: Those that were released. }
+                  failures: { type: object, additionalProperties: { type: string }, description: Each other group's reason. }
+                  stillStopped: { type: array, items: { type: string }, description: Destinations that are paused or halted. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/groups/{group}/release:
     post:
       operationId: releaseGroup
       tags: [Effects]
-      summary: End the hold of every destination
+      summary: The same as /v1/release, for one group
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"
+        - $ref: "#/components/parameters/AddressesChecked"
+        - $ref: "#/components/parameters/WithoutReceivers"
       responses: *effects
   /v1/groups/{group}/destinations/{name}/clear-alarm:
     post:
@@ -671,6 +703,10 @@ components:
       in: query
       description: How long to wait for them, from 1ms to 60s. It is 10s if absent.
       schema: { type: string }
+    AddressesChecked:
+      { name: addresses-checked, in: query, description: Your word that the old cluster called no other url., schema: { type: boolean } }
+    WithoutReceivers:
+      { name: without-receivers, in: query, description: Go on without the word of receivers that are silent., schema: { type: boolean } }
     Group: { name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }
     Effect: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/EffectId" } }
     Message: { name: id, in: path, required: true, schema: { type: string, pattern: "^m[0-9]+-[0-9]+-[0-9]+$" } }

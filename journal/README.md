@@ -139,6 +139,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A reservation acts only once it is counted](counted-reservations.md)
 - [Three refusals in place of three guesses](three-refusals.md)
 - [Going on after the cluster is restored](going-on-after-a-restore.md)
+- [A release is checked for the whole cluster](release-for-the-cluster.md)
 - [Restoring into a new history](restoring-into-a-new-history.md)
 
 ## Measuring and checking

@@ -5,9 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.semel.cli.terminal.Columns;
 import dev.semel.primary.report.DestinationReport;
-import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.ClusterStatus;
-import dev.semel.server.admin.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -91,32 +89,23 @@ final class DestinationText {
       decisions.add("Unknown effects: " + unknown + ". Run `semel effects list --stuck`.");
     }
     long messages =
-        primaries(clusterStatus).stream()
+        clusterStatus.primaries().stream()
             .mapToLong(it -> it.messages().stuck() + it.messages().unknown())
             .sum();
     if (messages > 0) {
       decisions.add("Stuck or unknown messages: " + messages + ". Run `semel messages list`.");
     }
-    List<String> halted = names(clusterStatus, report -> report.alarm() != null);
+    List<String> halted = clusterStatus.destinationsWhere(report -> report.alarm() != null);
     if (!halted.isEmpty()) {
       decisions.add(
           "Halted: " + halted + ". Deal with the cause, and run `semel destinations clear-alarm`.");
     }
-    List<String> held = names(clusterStatus, report -> report.hold() != null);
+    List<String> held = clusterStatus.destinationsWhere(report -> report.hold() != null);
     if (!held.isEmpty()) {
       decisions.add(
           "Held: " + held + ". Once the reason above allows it, run `semel destinations release`.");
     }
     return decisions;
-  }
-
-  /** The destinations of which some group's report passes a test. */
-  static List<String> names(ClusterStatus clusterStatus, Predicate<DestinationReport> test) {
-    return where(reports(clusterStatus), test).stream()
-        .map(it -> it.report.name())
-        .distinct()
-        .sorted()
-        .toList();
   }
 
   /** Whether any primary knows a destination of this name. */
@@ -164,23 +153,8 @@ final class DestinationText {
     return troubles;
   }
 
-  /** Takes each group's figures from one node, since a deposed primary may still report its own. */
-  private static List<PrimaryReport> primaries(ClusterStatus clusterStatus) {
-    List<ClusterStatus.Group> groups = clusterStatus.groups();
-    List<PrimaryReport> reports = new ArrayList<>();
-    for (NodeStatus node : clusterStatus.answers().values()) {
-      for (NodeStatus.Group replica : node.groups()) {
-        if (replica.report() != null
-            && Objects.equals(groups.get(replica.group()).primary(), node.node())) {
-          reports.add(replica.report());
-        }
-      }
-    }
-    return reports;
-  }
-
   private static List<InGroup> reports(ClusterStatus clusterStatus) {
-    return primaries(clusterStatus).stream()
+    return clusterStatus.primaries().stream()
         .flatMap(
             primary -> primary.destinations().stream().map(it -> new InGroup(primary.group(), it)))
         .toList();

@@ -1,14 +1,16 @@
 package dev.semel.cli;
 
 import static dev.semel.cli.GroupRequests.escape;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.terminal.Output;
-import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.destination.Hold;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.admin.ReleaseRoutes;
+import dev.semel.server.map.StatusJson;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,10 @@ import picocli.CommandLine.ScopeType;
 final class DestinationsCommand {
   private static final String NAME = "The destination, as the cluster file names it.";
   private static final int PAGE = 1000;
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** Outlasts the longest lease of a cluster that a restore has replaced. */
+  private static final Duration RECEIVERS_WAIT = Duration.ofSeconds(40);
 
   @Mixin private ConfigOption config;
   @Mixin private Output output;
@@ -58,9 +64,6 @@ final class DestinationsCommand {
       Map<Integer, String> cleared,
       Map<Integer, String> failures,
       Map<Integer, String> alarms) {}
-
-  private record Released(
-      Set<Integer> groups, Map<Integer, String> failures, List<String> stillStopped) {}
 
   @Command(
       name = "pause",
@@ -176,46 +179,49 @@ final class DestinationsCommand {
       throw new IllegalArgumentException("give either a destination's name or --all");
     }
     try (GroupRequests primaries = new GroupRequests(config.read())) {
-      List<String> unchecked =
-          DestinationText.names(
-              primaries.latestStatus(),
-              it ->
-                  (all || it.name().equals(name))
-                      && it.kind() == DestinationKind.IDEMPOTENCY_KEY
-                      && String.valueOf(it.hold()).startsWith(Hold.ADDRESS_UNCHECKED));
-      if (!checked && !unchecked.isEmpty()) {
-        throw new IllegalArgumentException(
-            "the archive was incomplete, and a key protects an effect only at one address. Give "
-                + unchecked
-                + " the url and account that the old cluster used last, and then add --addresses-checked");
-      }
-      ReceiversWord.await(primaries, withoutReceivers);
       List<Integer> groups = primaries.groups(chosen);
-      GroupRequests.Round<Integer> round =
-          primaries.askEach(
-              groups,
-              group ->
-                  Request.post(
-                      name == null
-                          ? "/v1/groups/" + group + "/release"
-                          : path(name, group, "release")));
-      round.throwIfAllRefused();
-      List<String> stopped =
-          DestinationText.names(
-              primaries.latestStatus(),
-              it -> (all || it.name().equals(name)) && (it.paused() || it.alarm() != null));
+      String target =
+          "%s?addresses-checked=%b&without-receivers=%b%s%s"
+              .formatted(
+                  ReleaseRoutes.PATH,
+                  checked,
+                  withoutReceivers,
+                  name == null ? "" : "&destination=" + escape(name),
+                  chosen.isEmpty()
+                      ? ""
+                      : groups.stream().map(String::valueOf).collect(joining(",", "&groups=", "")));
+      ReleaseRoutes.Released released =
+          StatusJson.read(
+              StatusJson.write(askOnceReady(primaries, target)), ReleaseRoutes.Released.class);
       output.result(
-          new Released(round.answers().keySet(), round.failures(), stopped),
+          released,
           "Released %s in %d of %d groups.%s%s"
               .formatted(
                   all ? "every destination" : name,
-                  round.answers().size(),
+                  released.groups().size(),
                   groups.size(),
-                  round.describeFailures("in groups"),
-                  stopped.isEmpty()
+                  GroupRequests.describeFailures("in groups", released.failures()),
+                  released.stillStopped().isEmpty()
                       ? ""
-                      : "\nStill paused or halted: " + stopped + ". See `semel status`."));
-      return round.exitCode();
+                      : "\nStill paused or halted: "
+                          + released.stillStopped()
+                          + ". See `semel status`."));
+      return released.failures().isEmpty() ? 0 : 1;
+    }
+  }
+
+  private static JsonNode askOnceReady(GroupRequests primaries, String target)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return primaries.ask(Request.post(target));
+      } catch (GroupRequests.NotReady e) {
+        if (System.nanoTime() - startNanos > RECEIVERS_WAIT.toNanos()) {
+          throw e;
+        }
+        Thread.sleep(POLL);
+      }
     }
   }
 

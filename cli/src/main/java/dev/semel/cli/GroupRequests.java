@@ -1,6 +1,6 @@
 package dev.semel.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.terminal.Columns;
@@ -10,11 +10,12 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.api.Problem;
+import dev.semel.server.api.RouteRequest;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -60,6 +61,15 @@ final class GroupRequests implements AutoCloseable {
 
     boolean isConflict() {
       return status == 409;
+    }
+  }
+
+  /** A node has answered that it cannot do this yet. */
+  static final class NotReady extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NotReady(String detail) {
+      super(detail);
     }
   }
 
@@ -118,7 +128,7 @@ final class GroupRequests implements AutoCloseable {
   }
 
   static String escape(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    return RouteRequest.encode(text);
   }
 
   /** A line for each different reason, since only some failures may have been applied. */
@@ -220,15 +230,24 @@ final class GroupRequests implements AutoCloseable {
     if (!maybe && REFUSALS.contains(response.status())) {
       throw new Refused(response.status(), detail);
     }
+    if (!maybe && document.path("code").asText().equals(Problem.NOT_READY.code())) {
+      throw new NotReady(detail);
+    }
     throw new IOException(detail + (maybe ? MAYBE : ""));
   }
 
-  /** The serving node that leads the most groups, and so has the fewest requests to forward. */
+  /**
+   * Among the serving nodes of the latest release, which have every route, the one that leads the
+   * most groups.
+   */
   private static int chooseForwarder(ClusterStatus status) throws IOException {
     return status.map().nodes().stream()
         .map(NodeEntry::id)
         .filter(status::isServing)
-        .max(Comparator.comparingLong(status::ledBy))
+        .max(
+            Comparator.<Integer>comparingInt(
+                    id -> requireNonNull(status.answers().get(id)).condition().featureLevel())
+                .thenComparingLong(status::ledBy))
         .orElseThrow(() -> new IOException("no node is serving"));
   }
 }

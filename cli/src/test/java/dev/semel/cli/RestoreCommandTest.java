@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
@@ -17,6 +18,9 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -43,6 +47,7 @@ class RestoreCommandTest extends ProcessTest {
   private FencedService service;
   private String settings;
   private String url;
+  private volatile boolean receiverDown;
 
   @BeforeEach
   void configure() throws IOException {
@@ -60,7 +65,11 @@ class RestoreCommandTest extends ProcessTest {
             new ServerOptions(),
             (request, responder) -> {
               requests.incrementAndGet();
-              service.handle(request, responder);
+              if (receiverDown) {
+                responder.respond(HttpResponse.text(503, "down"));
+              } else {
+                service.handle(request, responder);
+              }
             });
     Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
     url = "http://127.0.0.1:" + server.address().getPort();
@@ -253,6 +262,11 @@ class RestoreCommandTest extends ProcessTest {
     next.startAll();
     assertThat(semel(next, "destinations", "release", "--all").exitedWith(2).err())
         .contains("[pay]", "--incomplete");
+    for (int group = 0; group < 4; group++) {
+      assertThat(post(next, "/v1/groups/" + group + "/release")).isEqualTo(409);
+      assertThat(post(next, "/v1/groups/" + group + "/destinations/pay/release")).isEqualTo(409);
+    }
+    assertThat(post(next, "/v1/release?without-receivers=true")).isEqualTo(409);
     eventually(() -> semel(next, "backup", "status").succeeded());
     next.close();
 
@@ -262,6 +276,27 @@ class RestoreCommandTest extends ProcessTest {
     order(last, "c");
     awaitActions("a", "b", "c");
     assertThat(semel(last, "status").out()).doesNotContain("halted");
+  }
+
+  @Test
+  void aReleaseOverHttpWaitsForTheReceiversWord() throws Exception {
+    archiveAndStop();
+    receiverDown = true;
+    LocalCluster next = restore("--take-over");
+    next.startAll();
+    order(next, "a");
+
+    assertThat(post(next, "/v1/groups/0/release")).isEqualTo(503);
+    assertThat(post(next, "/v1/release")).isEqualTo(503);
+    eventually(
+        () -> assertThat(post(next, "/v1/groups/0/release?without-receivers=true")).isEqualTo(200));
+
+    receiverDown = false;
+    for (int group = 1; group < 4; group++) {
+      String path = "/v1/groups/" + group + "/destinations/pay/release";
+      eventually(() -> assertThat(post(next, path)).isEqualTo(200));
+    }
+    awaitActions("a");
   }
 
   @Test
@@ -314,6 +349,7 @@ class RestoreCommandTest extends ProcessTest {
 
     assertThat(semel(next, "destinations", "release", "--all").exitedWith(2).err())
         .contains("[cards]");
+    eventually(() -> assertThat(post(next, "/v1/groups/0/release")).isEqualTo(409));
     semel(next, "destinations", "release", "--all", "--addresses-checked").succeeded();
   }
 
@@ -365,6 +401,16 @@ class RestoreCommandTest extends ProcessTest {
     return Run.of(
         Stream.concat(Stream.of(arguments), Stream.of("--config=" + on.config()))
             .toArray(String[]::new));
+  }
+
+  private static int post(LocalCluster on, String target) throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpRequest.Builder request = HttpRequest.newBuilder(on.urls().getFirst().resolve(target));
+      return client
+          .send(
+              request.POST(HttpRequest.BodyPublishers.noBody()).build(), BodyHandlers.discarding())
+          .statusCode();
+    }
   }
 
   private static int order(LocalCluster on, String name) throws IOException {

@@ -12,10 +12,12 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.AdminRoutes;
+import dev.semel.server.admin.ClusterSurvey;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.admin.StuckRunReporter;
 import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
@@ -276,7 +278,12 @@ public final class Node implements AutoCloseable {
   private void serve(InetSocketAddress address, @Nullable Credentials credentials)
       throws IOException {
     Router router = new Router(tokens, servedNames);
-    new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
+    Api api = new Api(hostAccess, credentials == null ? null : credentials.clientTls());
+    api.addTo(router);
+    OperatorClient peers = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
+    ClusterSurvey survey =
+        new ClusterSurvey(hostAccess, this::status, peers, threads.blocking("survey"));
+    new ReleaseRoutes(api, survey).addTo(router);
     new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 

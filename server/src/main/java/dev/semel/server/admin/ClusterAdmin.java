@@ -1,7 +1,5 @@
 package dev.semel.server.admin;
 
-import static java.util.Comparator.comparingLong;
-
 import dev.semel.http.Transport;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
@@ -12,12 +10,8 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -37,29 +31,6 @@ public final class ClusterAdmin implements AutoCloseable {
   private final EventLoopGroup loops = Transport.loops("operator", 1);
   private final OperatorClient client;
 
-  /** The statuses of the nodes that answered, and why each other node did not. */
-  private record Responses(Map<Integer, NodeStatus> answers, Map<Integer, String> unreachable) {
-    /**
-     * The node with the newest map. If the file lists nodes of two clusters by mistake, the cluster
-     * with more of them is chosen.
-     */
-    Optional<NodeStatus> newestMap() {
-      return answers.values().stream()
-          .filter(node -> node.cluster() != null)
-          .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.cluster())))
-          .values()
-          .stream()
-          .max(comparingLong(List::size))
-          .flatMap(members -> members.stream().max(comparingLong(NodeStatus::mapVersion)));
-    }
-
-    String firstUnreachable() {
-      Map.Entry<Integer, String> first = unreachable.entrySet().iterator().next();
-      String more = unreachable.size() > 1 ? " (nor do " + (unreachable.size() - 1) + " more)" : "";
-      return "node " + first.getKey() + " does not answer" + more + ": " + first.getValue();
-    }
-  }
-
   public ClusterAdmin(ClusterFile file) throws IOException {
     this.file = file;
     Credentials credentials = file.credentials();
@@ -76,7 +47,7 @@ public final class ClusterAdmin implements AutoCloseable {
       throws IOException, InterruptedException, TimeoutException {
     long deadline = System.nanoTime() + timeout.toNanos();
     while (true) {
-      Responses responses = askStatus(file.nodes());
+      NodeStatuses responses = askStatus(file.nodes());
       if (responses.newestMap().isPresent()) {
         return false;
       }
@@ -94,7 +65,7 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Asks every node in the map. The map is first fetched from the nodes of the cluster file. */
   public ClusterStatus clusterStatus() throws IOException {
-    Responses seeds = askStatus(file.nodes());
+    NodeStatuses seeds = askStatus(file.nodes());
     NodeStatus source =
         seeds
             .newestMap()
@@ -107,18 +78,7 @@ public final class ClusterAdmin implements AutoCloseable {
     ClusterMap map = result(client.mapAfter(file.node(source.node()), 0)).orElseThrow();
     List<NodeEntry> unasked = new ArrayList<>(map.nodes());
     unasked.removeIf(node -> file.nodes().stream().anyMatch(it -> it.id() == node.id()));
-    Responses rest = askStatus(unasked);
-    Map<Integer, NodeStatus> answers = new TreeMap<>(seeds.answers());
-    Map<Integer, String> unreachable = new TreeMap<>(seeds.unreachable());
-    answers.putAll(rest.answers());
-    unreachable.putAll(rest.unreachable());
-    for (NodeStatus node : List.copyOf(answers.values())) {
-      if (node.cluster() != null && !node.cluster().equals(map.cluster())) {
-        answers.remove(node.node());
-        unreachable.put(node.node(), "it belongs to another cluster, " + node.cluster());
-      }
-    }
-    return new ClusterStatus(map, answers, unreachable);
+    return seeds.with(askStatus(unasked)).statusOf(map);
   }
 
   /** Polls the cluster's status until the condition holds. A poll that fails is tried again. */
@@ -247,27 +207,11 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
-  private Responses askStatus(List<NodeEntry> nodes) {
-    Map<NodeEntry, CompletableFuture<NodeStatus>> asked = new LinkedHashMap<>();
-    nodes.forEach(node -> asked.put(node, client.status(node)));
-    Responses responses = new Responses(new TreeMap<>(), new TreeMap<>());
-    asked.forEach(
-        (node, answer) -> {
-          try {
-            NodeStatus status = result(answer);
-            if (status.node() == node.id()) {
-              responses.answers().put(node.id(), status);
-            } else {
-              responses.unreachable().put(node.id(), node.http() + " is node " + status.node());
-            }
-          } catch (IOException e) {
-            responses.unreachable().put(node.id(), Objects.toString(e.getMessage()));
-          }
-        });
-    return responses;
+  private NodeStatuses askStatus(List<NodeEntry> nodes) {
+    return NodeStatuses.of(nodes, client::status);
   }
 
-  private static <T> T result(CompletableFuture<T> call) throws IOException {
+  static <T> T result(CompletableFuture<T> call) throws IOException {
     try {
       return call.join();
     } catch (CompletionException e) {

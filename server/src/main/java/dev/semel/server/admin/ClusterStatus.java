@@ -1,9 +1,12 @@
 package dev.semel.server.admin;
 
 import dev.semel.format.Deployment;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +158,32 @@ public record ClusterStatus(
         .filter(it -> it.report() != null && it.report().deployment() >= deployment.number())
         .forEach(it -> running.set(it.group()));
     return IntStream.range(0, map.groups()).filter(it -> !running.get(it)).boxed().toList();
+  }
+
+  /** Takes each group's report from one node, since a deposed primary may still give its own. */
+  public List<PrimaryReport> primaries() {
+    List<Group> groups = groups();
+    List<PrimaryReport> reports = new ArrayList<>();
+    for (NodeStatus node : answers.values()) {
+      for (NodeStatus.Group replica : node.groups()) {
+        if (replica.report() != null
+            && Objects.equals(groups.get(replica.group()).primary(), node.node())) {
+          reports.add(replica.report());
+        }
+      }
+    }
+    return reports;
+  }
+
+  /** The destinations of which some group's report passes a test. */
+  public List<String> destinationsWhere(Predicate<DestinationReport> test) {
+    return primaries().stream()
+        .flatMap(it -> it.destinations().stream())
+        .filter(test)
+        .map(DestinationReport::name)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Whether every group has a primary. */

@@ -168,10 +168,14 @@ public final class OperatorClient {
     if (response.status() / 100 == 2) {
       return response;
     }
-    String detail =
-        "application/problem+json".equals(response.headers().get("content-type"))
-            ? StatusJson.read(response.body(), ProblemDocument.class).detail()
-            : "is this a Semel node?";
-    throw new CompletionException(new IOException("HTTP " + response.status() + ": " + detail));
+    throw new CompletionException(
+        new IOException("HTTP " + response.status() + ": " + detail(response)));
+  }
+
+  /** Why a node did not do what it was asked. */
+  static String detail(HttpResponse refusal) {
+    return "application/problem+json".equals(refusal.headers().get("content-type"))
+        ? String.valueOf(StatusJson.read(refusal.body(), ProblemDocument.class).detail())
+        : "is this a Semel node?";
   }
 }

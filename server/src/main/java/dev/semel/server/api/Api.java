@@ -5,17 +5,27 @@ import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.ClientLoop;
 import dev.semel.client.routing.NettyLoop;
 import dev.semel.client.routing.RequestRouter;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
 import dev.semel.http.Tls;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import io.netty.channel.EventLoop;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that lead to groups' primaries, and those that tell a client where they are. */
 public final class Api {
+  /** Marks a release that another node has checked, and now passes on to a group's primary. */
+  public static final String CHECKED = "semel-checked";
+
   private final ClusterAccess cluster;
   private final Gateway gateway;
 
@@ -56,6 +66,35 @@ public final class Api {
     new TimerRoutes(gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
+  }
+
+  /** The group that a part of a URL names. */
+  public int group(String text) {
+    return gateway.group(text);
+  }
+
+  /** The groups in a list with commas, each once, or all if there is no list. */
+  public List<Integer> groups(@Nullable String list) {
+    return list == null
+        ? IntStream.range(0, gateway.groups()).boxed().toList()
+        : Arrays.stream(list.split(",", -1)).map(it -> group(it.strip())).distinct().toList();
+  }
+
+  /**
+   * Asks a group's primary, from {@code loop}. {@code http} is the same request, as another node
+   * takes it.
+   */
+  public CompletableFuture<HttpResponse> ask(
+      int group, GroupRequest request, HttpRequest http, EventLoop loop) {
+    record Completing(CompletableFuture<HttpResponse> answer, EventLoop loop) implements Responder {
+      @Override
+      public void respond(HttpResponse response) {
+        answer.complete(response);
+      }
+    }
+    CompletableFuture<HttpResponse> answer = new CompletableFuture<>();
+    gateway.ask(group, request, http, new Completing(answer, loop));
+    return answer;
   }
 
   private void routing(RouteRequest request, Responder responder) {

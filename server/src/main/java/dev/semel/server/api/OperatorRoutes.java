@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What operators ask of effects and destinations. Each request concerns one group and goes through
@@ -42,8 +41,6 @@ final class OperatorRoutes {
     addGroupChange(router, "archive/detach", request -> setDetached(request, true, false));
     addGroupChange(router, "archive/detach-noted", request -> setDetached(request, true, true));
     addGroupChange(router, "archive/attach", request -> setDetached(request, false, false));
-    addDestinationChange(router, "release", request -> release(request, request.variable(1)));
-    addGroupChange(router, "release", request -> release(request, null));
   }
 
   private static GroupRequest setDetached(RouteRequest request, boolean detached, boolean noted) {
@@ -79,14 +76,10 @@ final class OperatorRoutes {
     Map<String, String> parameters =
         request.parametersAmong(List.of("destination", "stuck", "after", "limit"));
     String after = parameters.get("after");
-    String stuck = parameters.getOrDefault("stuck", "false");
-    if (!stuck.equals("true") && !stuck.equals("false")) {
-      throw Problem.MALFORMED.raise("stuck must be true or false");
-    }
     GroupRequest list =
         new GroupRequest.ListEffects(
             parameters.get("destination"),
-            stuck.equals("true"),
+            RouteRequest.flag(parameters, "stuck"),
             after == null ? null : effectId(after),
             RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));
     gateway.ask(gateway.group(request.variable(0)), list, request.http(), responder);
@@ -153,11 +146,6 @@ final class OperatorRoutes {
   private static GroupRequest setPaused(RouteRequest request, boolean paused) {
     refuseParameters(request);
     return new GroupRequest.SetPaused(request.variable(1), paused);
-  }
-
-  private static GroupRequest release(RouteRequest request, @Nullable String destination) {
-    refuseParameters(request);
-    return new GroupRequest.Release(destination);
   }
 
   private static GroupRequest clearAlarm(RouteRequest request) {

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.client.routing.ApiNames;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.server.Responder;
 import dev.semel.primary.request.GroupReply;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Every kind of error in the API. Each is an RFC 9457 problem document. */
 public enum Problem {
@@ -77,6 +80,21 @@ public enum Problem {
   /** What a route's handler throws to answer with this problem. */
   public Raised raise(String detail) {
     return new Raised(this, detail);
+  }
+
+  /**
+   * Responds with the result of a stage that follows another, or with the problem that it raised.
+   */
+  public static BiConsumer<HttpResponse, @Nullable Throwable> answering(Responder out) {
+    return (response, failure) -> {
+      if (failure == null) {
+        out.respond(response);
+      } else if (failure.getCause() instanceof Raised raised) {
+        out.respond(raised.response());
+      } else {
+        out.respond(INTERNAL.response(failure.toString(), true));
+      }
+    };
   }
 
   static ObjectNode document(String code, String title, int status, String detail) {

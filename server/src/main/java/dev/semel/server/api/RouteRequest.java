@@ -3,6 +3,7 @@ package dev.semel.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.http.HttpRequest;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.HexFormat;
@@ -61,6 +62,20 @@ public record RouteRequest(HttpRequest http, List<String> variables) {
     } catch (IllegalArgumentException e) {
       throw Problem.MALFORMED.raise(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Reads a parameter that is false unless it is given. */
+  public static boolean flag(Map<String, String> parameters, String name) {
+    return switch (parameters.getOrDefault(name, "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw Problem.MALFORMED.raise(name + " must be true or false");
+    };
+  }
+
+  /** Writes text as a segment of a path, or as a parameter's value. */
+  public static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
   /** Reads a variable or a parameter as a whole number within bounds. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
+import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
@@ -40,6 +41,7 @@ class OpenApiTest {
     Router router = new Router(Tokens.NONE);
     new Api(null, null).addTo(router);
     new DeploymentRoutes(null, null, null).addTo(router);
+    new ReleaseRoutes(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
 
     new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router);
