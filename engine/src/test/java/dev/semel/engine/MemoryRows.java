@@ -6,6 +6,7 @@ import dev.semel.format.RowKey;
 import dev.semel.primary.port.Limits;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
@@ -13,6 +14,7 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A store that checks what the engine promises of its changes. */
 final class MemoryRows implements Rows {
@@ -92,6 +95,24 @@ final class MemoryRows implements Rows {
   public Row get(byte[] key) {
     beforeRead.run();
     return rows.get(key);
+  }
+
+  @Override
+  public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+    List<Row> left =
+        rows.values().stream()
+            .filter(row -> row.bucket() != Row.PERMANENT && wanted.test(row.key()))
+            .filter(
+                row ->
+                    row.bucket() > bucket
+                        || (row.bucket() == bucket
+                            && Arrays.compareUnsigned(row.key(), position) >= 0))
+            .sorted(Comparator.comparingLong(Row::bucket))
+            .limit(8)
+            .toList();
+    return left.size() < 8
+        ? BucketPage.last(left)
+        : new BucketPage(left.subList(0, 7), left.getLast().bucket(), left.getLast().key());
   }
 
   @Override

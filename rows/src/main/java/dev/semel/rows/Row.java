@@ -18,7 +18,7 @@ public record Row(byte[] key, byte[] value, long bucket) {
     return bucket != PERMANENT && bucket <= seconds;
   }
 
-  /** Whether it is a key of an application's row. Nothing reads those in order. */
+  /** Whether it is a key of an application's row. */
   public static boolean isOfApplication(byte[] key) {
     return key.length > 0 && key[0] == APPLICATION;
   }

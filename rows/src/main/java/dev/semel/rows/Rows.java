@@ -1,6 +1,7 @@
 package dev.semel.rows;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,8 @@ public interface Rows {
 
   /**
    * The first {@code limit} permanent rows with {@code from <= key < until}, in key order. It may
-   * end early, with the row that brings them to {@link #PAGE_BYTES}. The range must hold no
-   * application's row, and not the transient one.
+   * end early, with the row that brings them to {@link #PAGE_BYTES}. The range must not hold the
+   * transient row. It may hold applications' rows only if it starts among them.
    */
   List<Row> scan(byte[] from, byte[] until, int limit);
 
@@ -46,4 +47,12 @@ public interface Rows {
    * @param cursor null for the first page
    */
   KeyPage expiringKeys(byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit);
+
+  /**
+   * The next rows with a lifetime, bucket by bucket. The pages together hold every wanted row that
+   * was stored throughout, each as it was when its page was read. A page may be empty.
+   *
+   * @param position from the page that named this bucket, or empty to start at the bucket
+   */
+  BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted);
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockWriter;
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
@@ -122,6 +123,10 @@ public final class Model {
     assertThat(show(store.allRows(group))).isEqualTo(show(rows()));
     checkScan(stored, new byte[] {3}, END, KEYS);
     checkScan(stored, key((int) (op % KEYS) / FAMILIES * FAMILIES + 3), END, 1 + (int) (op % 20));
+    checkPermanentRows(stored, 1 + (int) (op % 7));
+    assertThat(show(expiringRows(stored)))
+        .containsExactlyInAnyOrderElementsOf(
+            show(rows().stream().filter(row -> row.bucket() != Row.PERMANENT).toList()));
     checkExpiringKeys(stored, family((int) (op % FAMILIES)), op + 1 + op % 13);
   }
 
@@ -207,6 +212,31 @@ public final class Model {
                     .filter(row -> row.bucket() == Row.PERMANENT)
                     .limit(limit)
                     .toList()));
+  }
+
+  private void checkPermanentRows(Rows stored, int limit) {
+    byte[] first = family((int) (op % 2));
+    byte[] until = op % 3 == 0 ? family(2) : new byte[] {3};
+    List<Row> found = new ArrayList<>();
+    for (byte[] from = first; found.addAll(stored.scan(from, until, limit)); ) {
+      from = Arrays.copyOf(found.getLast().key(), found.getLast().key().length + 1);
+    }
+    assertThat(show(found))
+        .isEqualTo(
+            show(
+                rows.subMap(first, until).values().stream()
+                    .filter(row -> row.bucket() == Row.PERMANENT)
+                    .toList()));
+  }
+
+  private static List<Row> expiringRows(Rows stored) {
+    List<Row> found = new ArrayList<>();
+    for (BucketPage page = new BucketPage(List.of(), 0, new byte[0]);
+        page.bucket() != BucketPage.END; ) {
+      page = stored.expiringRows(page.bucket(), page.position(), _ -> true);
+      found.addAll(page.rows());
+    }
+    return found;
   }
 
   private void checkExpiringKeys(Rows stored, byte[] family, long throughSeconds) {

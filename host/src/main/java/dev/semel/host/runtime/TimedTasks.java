@@ -1,5 +1,6 @@
 package dev.semel.host.runtime;
 
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -8,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +111,11 @@ public final class TimedTasks implements Executor {
     @Override
     public List<Row> scan(byte[] from, byte[] until, int limit) {
       return afterRead(rows.scan(from, until, limit));
+    }
+
+    @Override
+    public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+      return afterRead(rows.expiringRows(bucket, position, wanted));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -282,7 +284,33 @@ final class StoredGroup implements Rows {
   @Override
   public List<Row> scan(byte[] from, byte[] until, int limit) {
     return read(
-        seen -> seen == null ? List.of() : permanent.scan(seen.generation(), from, until, limit),
+        seen -> seen == null ? List.of() : scanAt(seen, from, until, limit),
+        /* needsWhole= */ Row.isOfApplication(from));
+  }
+
+  private List<Row> scanAt(GroupState seen, byte[] from, byte[] until, int limit) {
+    List<Row> ordered = permanent.scan(seen.generation(), from, until, limit);
+    if (!Row.isOfApplication(from)) {
+      return ordered;
+    }
+    // The ordered store may have ended early, so its last row ends the page.
+    byte[] end =
+        ordered.isEmpty()
+            ? until
+            : Arrays.copyOf(ordered.getLast().key(), ordered.getLast().key().length + 1);
+    TreeMap<byte[], Row> merged = new TreeMap<>(Arrays::compareUnsigned);
+    ordered.forEach(row -> merged.put(row.key(), row));
+    hot.scan(from, end, limit, folder).forEach(row -> merged.put(row.key(), row));
+    return merged.values().stream().limit(limit).toList();
+  }
+
+  @Override
+  public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+    return read(
+        seen ->
+            seen == null
+                ? BucketPage.last(List.of())
+                : new BucketScan(folder, wanted).read(seen, bucket, position),
         /* needsWhole= */ false);
   }
 

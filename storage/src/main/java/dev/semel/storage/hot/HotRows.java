@@ -70,6 +70,11 @@ public final class HotRows {
     return Row.isTransient(key) ? files.transientValue(source) : null;
   }
 
+  /** The log's first {@code limit} rows with {@code from <= key < until}, in key order. */
+  public List<Row> scan(byte[] from, byte[] until, int limit, FileBytes source) {
+    return log == null ? List.of() : log.index().order().scan(log, from, until, limit, source);
+  }
+
   /**
    * Copies the log's live rows to a new file if it is mostly old versions, or full. If they would
    * fill much of that too, it gives them to the ordered store, sorted and in batches. No row's

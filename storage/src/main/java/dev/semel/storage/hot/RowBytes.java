@@ -60,6 +60,10 @@ record RowBytes(byte[] array) {
     return Arrays.equals(array, row + HEAD_BYTES, keyEnd(row), key, 0, key.length);
   }
 
+  int compareKey(int row, byte[] key) {
+    return Arrays.compareUnsigned(array, row + HEAD_BYTES, keyEnd(row), key, 0, key.length);
+  }
+
   int compareKeys(int row, int other) {
     return Arrays.compareUnsigned(
         array, row + HEAD_BYTES, keyEnd(row), array, other + HEAD_BYTES, keyEnd(other));

@@ -55,8 +55,13 @@ record RowLog(BlockFile file, RowLogIndex index) {
 
   /** Reads a whole file, and checks every row. */
   static RowBytes read(BlockFile file, FileBytes files) {
-    RowBytes bytes = new RowBytes(files.read(file, 0, file.length()));
-    for (int row = 0; row < file.length(); row = bytes.end(row)) {
+    return readFrom(0, file, files);
+  }
+
+  /** The same, from one row on. Its offset in the result is 0. */
+  static RowBytes readFrom(int start, BlockFile file, FileBytes files) {
+    RowBytes bytes = new RowBytes(files.read(file, start, file.length() - start));
+    for (int row = 0; row < file.length() - start; row = bytes.end(row)) {
       check(bytes, row, file);
     }
     return bytes;
@@ -68,12 +73,7 @@ record RowLog(BlockFile file, RowLogIndex index) {
     if (last < 0) {
       return null;
     }
-    int length =
-        last < file.length()
-            ? Math.min(RowBytes.MOST_BYTES, file.length() - last)
-            : new RowBytes(files.read(file, last, RowBytes.HEAD_BYTES)).end(0);
-    RowBytes one = new RowBytes(files.read(file, last, length));
-    check(one, 0, file);
+    RowBytes one = readOne(last, files);
     if (one.hasKey(0, key)) {
       return one.value(0);
     }
@@ -84,6 +84,17 @@ record RowLog(BlockFile file, RowLogIndex index) {
       value = all.hasKey(row, key) ? all.value(row) : value;
     }
     return value;
+  }
+
+  /** The row at an offset, which is 0 in the result. */
+  RowBytes readOne(int row, FileBytes files) {
+    int length =
+        row < file.length()
+            ? Math.min(RowBytes.MOST_BYTES, file.length() - row)
+            : new RowBytes(files.read(file, row, RowBytes.HEAD_BYTES)).end(0);
+    RowBytes one = new RowBytes(files.read(file, row, length));
+    check(one, 0, file);
+    return one;
   }
 
   /** The index must not have gone on beyond this log. */

@@ -26,6 +26,7 @@ final class RowLogIndex {
   private final long salt = ThreadLocalRandom.current().nextLong();
 
   private final long tagMask;
+  private final RowLogOrder order = new RowLogOrder();
   private volatile long[] cells;
   private int tags;
   private int markers;
@@ -112,6 +113,10 @@ final class RowLogIndex {
     prefetched = sum;
   }
 
+  RowLogOrder order() {
+    return order;
+  }
+
   int rows() {
     return rows;
   }
@@ -122,7 +127,7 @@ final class RowLogIndex {
   }
 
   long heapBytes() {
-    return (long) cells.length * Long.BYTES;
+    return (long) cells.length * Long.BYTES + order.heapBytes();
   }
 
   private long[] tableFor(int count) {

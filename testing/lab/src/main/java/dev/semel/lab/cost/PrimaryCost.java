@@ -22,6 +22,7 @@ import dev.semel.primary.port.Sender;
 import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -419,6 +421,11 @@ final class PrimaryCost {
     @Override
     public List<Row> scan(byte[] from, byte[] until, int limit) {
       return List.of();
+    }
+
+    @Override
+    public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+      return BucketPage.last(List.of());
     }
 
     @Override

@@ -2,11 +2,13 @@ package dev.semel.lab.faults;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One group's stored rows, each of which may have to come from a slow disk. */
@@ -36,6 +38,11 @@ record FaultyRows(Rows real, FaultInjector injector) implements Rows {
   @Override
   public List<Row> scan(byte[] from, byte[] until, int limit) {
     return real.scan(from, until, limit);
+  }
+
+  @Override
+  public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+    return real.expiringRows(bucket, position, wanted);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.semel.simulator.world;
 
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
@@ -15,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,11 @@ public final class GroupImage implements Rows {
   @Override
   public List<Row> scan(byte[] from, byte[] until, int limit) {
     return between(from, until).filter(row -> row.bucket() == Row.PERMANENT).limit(limit).toList();
+  }
+
+  @Override
+  public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+    throw new UnsupportedOperationException("no primary runs over an image");
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.semel.simulator.world;
 
 import dev.semel.format.RowKey;
+import dev.semel.rows.BucketPage;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,6 +188,11 @@ final class WatchedStore implements StateStore {
     @Override
     public List<Row> scan(byte[] from, byte[] until, int limit) {
       return rows.scan(from, until, limit);
+    }
+
+    @Override
+    public BucketPage expiringRows(long bucket, byte[] position, Predicate<byte[]> wanted) {
+      return rows.expiringRows(bucket, position, wanted);
     }
 
     @Override

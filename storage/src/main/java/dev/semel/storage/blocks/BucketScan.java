@@ -1,0 +1,114 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.BucketPage;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import dev.semel.rows.Rows;
+import dev.semel.storage.blockfile.FileBytes;
+import dev.semel.storage.blockfile.FileIndex;
+import dev.semel.storage.blockfile.Frame;
+import dev.semel.storage.blockfile.FrameCursor;
+import dev.semel.storage.blockfile.IndexedFile;
+import dev.semel.storage.blockfile.ShortHash;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Reads one page of {@link Rows#expiringRows}, in the order of the files, so it opens each block
+ * once.
+ */
+final class BucketScan {
+  private final FileBytes files;
+  private final Predicate<byte[]> wanted;
+  private final BlockSearch search;
+  private final List<Row> rows = new ArrayList<>();
+  private long seenBytes;
+
+  BucketScan(FileBytes files, Predicate<byte[]> wanted) {
+    this.files = files;
+    this.wanted = wanted;
+    search = new BlockSearch(files);
+  }
+
+  /** A position is a file's place in its bucket, its ID, and an offset. */
+  BucketPage read(GroupState state, long firstBucket, byte[] position) {
+    ByteReader from = new ByteReader(position.length == 0 ? new byte[3] : position);
+    int firstPlace = from.varint32();
+    long firstId = from.varint();
+    int firstOffset = from.varint32();
+    for (Bucket bucket : state.buckets().reversed()) {
+      if (bucket.seconds() < firstBucket) {
+        continue;
+      }
+      for (int place = bucket.seconds() == firstBucket ? firstPlace : 0;
+          place < bucket.files().size();
+          place++) {
+        IndexedFile each = bucket.files().get(place);
+        // A file that has been repacked since has another ID, and is read from its start.
+        for (int offset = each.file().id() == firstId ? firstOffset : 0;
+            offset < each.file().length(); ) {
+          if (seenBytes >= Rows.PAGE_BYTES) {
+            ByteWriter next = new ByteWriter().varint(place).varint(each.file().id());
+            return new BucketPage(rows, bucket.seconds(), next.varint(offset).toArray());
+          }
+          Frame frame = FrameCursor.readOne(files, each.file(), offset);
+          if (!frame.isDictionary()) {
+            addLiveRows(bucket, place, offset);
+          }
+          offset += frame.length();
+        }
+      }
+    }
+    return BucketPage.last(rows);
+  }
+
+  private void addLiveRows(Bucket bucket, int place, int offset) {
+    Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    search
+        .open(bucket.files().get(place), offset)
+        .forEach(
+            (key, value) -> {
+              seenBytes += key.length + (value == null ? 0 : value.length);
+              if (wanted.test(key)) {
+                values.compute(key, (_, _) -> value);
+              }
+            });
+    values.forEach(
+        (key, value) -> {
+          if (!hasLaterChange(bucket, place, offset, key)) {
+            rows.add(new Row(key, value, bucket.seconds()));
+          }
+        });
+  }
+
+  private boolean hasLaterChange(Bucket bucket, int place, int offset, byte[] key) {
+    RowHash hashedBy = null;
+    long hash = 0;
+    for (int at = place; at < bucket.files().size(); at++) {
+      IndexedFile each = bucket.files().get(at);
+      if (!each.file().rowHash().equals(hashedBy)) {
+        hashedBy = each.file().rowHash();
+        hash = ShortHash.of(hashedBy.of(key));
+      }
+      int later =
+          bucket.mayName(at, hash)
+              ? each.index().lastBefore(hash, each.file().length(), files)
+              : FileIndex.ABSENT;
+      for (;
+          later > (at == place ? offset : FileIndex.ABSENT);
+          later = each.index().lastBefore(hash, later, files)) {
+        // Another key may have the same hash.
+        if (search.open(each, later).find(key) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}
