@@ -4,9 +4,10 @@
 
 | Case | Why it is open | What to try |
 |---|---|---|
-| Most clocks are set back by over 10 s while a timer waits | A [pin](kept-records.md#timers) ends by the group's running time, and its timer by the wall clock | Log the fall of the agreed time, and hold the watermark back by as much |
 | A timer's name differs when its command runs again in a restored history | **Fixed.** The name was part of the root of its calls' keys. | [The root now derives from the command and a count](action-keys.md#timers); see `ActionKeysTest` |
 
 Disks that are all put back from snapshots of different moments can also lose or double a message. That is outside [the assumptions](../docs/guarantees.md#assumptions).
 
 A release over HTTP could repeat actions too. [That is fixed](release-for-the-cluster.md).
+
+A timer's records could expire when most clocks were set back. That is [fixed](bug-slow-clock-expires-a-timers-records.md#when-most-clocks-are-set-back).

@@ -5,6 +5,7 @@ import dev.semel.api.CommandHandler;
 import dev.semel.api.Outcome;
 import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
+import dev.semel.api.Records;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +79,17 @@ public final class Handlers {
   private static final byte[] NO_REPLY = new byte[0];
 
   private final String app;
+
+  /** If there is one, it is given every run, whatever the handler's name. */
+  private final @Nullable Worker worker;
+
   private final Map<String, Command<?>> commands = new HashMap<>();
   private final Map<String, QueryHandler> queries = new HashMap<>();
   private final Map<String, OutcomeHandler> outcomes = new HashMap<>();
 
   public Handlers(Application application, Settings settings, Set<String> allDestinations) {
     app = application.name();
+    worker = application instanceof Worker remote ? remote : null;
     HandlerStack.requireRoom(); // Its class must not be initialised on a handler's stack.
     application.register(
         new Registry() {
@@ -141,13 +148,25 @@ public final class Handlers {
   }
 
   public @Nullable Command<?> command(String name) {
-    return commands.get(name);
+    return worker == null
+        ? commands.get(name)
+        : new Command<>(
+            byte[].class,
+            List.of(),
+            (tx, input) -> atWorker(tx, new Worker.OfCommand(name, input)));
+  }
+
+  private Object atWorker(Records run, Worker.Task task) {
+    return ((Worker.Caller) run).runAt(Objects.requireNonNull(worker), task);
   }
 
   /** A query, ready to run. Each run gets its own copy of the parameters. */
   public @Nullable Function<Transaction, Object> query(
       String name, Map<String, String> parameters) {
-    QueryHandler handler = queries.get(name);
+    QueryHandler handler =
+        worker == null
+            ? queries.get(name)
+            : (records, own) -> atWorker(records, new Worker.OfQuery(name, own));
     return handler == null
         ? null
         : records -> handler.handle(records, new LinkedHashMap<>(parameters));
@@ -155,7 +174,10 @@ public final class Handlers {
 
   /** The outcome handler that an effect names, ready to run on this answer. */
   public @Nullable Function<Transaction, Object> outcome(Intent effect, ServiceAnswer answer) {
-    OutcomeHandler handler = outcomes.get(effect.handler());
+    OutcomeHandler handler =
+        worker == null
+            ? outcomes.get(effect.handler())
+            : (tx, outcome) -> atWorker(tx, new Worker.OfOutcome(effect.handler(), outcome));
     if (handler == null) {
       return null;
     }

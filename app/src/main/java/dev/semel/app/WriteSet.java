@@ -62,7 +62,7 @@ public abstract class WriteSet<R> implements Transaction {
 
   public final AppKey appKey;
   private final byte[] input;
-  private final @Nullable Collection<String> allowedDestinations;
+  private @Nullable Collection<String> allowedDestinations;
 
   /** In the order of their first use. */
   private final List<Touched<R>> records = new ArrayList<>(USUAL_RECORDS);
@@ -107,6 +107,11 @@ public abstract class WriteSet<R> implements Transaction {
     this.appKey = appKey;
     this.input = input;
     this.allowedDestinations = allowedDestinations;
+  }
+
+  /** For a handler that declares its destinations only as it runs. */
+  protected final void allowEveryDestination() {
+    allowedDestinations = null;
   }
 
   /** Called once for each name that the handler uses. */

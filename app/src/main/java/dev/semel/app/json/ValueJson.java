@@ -38,13 +38,22 @@ public final class ValueJson {
    * @throws MalformedInput if the input does not fit
    */
   public static <T> T readInput(byte[] json, Class<T> type) {
+    return readStrictly(json, type, JsonSource.INPUT);
+  }
+
+  /** As {@link #readInput}, for JSON that may hold inputs, and so be nested more deeply. */
+  public static <T> T readStrictly(byte[] json, Class<T> type) {
+    return readStrictly(json, type, JsonSource.ANSWER);
+  }
+
+  private static <T> T readStrictly(byte[] json, Class<T> type, JsonSource source) {
     if (type == byte[].class) {
       return type.cast(json);
     }
     HandlerStack.requireRoom();
     refuseRootName(type);
     try {
-      T input = JsonSource.INPUT.bind(json, Mappers.INPUTS.reader(type));
+      T input = source.bind(json, Mappers.INPUTS.reader(type));
       if (input == null) {
         throw new MalformedInput("the body must not be null");
       }

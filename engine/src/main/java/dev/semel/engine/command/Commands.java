@@ -300,12 +300,12 @@ final class Commands {
     if (log.isAheadOfCheckpoints()) {
       return "too many rows and effects of this group wait for a checkpoint";
     }
-    return overQuota(outbox, declared);
+    return overQuota(outbox, declared.destinations());
   }
 
   /** Why one of the command's destinations can take no more, or null. */
-  static @Nullable String overQuota(Outbox outbox, Handlers.Command<?> declared) {
-    for (String destination : declared.destinations()) {
+  static @Nullable String overQuota(Outbox outbox, List<String> destinations) {
+    for (String destination : destinations) {
       DestinationQueue queue = outbox.queue(destination);
       if (queue != null && queue.isFullOfRefusals()) {
         return "this group keeps too many refusals of "

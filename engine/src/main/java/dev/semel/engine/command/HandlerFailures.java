@@ -1,6 +1,7 @@
 package dev.semel.engine.command;
 
 import dev.semel.app.OverLimit;
+import dev.semel.app.Worker;
 import dev.semel.base.LogLimiter;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
@@ -30,6 +31,8 @@ final class HandlerFailures {
     if (cause instanceof NotReady) {
       // Not 503, which a forwarding node takes for a lost primary and answers in its own words.
       return new GroupReply.Failure(Problem.OVERLOADED, cause.getMessage() + "; try again");
+    } else if (cause instanceof Worker.NoHandler) {
+      return new GroupReply.Failure(Problem.NOT_FOUND, String.valueOf(cause.getMessage()));
     }
     String what = "the handler " + app + "/" + handler + " failed";
     counters.count(Event.HANDLER_FAILURE);

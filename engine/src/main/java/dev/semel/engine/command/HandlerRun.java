@@ -5,6 +5,7 @@ import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Touched;
 import dev.semel.app.OverLimit;
+import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.stack.HandlerStack;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * One run of one handler on a primary. What it decides reaches the pending state only through a
  * {@link DecisionWriter}.
  */
-final class HandlerRun extends WriteSet<RowRef> {
+final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   /** How a run ended. */
   sealed interface End {}
 
@@ -64,6 +65,7 @@ final class HandlerRun extends WriteSet<RowRef> {
       Turn turn,
       Bars bars,
       GroupApplications apps,
+      Function<Worker, WorkerRuns> workers,
       TimerWriter timers) {
     /** Null unless a history that a restore left behind may have handled this effect too. */
     @Nullable FollowOns followOnsOf(EffectRow effect) {
@@ -223,6 +225,8 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (end instanceof Returned(Decision<RowRef> decision)) {
       pins = primary.pinsOf(appKey, decision, parent);
       lackedTime |= pins != null && pins.addsAny() && timers.reachedMillis() == AgreedTime.UNKNOWN;
+    } else if (end instanceof Threw(Parked parked)) {
+      return new NeedsRow(parked.signal);
     }
     if (lackedTime) {
       return new Threw(new NotReady("the clocks of this group's nodes disagree"));
@@ -248,6 +252,13 @@ final class HandlerRun extends WriteSet<RowRef> {
               new NotReady("the handler names other records on disk each time that it runs"));
     }
     return end;
+  }
+
+  @Override
+  public Object runAt(Worker worker, Worker.Task task) {
+    allowEveryDestination();
+    List<String> kept = parent == null ? List.of() : KeptNames.of(parent).recordNames();
+    return primary.workers.apply(worker).run(task, this, restarts.visit(), kept);
   }
 
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */

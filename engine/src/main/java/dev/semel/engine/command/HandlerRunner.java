@@ -2,6 +2,7 @@ package dev.semel.engine.command;
 
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
+import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
 import dev.semel.engine.bars.Bars;
 import dev.semel.engine.message.GroupMessages;
@@ -27,7 +28,9 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
 import dev.semel.primary.state.Waiter;
 import dev.semel.vsr.port.PrimaryLog;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,7 +75,13 @@ public final class HandlerRunner {
     this.apps = apps;
     TimerWriter timerWriter =
         new TimerWriter(ports, limits, log, clock, pending, outbox, timerTable);
-    runs = new HandlerRun.Factory(log, clock, pending, outbox, turn, bars, apps, timerWriter);
+    Map<Worker, WorkerRuns> atWorkers = new HashMap<>();
+    Function<Worker, WorkerRuns> workers =
+        worker ->
+            atWorkers.computeIfAbsent(
+                worker, it -> new WorkerRuns(it, ports, counters, pending, outbox));
+    runs =
+        new HandlerRun.Factory(log, clock, pending, outbox, turn, bars, apps, workers, timerWriter);
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     failures = new HandlerFailures(group, ports, counters);

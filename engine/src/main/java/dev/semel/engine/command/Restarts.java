@@ -35,6 +35,16 @@ final class Restarts {
   /** How many runs did not use the row that was fetched for them. */
   private int wasted;
 
+  private WorkerRuns.@Nullable Visit visit;
+
+  /** What these runs have asked of a worker so far. */
+  WorkerRuns.Visit visit() {
+    if (visit == null) {
+      visit = new WorkerRuns.Visit();
+    }
+    return visit;
+  }
+
   /**
    * Whether a run should read this many rows in place, as far as the loop has time. That keeps it
    * from being overtaken, and a chain of n records from taking n runs and n * n / 2 reads.

@@ -208,7 +208,7 @@ public final class Timers {
         }
         return;
       }
-      String backlog = Commands.overQuota(outbox, declared);
+      String backlog = Commands.overQuota(outbox, declared.destinations());
       if (backlog != null) {
         postpone(backlog);
         return;

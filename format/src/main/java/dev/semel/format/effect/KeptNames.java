@@ -46,6 +46,17 @@ public final class KeptNames {
     return keys;
   }
 
+  /** The names as handlers know them. */
+  public List<String> recordNames() {
+    List<String> all = new ArrayList<>();
+    if (!isWholeKey()) {
+      for (ByteReader in = names(); in.hasMore(); ) {
+        all.add(in.text().substring(1));
+      }
+    }
+    return all;
+  }
+
   /** These names and those of some distinct rows of the same app key. */
   public KeptNames with(AppKey appKey, List<byte[]> rowKeys) {
     if (isWholeKey()) {

@@ -80,6 +80,11 @@ record EnginePorts(
   }
 
   @Override
+  public void execute(Runnable task) {
+    executor.execute(task);
+  }
+
+  @Override
   public boolean shortOfRoom() {
     return room.isShort();
   }

@@ -29,6 +29,11 @@ public interface PrimaryPorts {
   /** Runs {@code task} where it may wait for a disk, and later {@code then} on the loop. */
   <T> void background(Supplier<T> task, Consumer<T> then);
 
+  /** From any thread: runs a task later, on the loop. */
+  default void execute(Runnable task) {
+    background(() -> task, Runnable::run);
+  }
+
   /** Whether the node is short of memory or disk, so that new commands must be refused. */
   boolean shortOfRoom();
 

@@ -28,6 +28,8 @@ public final class Counters {
     UNHANDLED_REFUSAL,
     MESSAGE_SENT,
     MESSAGE_CLOSED,
+    WORKER_RUN,
+    WORKER_UNAVAILABLE,
     TIMER_FIRED,
     /** A timer's command refused, which used the timer up. */
     TIMER_REFUSED,

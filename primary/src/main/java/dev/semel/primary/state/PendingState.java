@@ -229,6 +229,22 @@ public final class PendingState {
     fetcher.await(ref, keep, again, client);
   }
 
+  /**
+   * Stands for an event other than a read. Work waits for it {@linkplain #whenLoaded as for a row},
+   * but keeps no rows in memory meanwhile.
+   */
+  public RowRef newSignal() {
+    return fetcher.newSignal();
+  }
+
+  /** Lets the work that waits for a signal go on, in order, in the next turn. */
+  public void raise(RowRef signal) {
+    if (!log.isStopped()) {
+      fetcher.onLoaded(signal);
+      log.requestFlush();
+    }
+  }
+
   /** Whether work waits whose row has come. */
   public boolean hasWorkToResume() {
     return fetcher.hasReady();

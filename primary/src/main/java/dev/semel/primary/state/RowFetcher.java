@@ -7,6 +7,7 @@ import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.rows.Row;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +40,9 @@ final class RowFetcher {
 
   /** Beyond this many, a row is read only once some work waits for it. */
   private static final int MOST_ROWS_AHEAD = 16_384;
+
+  /** Starts the key of a signal, and of no row. */
+  private static final byte SIGNAL = -1;
 
   private static final GroupReply NO_ROOM =
       new GroupReply.Failure(
@@ -84,6 +88,7 @@ final class RowFetcher {
   private final ArrayDeque<Wait> ready = new ArrayDeque<>();
 
   private int batches;
+  private long signals;
   private int waitingClients;
   private boolean resuming;
 
@@ -125,15 +130,26 @@ final class RowFetcher {
     }
   }
 
+  RowRef newSignal() {
+    signals++;
+    byte[] key = ByteBuffer.allocate(1 + Long.BYTES).put(SIGNAL).putLong(signals).array();
+    Fetch fetch = new Fetch(new RowRef(key, signals));
+    fetching.put(fetch.ref, fetch);
+    return fetch.ref;
+  }
+
   int waitingClients() {
     return waitingClients;
   }
 
   void await(RowRef ref, List<RowRef> keep, Runnable again, @Nullable Consumer<GroupReply> client) {
     Fetch fetch = fetchOf(ref);
-    fetch.waits.add(new Wait(again, index.pin(keep), client));
+    boolean isSignal = ref.key[0] == SIGNAL;
+    fetch.waits.add(new Wait(again, index.pin(isSignal ? List.of() : keep), client));
     waitingClients += client == null ? 0 : 1;
-    if (resuming) {
+    if (isSignal) {
+      return;
+    } else if (resuming) {
       // Work that has begun goes first, so that few runs hold rows at once.
       awaited.addFirst(fetch);
       return;

@@ -1,11 +1,13 @@
 package dev.semel.simulator;
 
+import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.engine.Engine;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.MapAuthority;
+import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.simulator.check.AcknowledgementsKept;
 import dev.semel.simulator.check.AnsweredOnce;
 import dev.semel.simulator.check.ArchiveRestores;
@@ -54,6 +56,7 @@ import dev.semel.simulator.workload.ChainApp;
 import dev.semel.simulator.workload.Clients;
 import dev.semel.simulator.workload.FakeClient;
 import dev.semel.simulator.workload.FakeOperator;
+import dev.semel.simulator.workload.FakeWorker;
 import dev.semel.simulator.workload.JavaClient;
 import dev.semel.simulator.workload.StatusWatcher;
 import dev.semel.simulator.world.FakeArchive;
@@ -67,6 +70,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,20 +93,31 @@ public final class Simulation {
   private final JarOperator deployer;
   private final Nemesis nemesis;
 
-  private Simulation(World world, boolean archives) {
+  private Simulation(World world, boolean archives, boolean atWorker) {
     this.world = world;
     ClusterShape shape = ClusterShape.draw(world.prng());
     world.trace(shape::toString);
     Catalogues catalogues = new Catalogues();
     history = new History(world);
     FakeServices services = new FakeServices(world, history, catalogues);
-    cluster = new Cluster(world, history, shape, () -> newEngine(services, shape), services);
+    Function<List<Destination>, List<Application>> builtIn =
+        declared ->
+            atWorker
+                ? List.of(
+                    new MapAuthority(),
+                    new FakeWorker(
+                        world, new ChainApp(world, history, catalogues, declared, OneJar.NO_JAR)))
+                : List.of(new MapAuthority());
+    cluster =
+        new Cluster(world, history, shape, () -> newEngine(services, shape, builtIn), services);
     CommittedLogs logs = new CommittedLogs(world, history, catalogues, cluster.founders());
     FakeClient client =
         new FakeClient(world, history, catalogues, cluster.machines(), shape.groups());
     cluster.loadJarsWith(
         (engine, jar) ->
-            new ChainApp(world, history, catalogues, engine.destinations(), jar.name()));
+            atWorker
+                ? new OutboxApplication()
+                : new ChainApp(world, history, catalogues, engine.destinations(), jar.name()));
     deployer = new JarOperator(cluster);
     cluster.recordWith(client::recording);
     cluster.http().setBreakChance(world.prng().oneOf(0.0, 0.0, 0.01, 0.1));
@@ -165,17 +180,25 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
-   * sixteenth a {@link PacingRun}. The trace, if there is one, gets a line for each thing that
-   * happens.
+   * sixteenth a {@link PacingRun}. Three in 32 also have a run whose handlers are in a {@link
+   * FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
     World restores = new World(seed, trace);
     Violation violation = null;
     try {
-      new Simulation(world, seed % 3 == 0).play();
+      new Simulation(world, seed % 3 == 0, false).play();
+      if (seed % 16 == 6) {
+        World remote = new World(seed, trace);
+        new Simulation(remote, seed % 3 == 0, true).play();
+        world.absorb(remote.digest());
+      } else if (seed % 32 == 14) {
+        new RestoreRun(restores, true, app -> new FakeWorker(restores, app)).play();
+        world.absorb(restores.digest());
+      }
       if (seed % 4 == 1) {
-        new RestoreRun(restores, seed % 8 == 5).play();
+        new RestoreRun(restores, seed % 8 == 5, app -> app).play();
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
       }
@@ -226,9 +249,12 @@ public final class Simulation {
         .toList();
   }
 
-  private Engine newEngine(FakeServices services, ClusterShape shape) {
+  private Engine newEngine(
+      FakeServices services,
+      ClusterShape shape,
+      Function<List<Destination>, List<Application>> builtIn) {
     List<Destination> destinations = services.configure(shape.destinations());
-    Engine engine = new Engine(List.of(new MapAuthority()), Map.of(), destinations, shape.limits());
+    Engine engine = new Engine(builtIn.apply(destinations), Map.of(), destinations, shape.limits());
     counters.add(engine.counters());
     return engine;
   }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * deployment. No two accepted deployments share a number, and every group comes to run the last.
  */
 public final class OneJar implements Checker {
+  /** Stands for the jar of a handler that runs in a worker. */
+  public static final String NO_JAR = "";
+
   private final World world;
   private final CommittedLogs logs;
   private final NavigableMap<Long, Deployment> accepted = new TreeMap<>();
@@ -35,7 +38,8 @@ public final class OneJar implements Checker {
   @Override
   public void observe(Event event) {
     switch (event) {
-      case Event.Committed(Decision decision) -> checkJar(decision);
+      case Event.Committed(Decision decision) when !decision.jar().equals(NO_JAR) ->
+          checkJar(decision);
       case Event.Learnt learnt -> checkOrder(learnt.group());
       case Event.Deployed(Deployment made) -> {
         if (!accepted.computeIfAbsent(made.number(), _ -> made).equals(made)) {

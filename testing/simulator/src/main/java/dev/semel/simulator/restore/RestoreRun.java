@@ -2,6 +2,7 @@ package dev.semel.simulator.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.api.Application;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
 import dev.semel.engine.restore.Finding;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,10 @@ public final class RestoreRun {
   private final AcrossHistories checker = new AcrossHistories();
   private final List<Order> orders = new ArrayList<>();
   private final boolean messages;
+
+  /** Gives what the nodes run for the errands' application. */
+  private final UnaryOperator<Application> hosting;
+
   private final Errands errands;
   private final long startMillis;
   private Cluster cluster;
@@ -73,7 +79,8 @@ public final class RestoreRun {
    * With {@code messages}, the load is of {@link Errands} in place of orders, and the network has
    * faults too.
    */
-  public RestoreRun(World world, boolean messages) {
+  public RestoreRun(World world, boolean messages, UnaryOperator<Application> hosting) {
+    this.hosting = hosting;
     this.messages = messages;
     this.world = world;
     prng = world.prng();
@@ -360,7 +367,7 @@ public final class RestoreRun {
     return new Engine(
         List.of(
             new OrderApp(catalogues, orders, checker::onFailureHeard),
-            errands.app,
+            hosting.apply(errands.app),
             new MapAuthority()),
         Map.of(),
         services.configure(shape.destinations()),

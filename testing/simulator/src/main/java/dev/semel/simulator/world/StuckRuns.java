@@ -40,12 +40,15 @@ public final class StuckRuns {
 
   /** Whether the run has stuck here, and has been left behind. It goes on as one that has woken. */
   public boolean strikes(Records records) {
+    if (!(records instanceof WriteSet<?> run)) {
+      return false; // It is in a worker.
+    }
     boolean isDue = due > 0 && prng.chance(0.3);
     if (count == MOST_RUNS || !(isDue || (strikesLastTurns && isInALastTurn()))) {
       return false;
     }
     due -= isDue ? 1 : 0;
     count++;
-    return ((WriteSet<?>) records).tryLeaveBehind();
+    return run.tryLeaveBehind();
   }
 }

@@ -1,0 +1,254 @@
+package dev.semel.engine.command;
+
+import dev.semel.api.Transaction;
+import dev.semel.app.OverLimit;
+import dev.semel.app.Worker;
+import dev.semel.outbox.Outbox;
+import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One view's runs at one {@link Worker}. A run waits for the worker as it would for a row on disk,
+ * and then starts afresh. It takes the worker's decision only if every record that the worker has
+ * read is still as the worker saw it. Otherwise it asks again, and shows those records too.
+ *
+ * <p>That alone makes the result right. A key's runs also take turns, so that they do not keep
+ * voiding each other's decisions.
+ */
+final class WorkerRuns {
+  private static final int MOST_QUESTIONS = 64;
+  private static final int MOST_SHOWN_BYTES = 4 << 20;
+
+  // A record that a handler has not asked for is shown only within these limits.
+  private static final int MOST_GUESSED_NAMES = 8;
+  private static final int MOST_GUESSED_BYTES = 64 << 10;
+  private static final int MOST_HABITS = 1024;
+
+  // The outbox bounds the outcomes that wait. These bound the rest, so that a slow worker or a busy
+  // key leaves room for the group's other requests.
+  private static final int MOST_WAITING = 4096;
+  private static final int MOST_WAITING_FOR_A_KEY = 1024;
+  private static final long LONGEST_WAIT_FOR_A_KEY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** What one request, outcome or timer keeps from one of its runs to the next. */
+  static final class Visit {
+    private final Set<String> names = new LinkedHashSet<>();
+    private Worker.@Nullable Question question;
+    private Worker.@Nullable Reply reply;
+    private int questions;
+    private @Nullable RowRef signal;
+    private long queuedNanos;
+  }
+
+  /** The runs of one key that may write. */
+  private static final class Line {
+    final ArrayDeque<Visit> waiting = new ArrayDeque<>(0);
+    Visit first;
+
+    Line(Visit first) {
+      this.first = first;
+    }
+  }
+
+  /**
+   * The names that a handler read in its last run, and those that it read in the one before too.
+   */
+  private record Habit(List<String> last, List<String> recurring) {
+    static final Habit NONE = new Habit(List.of(), List.of());
+  }
+
+  private final Worker worker;
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final PendingState pending;
+  private final Outbox outbox;
+  private final Map<String, Line> lines = new HashMap<>();
+  private final Map<String, Habit> habits = new HashMap<>();
+  private int unanswered;
+  private int queued;
+
+  /** Why the last question failed. Until one is answered, only one is asked at a time. */
+  private @Nullable String failure;
+
+  WorkerRuns(
+      Worker worker, PrimaryPorts ports, Counters counters, PendingState pending, Outbox outbox) {
+    this.worker = worker;
+    this.ports = ports;
+    this.counters = counters;
+    this.pending = pending;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Acts as the task's handler, or throws {@link Parked}.
+   *
+   * @param kept the names that the earlier runs of its chain have used
+   */
+  Object run(Worker.Task task, Transaction tx, Visit visit, List<String> kept) {
+    if (visit.reply instanceof Worker.Unavailable(String why)) {
+      throw new NotReady(why);
+    } else if (visit.reply instanceof Worker.Ran ran) {
+      if (holds(ran, tx, visit)) {
+        return take(ran, task, tx);
+      }
+      visit.names.addAll(ran.read());
+      visit.reply = null;
+    }
+    if (visit.questions == MOST_QUESTIONS) {
+      throw new OverLimit("it read other records in each of " + MOST_QUESTIONS + " runs");
+    } else if (failure != null && unanswered > 0) {
+      throw new NotReady(failure);
+    }
+    Line line = task instanceof Worker.OfQuery ? null : lines.get(tx.key());
+    if (visit.questions == 0 && !(task instanceof Worker.OfOutcome)) {
+      admit(visit, line);
+    }
+    if (line == null || line.first.equals(visit)) {
+      ask(task, tx, visit, kept);
+    } else {
+      line.waiting.add(visit);
+      visit.queuedNanos = ports.nanos();
+      queued++;
+    }
+    visit.signal = pending.newSignal();
+    throw new Parked(visit.signal);
+  }
+
+  private boolean holds(Worker.Ran ran, Transaction tx, Visit visit) {
+    Worker.Question asked = Objects.requireNonNull(visit.question);
+    if (asked.nowMillis() == AgreedTime.UNKNOWN && nowMillis() != AgreedTime.UNKNOWN) {
+      return false;
+    } else if (asked.task() instanceof Worker.OfQuery && visit.names.containsAll(ran.read())) {
+      return true; // It has seen the key as it was at one moment since the request arrived.
+    }
+    for (String name : ran.read()) {
+      if (!Arrays.equals(valueOf(tx, name), asked.records().get(name))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Object take(Worker.Ran ran, Worker.Task task, Transaction tx) {
+    String backlog =
+        task instanceof Worker.OfCommand ? Commands.overQuota(outbox, ran.destinations()) : null;
+    if (backlog != null) {
+      throw new NotReady(backlog);
+    }
+    if (!ran.read().isEmpty() && habits.size() < MOST_HABITS) {
+      List<String> names = ran.read().stream().limit(MOST_GUESSED_NAMES).toList();
+      List<String> last = habits.getOrDefault(task.handler(), Habit.NONE).last;
+      habits.put(task.handler(), new Habit(names, names.stream().filter(last::contains).toList()));
+    }
+    return ran.decide().apply(tx);
+  }
+
+  private void admit(Visit visit, @Nullable Line line) {
+    boolean hasTurn = line != null && line.first.equals(visit);
+    if (hasTurn
+        ? ports.nanos() - visit.queuedNanos > LONGEST_WAIT_FOR_A_KEY_NANOS
+        : line != null && line.waiting.size() >= MOST_WAITING_FOR_A_KEY) {
+      throw new NotReady("too many runs of this key wait for the worker of " + worker.name());
+    } else if (!hasTurn && unanswered + queued >= MOST_WAITING) {
+      throw new NotReady("too many runs of this group wait for the worker of " + worker.name());
+    }
+  }
+
+  /** Any read may end the run, so nothing else changes before the last. */
+  private void ask(Worker.Task task, Transaction tx, Visit visit, List<String> kept) {
+    if (visit.questions == 0) {
+      guess(habits.getOrDefault(task.handler(), Habit.NONE).recurring, tx, visit);
+      guess(kept, tx, visit);
+    }
+    Map<String, byte[]> shown = new LinkedHashMap<>();
+    long bytes = 0;
+    for (String name : visit.names) {
+      byte[] value = valueOf(tx, name);
+      if (value != null) {
+        shown.put(name, value);
+        bytes += value.length;
+      }
+      if (bytes > MOST_SHOWN_BYTES) {
+        throw new OverLimit("a worker's run may read at most " + MOST_SHOWN_BYTES + " bytes");
+      }
+    }
+    Worker.Question question = new Worker.Question(task, tx.key(), shown, nowMillis());
+    worker.ask(question, reply -> ports.execute(() -> onReply(visit, question, reply)));
+    visit.question = question;
+    visit.questions++;
+    unanswered++;
+    if (!(task instanceof Worker.OfQuery)) {
+      lines.computeIfAbsent(tx.key(), _ -> new Line(visit));
+    }
+  }
+
+  private static void guess(List<String> names, Transaction tx, Visit visit) {
+    for (String name : names.subList(0, Math.min(names.size(), MOST_GUESSED_NAMES))) {
+      byte[] value = valueOf(tx, name);
+      if (value == null || value.length <= MOST_GUESSED_BYTES) {
+        visit.names.add(name);
+      }
+    }
+  }
+
+  private void onReply(Visit visit, Worker.Question question, Worker.Reply reply) {
+    unanswered--;
+    failure = reply instanceof Worker.Unavailable(String why) ? why : null;
+    counters.count(failure == null ? Event.WORKER_RUN : Event.WORKER_UNAVAILABLE);
+    visit.reply = reply;
+    wake(visit, question.task() instanceof Worker.OfQuery ? null : question.key());
+  }
+
+  /**
+   * A run may never start again, as when its client has been refused. So its key's turn is passed
+   * on by a step of its own, which comes right after that run if there is one.
+   */
+  private void wake(Visit visit, @Nullable String key) {
+    RowRef signal = Objects.requireNonNull(visit.signal);
+    if (key != null) {
+      int questions = visit.questions;
+      Runnable after =
+          () -> {
+            if (visit.questions == questions) {
+              passTurn(key);
+            }
+          };
+      pending.whenLoaded(signal, List.of(), after, null);
+    }
+    pending.raise(signal);
+  }
+
+  private void passTurn(String key) {
+    Line line = Objects.requireNonNull(lines.get(key));
+    if (line.waiting.isEmpty()) {
+      lines.remove(key);
+    } else {
+      line.first = line.waiting.remove();
+      queued--;
+      wake(line.first, key);
+    }
+  }
+
+  private long nowMillis() {
+    return ports.agreedTime().presentMillis();
+  }
+
+  private static byte @Nullable [] valueOf(Transaction tx, String name) {
+    return tx.get(name, byte[].class).orElse(null);
+  }
+}
