@@ -1,6 +1,8 @@
 # Retries that would succeed starved among those that fail
 
-**Mostly fixed.** A model found it by [running older fault scripts on level 6](checking-level-6.md). No release had it.
+**Fixed** by [owing each failed effect a call in every round](all-calls-alike.md), and tested by `FailingBacklogTest.eachOfThousandsThatFailGetsACallInEveryRound`. The rest of this page is about a first, partial fix, whose last guess was right.
+
+A model found it by [running older fault scripts on level 6](checking-level-6.md). No release had it.
 
 A provider answers 429 for two accounts, which get a fifth of the calls. Traffic ends with 22,000 effects failing, and the smaller account, with 2,000 of them, opens again. All runs shared a very busy machine.
 

@@ -1,6 +1,6 @@
 # A backlog does not use all of a small limit
 
-Open.
+Fixed by [spacing calls at a limit](all-calls-alike.md), which uses 99% of it.
 
 **Found by** a model, which checked the tests that changed with [the window](one-window.md). One had been lowered from 90% to 85%.
 
@@ -10,4 +10,4 @@ Open.
 
 **Tried.** An even gain of 1.4 or 1.5 slots a second, in place of 1.25. Both still used 88%, and sent 1.47 times the limit, where 1.45 is allowed.
 
-**Test.** `WindowTest.aBacklogUsesNineTenthsOfASmallLimit`, which is expected to fail.
+**Test.** `WindowTest.aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects`, which requires 90% again.

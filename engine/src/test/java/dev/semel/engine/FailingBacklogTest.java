@@ -370,6 +370,36 @@ class FailingBacklogTest {
     assertThat(pay.calls.size()).isLessThan(25 * 14);
   }
 
+  /** A fifth of the calls are for two closed accounts. Traffic ends, and the small one reopens. */
+  @Test
+  void eachOfThousandsThatFailGetsACallInEveryRound() {
+    start(DestinationKind.IDEMPOTENCY_KEY, 429, 0);
+    pay.delayMillis = body -> body.startsWith("\"bad") ? 50 : 0;
+    for (int order = 1; order <= 2_000; order++) {
+      group.ask(
+          app.command(
+              tx -> {
+                for (int i = 0; i < 55; i++) {
+                  tx.emit(
+                      Effect.call("pay", "", i == 0 ? "bad for now" : i % 5 == 0 ? "bad" : "ok"));
+                }
+                return 0;
+              }));
+      group.run(Duration.ofMillis(30));
+      if (order % 100 == 0) {
+        group.checkpoint();
+      }
+    }
+    runWithCheckpoints(20);
+    assertThat(pay.actions.size()).isEqualTo(88_000);
+    pay.instead = pay.instead.compose(body -> body.contains("for now") ? "good" : body);
+    pay.calls.clear();
+    runWithCheckpoints(100);
+
+    assertThat(pay.actions.size()).isEqualTo(90_000);
+    assertThat(pay.calls.size()).isLessThan(100 * 520);
+  }
+
   @Test
   void aBacklogGetsTwoCallsASecondInAnOutage() {
     group.limits = Limits.DEFAULT.withLittleMemory(64);

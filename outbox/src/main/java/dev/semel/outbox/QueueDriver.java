@@ -202,7 +202,12 @@ final class QueueDriver {
 
   void tick(long nowNanos) {
     boolean draining = isDraining();
-    permits.tick(draining, !draining || hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
+    permits.tick(
+        draining,
+        scheduler.failedEffects(),
+        !draining || hasRoomToDrain(nowNanos),
+        nowNanos,
+        ports.busyNanos());
     permits.renewRate(ports.node(), gate.allows(), ports::claim, nowNanos);
     scheduler.tick(nowNanos);
     dispatcher.readSpooled();

@@ -111,6 +111,7 @@ public final class OpenEffect {
   private long dueNanos;
   private @Nullable Permit permit;
   private boolean reloaded;
+  private boolean waitedInLine;
   private boolean reserved;
   private boolean retriesHandler;
   private @Nullable ServiceAnswer answer;
@@ -179,6 +180,12 @@ public final class OpenEffect {
 
   public void queue() {
     moveTo(Stage.QUEUED);
+  }
+
+  /** Notes that its retry waits behind all others that are due. */
+  public void onInLine() {
+    expect(Stage.QUEUED);
+    waitedInLine = true;
   }
 
   public void check() {
@@ -333,6 +340,11 @@ public final class OpenEffect {
 
   public boolean keepsFailing() {
     return attempts >= ATTEMPTS_WHEN_STUCK;
+  }
+
+  /** If so, its later retries pass no others, so that each effect has one in every round. */
+  public boolean hasWaitedInLine() {
+    return waitedInLine;
   }
 
   /** When its wait ends if it is set aside. Otherwise, when it was emitted or its call ended. */

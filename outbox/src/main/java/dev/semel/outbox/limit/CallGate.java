@@ -59,6 +59,9 @@ final class CallGate {
   /** The slots that the backlog and retries hold. */
   private int oldSlots;
 
+  /** How many of the callers' effects wait for another attempt, in memory or in the store. */
+  private long failedEffects;
+
   /** The permits that wait in tickets, and when one was last collected. */
   private int uncollected;
 
@@ -94,13 +97,14 @@ final class CallGate {
   }
 
   /** Frees the slots of a caller's calls in flight, whose results will never be reported. */
-  synchronized void leave(Caller caller, List<Permit> held) {
+  synchronized void leave(Caller caller, List<Permit> held, long failed) {
     held.forEach(this::release);
     want(caller, 0, 0, 0);
     callers.remove(caller);
     cutOff.remove(caller);
     draining.remove(caller);
-    window.setFull(false);
+    failedEffects -= failed;
+    window.setFull(false, false);
   }
 
   /** Notes how many calls a queue could start in each line, and returns a permit for one if any. */
@@ -152,7 +156,7 @@ final class CallGate {
   synchronized void onAnswer(Permit permit, int attempts, long calledNanos, long nowNanos) {
     release(permit);
     window.advance(nowNanos);
-    window.onAnswers(permit, attempts > 1, 1, (double) (nowNanos - calledNanos), calledNanos);
+    window.onAnswer(attempts > 1, nowNanos - calledNanos);
   }
 
   synchronized void onFailure(Permit permit, FailedCall call, long nowNanos) {
@@ -162,10 +166,11 @@ final class CallGate {
     publish();
   }
 
-  /** Takes a queue's counts of exempt calls, and clears them. */
-  synchronized void onExempt(ExemptCalls calls, long nowNanos) {
+  /** Takes a queue's exempt calls since its last report, and the rise in its failed effects. */
+  synchronized void report(int started, int answered, long moreFailed, long nowNanos) {
+    failedEffects += moreFailed;
     window.advance(nowNanos);
-    calls.moveTo(window);
+    window.onExemptCalls(started, answered);
   }
 
   /**
@@ -184,6 +189,7 @@ final class CallGate {
       double parts = 1e9 * (drains ? draining.size() : callers.size());
       spareTime.earn(nanos / parts, idleNanos / parts, hasRoom);
     }
+    window.owe(failedEffects);
     grant(nowNanos);
     return draining.size();
   }
@@ -269,7 +275,7 @@ final class CallGate {
         full = true;
       }
     }
-    window.setFull(full);
+    window.setFull(full, !newEffects.isEmpty() || !backlog.isEmpty());
     publish();
   }
 

@@ -33,7 +33,12 @@ public final class CallPermits {
   private final int unreserved;
   private final long patienceNanos;
 
-  private final ExemptCalls exempt = new ExemptCalls();
+  // The exempt calls since the last report to the gate, which needs a lock.
+  private int exemptStarted;
+  private int exemptAnswered;
+
+  /** The count of failed effects that the gate knows. */
+  private long failed;
 
   /** How many permits of each kind have not come back. */
   private final int[] held = new int[Permit.values().length];
@@ -126,7 +131,7 @@ public final class CallPermits {
     giveBack(permit);
     reserveIsBusy &= calledNanos - reservedNanos < 0;
     if (permit == Permit.EXEMPT) {
-      exempt.onAnswer(calledNanos, nowNanos);
+      exemptAnswered++;
     } else {
       gate.onAnswer(permit, attempts, calledNanos, nowNanos);
     }
@@ -135,7 +140,7 @@ public final class CallPermits {
   public void onFailure(Permit permit, FailedCall call, long nowNanos) {
     giveBack(permit);
     reserveIsBusy &= call.calledNanos() - reservedNanos < 0;
-    reportExempt(nowNanos);
+    report(failed, nowNanos);
     gate.onFailure(permit, call, nowNanos);
   }
 
@@ -148,10 +153,12 @@ public final class CallPermits {
    * Reports to the node's gate.
    *
    * @param draining whether a backlog or retries wait
+   * @param failedEffects how many effects wait for another attempt, whether or not it is due
    * @param hasRoom whether all that follows a call keeps up, so that more of those may be made
    */
-  public void tick(boolean draining, boolean hasRoom, long nowNanos, long busyNanos) {
-    reportExempt(nowNanos);
+  public void tick(
+      boolean draining, long failedEffects, boolean hasRoom, long nowNanos, long busyNanos) {
+    report(failedEffects, nowNanos);
     if (inLine && !asked) {
       gate.withdraw(caller);
     }
@@ -198,7 +205,8 @@ public final class CallPermits {
         caller,
         Stream.of(Permit.values())
             .flatMap(permit -> Collections.nCopies(held[permit.ordinal()], permit).stream())
-            .toList());
+            .toList(),
+        failed);
   }
 
   private @Nullable Permit acquireReserved(boolean wanted, long nowNanos) {
@@ -219,15 +227,16 @@ public final class CallPermits {
 
   private Permit hold(Permit permit) {
     held[permit.ordinal()]++;
-    if (permit == Permit.EXEMPT) {
-      exempt.onStarted();
-    }
+    exemptStarted += permit == Permit.EXEMPT ? 1 : 0;
     return permit;
   }
 
-  private void reportExempt(long nowNanos) {
-    if (!exempt.isEmpty()) {
-      gate.onExempt(exempt, nowNanos);
+  private void report(long failedNow, long nowNanos) {
+    if ((exemptStarted | exemptAnswered) != 0 || failedNow != failed) {
+      gate.report(exemptStarted, exemptAnswered, failedNow - failed, nowNanos);
+      exemptStarted = 0;
+      exemptAnswered = 0;
+      failed = failedNow;
     }
   }
 

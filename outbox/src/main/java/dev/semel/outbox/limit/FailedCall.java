@@ -13,6 +13,10 @@ public record FailedCall(int status, int attempts, boolean retriedSoon, long cal
     return status == 429 || !retriedSoon;
   }
 
+  boolean keepsFailing() {
+    return attempts >= 5;
+  }
+
   /** Whether nothing answered, or a gateway says so. */
   boolean showsOutage() {
     return status == 0 || status >= 502;

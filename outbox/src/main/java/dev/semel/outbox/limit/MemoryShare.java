@@ -82,9 +82,13 @@ public final class MemoryShare {
         : !isFull() && bytes - activeBytes < budget.partBytes();
   }
 
-  /** One read from the store ends with the effect that reaches this size. */
+  /**
+   * One read from the store ends with the effect that reaches this size. The backlog and the
+   * retries may each read once when memory is tight, and both reads must fit in the queue's own
+   * part.
+   */
   public long readBytes() {
-    return Math.ceilDiv(ownBytes(), 2);
+    return Math.ceilDiv(ownBytes(), 3);
   }
 
   public void close() {

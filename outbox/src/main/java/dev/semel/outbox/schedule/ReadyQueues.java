@@ -45,8 +45,8 @@ public final class ReadyQueues {
   private final KeyTurns old = new KeyTurns();
 
   /**
-   * The newest few effects that have failed only a few times. They get every other retry, because
-   * at the rate of an outage they could otherwise wait for hours.
+   * The newest few effects that have failed only a few times, and never waited in line. They get
+   * every other retry, because at the rate of an outage they could otherwise wait for hours.
    */
   private final TreeSet<OpenEffect> newestRetries =
       new TreeSet<>(Comparator.comparingLong(effect -> effect.sequence));
@@ -79,11 +79,16 @@ public final class ReadyQueues {
 
   public void addRetry(OpenEffect effect) {
     enter(effect);
-    if (effect.attempts() >= FEW_ATTEMPTS) {
-      retries.addLast(effect);
+    if (effect.attempts() >= FEW_ATTEMPTS || effect.hasWaitedInLine()) {
+      putInLine(effect);
     } else if (newestRetries.add(effect) && newestRetries.size() > MOST_PASSING) {
-      retries.addLast(newestRetries.removeFirst());
+      putInLine(newestRetries.removeFirst());
     }
+  }
+
+  private void putInLine(OpenEffect retry) {
+    retry.onInLine();
+    retries.addLast(retry);
   }
 
   private void enter(OpenEffect effect) {

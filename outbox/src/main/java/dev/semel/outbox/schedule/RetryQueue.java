@@ -124,6 +124,10 @@ public final class RetryQueue {
         && index.peek(clock.millis() + TimeUnit.NANOSECONDS.toMillis(inNanos)) != null;
   }
 
+  long size() {
+    return inMemory.size() + storedCount();
+  }
+
   long storedCount() {
     return index.size();
   }

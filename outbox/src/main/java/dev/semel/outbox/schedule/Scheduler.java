@@ -71,7 +71,7 @@ public final class Scheduler {
   private final Acknowledgements acknowledgements;
 
   // Pending outcomes need no call, and a first retry must not wait behind effects that keep
-  // failing, so each of the three has its own order.
+  // failing or have had their turn, so each of the three has its own order.
   private final RetryQueue outcomes;
   private final RetryQueue earlyRetries;
   private final RetryQueue lateRetries;
@@ -150,6 +150,11 @@ public final class Scheduler {
     return outcomes.awaitsFirstPage()
         || earlyRetries.awaitsFirstPage()
         || lateRetries.awaitsFirstPage();
+  }
+
+  /** How many effects wait for another call, in memory or in the store. */
+  public long failedEffects() {
+    return ready.retryCount() + earlyRetries.size() + lateRetries.size();
   }
 
   public boolean hasDueOutcomes(long nowNanos) {
@@ -346,7 +351,7 @@ public final class Scheduler {
   private RetryQueue queueOf(OpenEffect effect) {
     return effect.isAnswered() || effect.awaitsWithdrawal()
         ? outcomes
-        : effect.keepsFailing() ? lateRetries : earlyRetries;
+        : effect.keepsFailing() || effect.hasWaitedInLine() ? lateRetries : earlyRetries;
   }
 
   private boolean spillToIndex(OpenEffect effect) {

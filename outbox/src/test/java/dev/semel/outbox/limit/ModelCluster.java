@@ -68,7 +68,8 @@ final class ModelCluster {
     }
 
     private void tick() {
-      permits.tick(backlog + retries.size() > 0, true, nanos(), 0);
+      permits.tick(
+          backlog + retries.size() > 0, open - fresh - backlog - inFlight, true, nanos(), 0);
       permits.renewRate(node, inContact, this::ask, nanos());
       dispatch();
     }

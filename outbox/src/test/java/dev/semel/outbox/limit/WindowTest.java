@@ -11,11 +11,11 @@ import dev.semel.primary.port.GroupId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes call a service that has a limit, a queue or an outage, and are not told of it. */
 class WindowTest {
@@ -78,17 +78,11 @@ class WindowTest {
   }
 
   @ParameterizedTest(name = "{0} calls a second")
-  @CsvSource({"50, 0.85", "2000, 0.9"})
-  void aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(int limit, double least) {
+  @ValueSource(ints = {50, 2000})
+  void aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(int limit) {
     limitTo(limit, 0.1, 1, new Reply(429, 1));
     cluster.groups.forEach(group -> group.inherit(10 * limit));
-    assertNearTheLimitForAMinute(limit, 0, least, 1.45);
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: small-limit-is-not-used-up")
-  void aBacklogUsesNineTenthsOfASmallLimit() {
-    aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(50, 0.9);
+    assertNearTheLimitForAMinute(limit, 0, 0.9, 1.45);
   }
 
   @ParameterizedTest(name = "{0} calls a second")
@@ -133,15 +127,16 @@ class WindowTest {
     int answered = 0;
     for (long millis = 0; millis < 80_000; millis += 50) {
       long nanos = MILLISECONDS.toNanos(millis);
-      window.setFull(true);
+      window.setFull(true, false);
       window.advance(nanos);
+      window.owe(22_000 - answered);
       if (millis < 10_000) {
-        window.onAnswers(Permit.NEW, false, 200, 1e6, nanos);
+        IntStream.range(0, 200).forEach(_ -> window.onAnswer(false, 1_000_000));
       }
       for (int call = 0; window.exceeds(call); call++) {
         if (millis >= 20_000 && cluster.random.nextInt(11) == 0) {
           answered++;
-          window.onAnswers(Permit.RETRY, true, 1, 1e6, nanos);
+          window.onAnswer(true, 1_000_000);
         } else {
           window.onFailure(Permit.RETRY, new FailedCall(429, 2, true, nanos));
         }
@@ -186,7 +181,7 @@ class WindowTest {
 
     long laterNanos = cluster.nanos() + MILLISECONDS.toNanos(3000);
     CallPermits after = permits(cluster.nodes.getFirst(), 0, laterNanos);
-    after.tick(false, true, laterNanos, 0);
+    after.tick(false, 0, true, laterNanos, 0);
     for (int call = 0; call < 1000; call++) {
       assertThat(after.acquire(1000, 0, 0, call, laterNanos)).isNotNull();
     }
