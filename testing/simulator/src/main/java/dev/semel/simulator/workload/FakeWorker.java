@@ -128,27 +128,25 @@ public final class FakeWorker implements Worker {
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) {
-      switch (method.getName()) {
-        case "key" -> {
-          return question.key();
-        }
+      return switch (method.getName()) {
+        case "key" -> question.key();
         case "now" -> {
           if (question.nowMillis() == 0) {
             throw new IllegalStateException("the clocks disagree");
           }
-          return Instant.ofEpochMilli(question.nowMillis());
+          yield Instant.ofEpochMilli(question.nowMillis());
         }
         case "get" -> {
           read.add((String) arguments[0]);
           Class<?> type = (Class<?>) arguments[1];
-          return Optional.ofNullable(question.records().get((String) arguments[0]))
+          yield Optional.ofNullable(question.records().get((String) arguments[0]))
               .map(value -> type == byte[].class ? value : Codecs.read(value, type).value());
         }
         default -> {
           changes.add(real -> repeat(method, real, arguments));
-          return null;
+          yield null;
         }
-      }
+      };
     }
 
     private static void repeat(Method method, Transaction real, Object[] arguments) {
