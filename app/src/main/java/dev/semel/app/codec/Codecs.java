@@ -185,6 +185,7 @@ public final class Codecs {
     ValueCodec codec = choose(type, format);
     isPlain &=
         codec instanceof ValueCodec.WithReader
+            || codec instanceof CommonScalar
             || codec instanceof RecordCodec
             || (codec instanceof SubtypeCodec typed && typed.hasTypeIds());
     return codec;

@@ -95,7 +95,7 @@ final class Containers {
     return (array, out) -> {
       out.open('[');
       for (int i = 0; i < Array.getLength(array); i++) {
-        elements.writeOrNull(array instanceof Object[] all ? all[i] : Array.get(array, i), out);
+        ValueCodec.writeOrNull(elements, array instanceof Object[] all ? all[i] : Array.get(array, i), out);
       }
       out.close(']');
     };
@@ -114,7 +114,7 @@ final class Containers {
       out.open('[');
       for (Object element : (Collection<?>) collection) {
         int start = out.size();
-        elements.writeOrNull(element, out);
+        ValueCodec.writeOrNull(elements, element, out);
         if (written != null && !written.add(out.since(start))) {
           throw new NotStorable(
               "has a set in which two elements would read back as one", "Use a List");
@@ -175,13 +175,13 @@ final class Containers {
           throw new NotStorable("would have two entries named " + name, "Use another key");
         }
         out.name(name);
-        values.writeOrNull(entry.getValue(), out);
+        ValueCodec.writeOrNull(values, entry.getValue(), out);
       }
     }
   }
 
   private static @Nullable Object element(JsonInput in, ValueCodec codec) {
-    return in.isRecord && in.takesNull() ? null : codec.read(in);
+    return in.isRecord && in.takesNull() ? null : ValueCodec.readWith(codec, in);
   }
 
   private static void requireOnlyElements(Object container) {

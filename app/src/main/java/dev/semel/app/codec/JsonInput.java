@@ -20,9 +20,9 @@ final class JsonInput {
   private static final int LONGEST_NUMBER = 30;
   private static final int LONGEST_NAME = 1_000;
 
-  private static final byte[] NULL = "null".getBytes(UTF_8);
-  private static final byte[] TRUE = "true".getBytes(UTF_8);
-  private static final byte[] FALSE = "false".getBytes(UTF_8);
+  private static final Token NULL = new Token("null".getBytes(UTF_8));
+  private static final Token TRUE = new Token("true".getBytes(UTF_8));
+  private static final Token FALSE = new Token("false".getBytes(UTF_8));
 
   /** False for a command's input, in which only what is {@code @Nullable} may be null. */
   final boolean isRecord;
@@ -61,19 +61,11 @@ final class JsonInput {
     }
   }
 
-  boolean takes(byte[] token) {
+  boolean takes(Token token) {
     skipSpace();
-    if (token.length > bytes.length - at) {
-      return false;
-    }
-    // Tokens are short, so this is quicker than Arrays.equals.
-    for (int i = 0; i < token.length; i++) {
-      if (bytes[at + i] != token[i]) {
-        return false;
-      }
-    }
-    at += token.length;
-    return true;
+    boolean found = token.isAt(bytes, at);
+    at += found ? token.length : 0;
+    return found;
   }
 
   boolean takesNull() {
@@ -89,12 +81,8 @@ final class JsonInput {
   long whole() {
     boolean isNegative = takes('-');
     int start = at;
-    int end = skipDigits();
-    require(end - start <= 18 && (bytes[start] != '0' || end == start + 1));
-    long value = 0;
-    for (int i = start; i < end; i++) {
-      value = value * 10 + bytes[i] - '0';
-    }
+    long value = digits();
+    require(at - start <= 18 && (bytes[start] != '0' || at == start + 1));
     return isNegative ? -value : value;
   }
 
@@ -105,7 +93,7 @@ final class JsonInput {
     boolean isZero = whole() == 0;
     if (at < bytes.length && bytes[at] == '.') {
       at++;
-      skipDigits();
+      digits();
     } else {
       require(!isNegative || !isZero);
     }
@@ -142,28 +130,30 @@ final class JsonInput {
   /** Reads up to the next quotation mark or backslash. */
   private String unescapedPart() {
     int start = at;
-    int end = start;
-    int signs = 0;
-    for (byte b; (b = bytes[end]) != '"' && b != '\\'; end++) {
-      require((b & 0xE0) != 0);
-      signs |= b;
-    }
-    at = end;
-    if (signs >= 0) {
+    int end = Words.endOfPlainText(bytes, start);
+    if (bytes[end] == '"' || bytes[end] == '\\') {
+      at = end;
       return new String(bytes, start, end - start, ISO_8859_1);
     }
+    for (byte b; (b = bytes[end]) != '"' && b != '\\'; end++) {
+      require((b & 0xE0) != 0);
+    }
+    at = end;
     String part = new String(bytes, start, end - start, UTF_8);
     require(part.indexOf('\uFFFD') < 0); // The JDK puts that in the place of bad UTF-8.
     return part;
   }
 
-  private int skipDigits() {
-    int start = at;
-    while (at < bytes.length && bytes[at] >= '0' && bytes[at] <= '9') {
-      at++;
+  /** Passes one digit or more. Their value overflows beyond 18 of them. */
+  private long digits() {
+    int end = at;
+    long value = 0;
+    for (int digit; end < bytes.length && (digit = bytes[end] - '0') >= 0 && digit <= 9; end++) {
+      value = value * 10 + digit;
     }
-    require(at > start);
-    return at;
+    require(end > at);
+    at = end;
+    return value;
   }
 
   private boolean closes(char closing) {

@@ -1,5 +1,6 @@
 package dev.semel.app.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.Map;
  */
 final class JsonOutput {
   private static final int CHARS_AT_ONCE = 48;
+  private static final int LEAST_COPIED_WHOLE = 32;
   private static final int LONGEST_ESCAPE = 6;
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
   private static final String SHORT_ESCAPES = "\"\\\b\t\n\f\r";
@@ -49,11 +51,11 @@ final class JsonOutput {
     spare.bytes = NO_BYTES;
   }
 
-  /** A field's name with its quotes and colon, for {@link #name(byte[])}. */
-  static byte[] encodeName(String name) {
+  /** A field's name with its quotes and colon, for {@link #name(Token)}. */
+  static Token encodeName(String name) {
     JsonOutput out = new JsonOutput(false);
     out.name(name);
-    return Arrays.copyOf(out.bytes, out.size);
+    return new Token(Arrays.copyOf(out.bytes, out.size));
   }
 
   /** Ends the document. */
@@ -87,9 +89,15 @@ final class JsonOutput {
     bytes[size++] = ',';
   }
 
-  void name(byte[] encoded) {
-    raw(encoded);
-    size--;
+  void name(Token encoded) {
+    makeRoom(encoded.length + Token.SHORT_BYTES);
+    encoded.copyTo(bytes, size);
+    size += encoded.length;
+  }
+
+  void constant(Token json) {
+    name(json);
+    bytes[size++] = ',';
   }
 
   void name(String name) {
@@ -116,13 +124,31 @@ final class JsonOutput {
   }
 
   void text(String text) {
-    makeRoom(2);
+    makeRoom(text.length() + 2);
     bytes[size++] = '"';
-    for (int from = 0; from < text.length(); from += CHARS_AT_ONCE) {
+    for (int from = copyPlainStart(text); from < text.length(); from += CHARS_AT_ONCE) {
       encode(text, from, Math.min(text.length(), from + CHARS_AT_ONCE));
     }
     bytes[size++] = '"';
     bytes[size++] = ',';
+  }
+
+  /** Copies characters up to the first that needs more than its own byte, and counts them. */
+  private int copyPlainStart(String text) {
+    int count = 0;
+    if (text.length() < LEAST_COPIED_WHOLE) {
+      byte[] to = bytes;
+      for (char c; count < text.length() && Words.isPlain(c = text.charAt(count)); count++) {
+        to[size + count] = (byte) c;
+      }
+    } else {
+      byte[] latin1 = text.getBytes(ISO_8859_1);
+      // The JDK puts a question mark in the place of any other character.
+      count = text.equals(new String(latin1, ISO_8859_1)) ? Words.endOfPlainText(latin1, 0) : 0;
+      System.arraycopy(latin1, 0, bytes, size, count);
+    }
+    size += count;
+    return count;
   }
 
   private void encode(String text, int from, int end) {
@@ -131,7 +157,7 @@ final class JsonOutput {
     int at = size;
     for (int i = from; i < end; i++) {
       char c = text.charAt(i);
-      if (c >= ' ' && c < 0x80 && c != '"' && c != '\\') {
+      if (Words.isPlain(c)) {
         to[at++] = (byte) c;
       } else if (c < 0x80 || Character.isSurrogate(c)) {
         size = at;

@@ -48,6 +48,9 @@ final class Scalars {
   /** Jackson reads no longer number in an input or an answer, and computing with one is slow. */
   private static final int MOST_DIGITS = StreamReadConstraints.DEFAULT_MAX_NUM_LEN;
 
+  /** Comparing with more of an enum's constants costs more than finding one by its text. */
+  private static final int MOST_TRIED_CONSTANTS = 8;
+
   /** The types that are written as text, in the form that Jackson gives them. */
   private static final Map<Class<?>, Function<Object, String>> TEXTS = texts();
 
@@ -71,7 +74,8 @@ final class Scalars {
         Stream.of(constants)
             .map(it -> readBack(it, type, mapper, "Give each constant a text of its own"))
             .toArray(byte[][]::new);
-    ValueCodec writer = (value, out) -> out.raw(texts[((Enum<?>) value).ordinal()]);
+    Token[] tokens = Stream.of(texts).map(Token::new).toArray(Token[]::new);
+    ValueCodec writer = (value, out) -> out.constant(tokens[((Enum<?>) value).ordinal()]);
     if (Stream.of(texts).anyMatch(text -> text[0] != '"')) {
       return writer;
     }
@@ -82,6 +86,11 @@ final class Scalars {
     return new ValueCodec.WithReader(
         writer,
         in -> {
+          for (int i = 0; i < Math.min(tokens.length, MOST_TRIED_CONSTANTS); i++) {
+            if (in.takes(tokens[i])) {
+              return constants[i];
+            }
+          }
           Object constant = byText.get(in.text());
           JsonInput.require(constant != null);
           return requireNonNull(constant);
@@ -169,8 +178,10 @@ final class Scalars {
             Duration.class, Duration::parse)
         .forEach((type, parse) -> addReader(all, type, in -> parsed(in.text(), parse)));
     ValueCodec whole = (it, out) -> out.number(((Number) it).longValue());
-    List.of(Byte.class, Short.class, Integer.class, Long.class).forEach(it -> all.put(it, whole));
-    all.put(String.class, (it, out) -> out.text((String) it));
+    List.of(Byte.class, Short.class).forEach(it -> all.put(it, whole));
+    all.put(String.class, CommonScalar.STRING);
+all.put(Integer.class, CommonScalar.INTEGER);
+all.put(Long.class, CommonScalar.LONG);
     all.put(Boolean.class, (it, out) -> out.ascii(it.toString()));
     all.put(Float.class, Scalars::writeFraction);
     all.put(Double.class, Scalars::writeFraction);
@@ -180,10 +191,7 @@ final class Scalars {
     all.put(char[].class, (it, out) -> out.text(new String((char[]) it)));
     all.put(Verbatim.class, (it, out) -> out.raw(((Verbatim) it).bytes()));
 
-    addReader(all, String.class, JsonInput::text);
     addReader(all, Boolean.class, JsonInput::bool);
-    addReader(all, Integer.class, in -> Math.toIntExact(in.whole()));
-    addReader(all, Long.class, JsonInput::whole);
     addReader(all, Double.class, in -> exactDouble(in.decimal()));
     addReader(all, BigDecimal.class, in -> new BigDecimal(in.decimal()));
     return Map.copyOf(all);
