@@ -23,12 +23,16 @@ public final class Fields<F extends Fields.Field> {
   }
 
   private static final byte[] EMPTY = new byte[0];
-  private static final Fields<?> NONE = new Fields<>(EMPTY);
+  private static final Fields<?> NONE = new Fields<>(EMPTY, 0);
 
   private final byte[] encoded;
 
-  private Fields(byte[] encoded) {
+  /** A bit for each tag, modulo 32. It shows most absent fields without a miss of the cache. */
+  private final int tags;
+
+  private Fields(byte[] encoded, int tags) {
     this.encoded = encoded;
+    this.tags = tags;
   }
 
   @SuppressWarnings("unchecked")
@@ -40,7 +44,7 @@ public final class Fields<F extends Fields.Field> {
   public static <F extends Field> Fields<F> of(F field, int length, Consumer<ByteBuffer> value) {
     ByteBuffer out = ByteBuffer.allocate(2 + length).put((byte) field.tag()).put((byte) length);
     value.accept(out);
-    return new Fields<>(out.array());
+    return new Fields<>(out.array(), 1 << field.tag());
   }
 
   public boolean isEmpty() {
@@ -49,8 +53,12 @@ public final class Fields<F extends Fields.Field> {
 
   /** A copy of the field's value, which is empty if the field is absent. */
   public byte[] bytes(F field) {
+    return (tags & (1 << field.tag())) == 0 ? EMPTY : search(field.tag());
+  }
+
+  private byte[] search(int tag) {
     for (ByteReader in = new ByteReader(encoded); in.hasMore(); in.skip(in.varint32())) {
-      if (in.varint32() == field.tag()) {
+      if (in.varint32() == tag) {
         return in.bytes();
       }
     }
@@ -85,7 +93,7 @@ public final class Fields<F extends Fields.Field> {
     if (value.length > 0) {
       out.varint(tag).bytes(value);
     }
-    return new Fields<>(out.raw(encoded, end, encoded.length - end).toArray());
+    return new Fields<>(out.raw(encoded, end, encoded.length - end).toArray(), tags | (1 << tag));
   }
 
   /** Where the first field with this tag or a higher one starts. */
@@ -108,7 +116,12 @@ public final class Fields<F extends Fields.Field> {
   }
 
   public static <F extends Field> Fields<F> readFrom(ByteReader in) {
-    return new Fields<>(in.bytes());
+    byte[] encoded = in.bytes();
+    int tags = 0;
+    for (ByteReader each = new ByteReader(encoded); each.hasMore(); each.skip(each.varint32())) {
+      tags |= 1 << each.varint32();
+    }
+    return new Fields<>(encoded, tags);
   }
 
   @Override

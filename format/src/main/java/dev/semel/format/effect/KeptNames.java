@@ -63,12 +63,16 @@ public final class KeptNames {
       return this;
     }
     int start = appKey.prefix().length;
-    ByteWriter out = new ByteWriter(128).raw(encoded, 0, encoded.length);
+    ByteWriter out = null;
     for (byte[] key : rowKeys) {
       if (!has(key, start)) {
+        out = out == null ? new ByteWriter(128).raw(encoded, 0, encoded.length) : out;
         out.varint(key.length - start).raw(key, start, key.length - start);
       }
     }
+    if (out == null) {
+ return this;
+}
     return out.size() > MOST_BYTES ? WHOLE_KEY : new KeptNames(out.toArray());
   }
 
