@@ -95,7 +95,8 @@ final class Containers {
     return (array, out) -> {
       out.open('[');
       for (int i = 0; i < Array.getLength(array); i++) {
-        ValueCodec.writeOrNull(elements, array instanceof Object[] all ? all[i] : Array.get(array, i), out);
+        ValueCodec.writeOrNull(
+            elements, array instanceof Object[] all ? all[i] : Array.get(array, i), out);
       }
       out.close(']');
     };

@@ -1,6 +1,7 @@
 package dev.semel.app.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.nio.ByteBuffer;

@@ -180,8 +180,8 @@ final class Scalars {
     ValueCodec whole = (it, out) -> out.number(((Number) it).longValue());
     List.of(Byte.class, Short.class).forEach(it -> all.put(it, whole));
     all.put(String.class, CommonScalar.STRING);
-all.put(Integer.class, CommonScalar.INTEGER);
-all.put(Long.class, CommonScalar.LONG);
+    all.put(Integer.class, CommonScalar.INTEGER);
+    all.put(Long.class, CommonScalar.LONG);
     all.put(Boolean.class, (it, out) -> out.ascii(it.toString()));
     all.put(Float.class, Scalars::writeFraction);
     all.put(Double.class, Scalars::writeFraction);

@@ -25,7 +25,8 @@ final class Words {
     int at = start;
     for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
       long word = get(bytes, at);
-      // A subtraction sets the top bit of a byte that is too low. Its borrow spoils only later ones.
+      // A subtraction sets the top bit of a byte that is too low. Its borrow spoils only later
+      // ones.
       long quotes = (word ^ (EACH_BYTE * '"')) - EACH_BYTE;
       long backslashes = (word ^ (EACH_BYTE * '\\')) - EACH_BYTE;
       long others = (word | quotes | backslashes | (word - EACH_BYTE * ' ')) & (EACH_BYTE << 7);

@@ -71,8 +71,8 @@ public final class KeptNames {
       }
     }
     if (out == null) {
- return this;
-}
+      return this;
+    }
     return out.size() > MOST_BYTES ? WHOLE_KEY : new KeptNames(out.toArray());
   }
 
