@@ -27,6 +27,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Compressing without dictionaries](no-dictionaries.md)
 - [What the peak costs after the rebuilt outbox, store and warm-up](the-peak-at-level-6.md)
 - [Binding values for less](binding-for-less.md)
+- [Binding a word at a time, and the JVM's options again](binding-by-words.md)
 - [Faults at the peak, on five machines](faults-on-five-machines.md)
 - [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
 - [Five modules in place of the engine](modules-of-the-engine.md)
