@@ -1,0 +1,42 @@
+package dev.semel.app.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Text and names are handled eight bytes at a time, so each place in a word is tried. */
+class TextByWordsTest {
+  @Test
+  void anyCharacterAtAnyPlaceIsSpeltAsJacksonDoes() throws IOException {
+    ObjectMapper jackson = new ObjectMapper();
+    for (int odd : "\0\n\u001f !\"#?[\\]\u007f\u0080éÿĀЖ€😀".codePoints().toArray()) {
+      for (int before = 0; before < 60; before++) {
+        for (int after : new int[] {0, 1, 7, 8, 40}) {
+          String text = "a".repeat(before) + Character.toString(odd) + "b".repeat(after);
+          byte[] json = Codecs.write(text);
+
+          assertThat(json).as(text).isEqualTo(jackson.writeValueAsBytes(text));
+          assertThat(Codecs.readIfOrdinary(json, String.class, true)).isEqualTo(text);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aTokenDiffersInAnyOfItsBytesAndInNoLaterOne() {
+    for (int length = 1; length < 20; length++) {
+      Token token = new Token("a".repeat(length).getBytes(UTF_8));
+      for (int size = 1; size < 24; size++) {
+        for (int changed = 0; changed < size; changed++) {
+          byte[] json = "a".repeat(size).getBytes(UTF_8);
+          json[changed] = 'b';
+
+          assertThat(token.isAt(json, 0)).isEqualTo(changed >= length);
+        }
+      }
+    }
+  }
+}
