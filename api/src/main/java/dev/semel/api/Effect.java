@@ -1,6 +1,9 @@
 package dev.semel.api;
 
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     command in {@code path}.
  * @param name see {@link #named}
  * @param deadline see {@link #notAfter}
+ * @param method see {@link #method(String)}
+ * @param headers see {@link #header}
  */
 public record Effect(
     String destination,
@@ -28,7 +33,9 @@ public record Effect(
     @Nullable String idempotencyKey,
     @Nullable String targetKey,
     @Nullable String name,
-    @Nullable Instant deadline) {
+    @Nullable Instant deadline,
+    @Nullable String method,
+    Map<String, String> headers) {
 
   public Effect {
     Objects.requireNonNull(destination, "destination");
@@ -43,7 +50,10 @@ public record Effect(
     } else if (name != null || deadline != null) {
       throw new IllegalArgumentException(
           "a message cannot be cancelled; send another that undoes it, or let its command check the time");
+    } else if (method != null || !headers.isEmpty()) {
+      throw new IllegalArgumentException("a message has no method and no headers");
     }
+    headers = Map.copyOf(headers);
     if (idempotencyKey != null) {
       EffectKeys.encode(idempotencyKey);
     }
@@ -62,6 +72,30 @@ public record Effect(
       String context,
       @Nullable String idempotencyKey) {
     this(destination, path, body, handler, context, idempotencyKey, null, null, null);
+  }
+
+  public Effect(
+      String destination,
+      String path,
+      Object body,
+      @Nullable String handler,
+      String context,
+      @Nullable String idempotencyKey,
+      @Nullable String targetKey,
+      @Nullable String name,
+      @Nullable Instant deadline) {
+    this(
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        idempotencyKey,
+        targetKey,
+        name,
+        deadline,
+        null,
+        Map.of());
   }
 
   /** A call whose outcome nothing depends on. */
@@ -90,7 +124,9 @@ public record Effect(
         idempotencyKey,
         targetKey,
         name,
-        deadline);
+        deadline,
+        method,
+        headers);
   }
 
   /**
@@ -111,7 +147,9 @@ public record Effect(
         Objects.requireNonNull(key, "key"),
         targetKey,
         name,
-        deadline);
+        deadline,
+        method,
+        headers);
   }
 
   /**
@@ -121,7 +159,17 @@ public record Effect(
   public Effect named(String name) {
     Objects.requireNonNull(name, "name");
     return new Effect(
-        destination, path, body, handler, context, idempotencyKey, targetKey, name, deadline);
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        idempotencyKey,
+        targetKey,
+        name,
+        deadline,
+        method,
+        headers);
   }
 
   /**
@@ -130,7 +178,58 @@ public record Effect(
   public Effect notAfter(Instant time) {
     Objects.requireNonNull(time, "time");
     return new Effect(
-        destination, path, body, handler, context, idempotencyKey, targetKey, name, time);
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        idempotencyKey,
+        targetKey,
+        name,
+        time,
+        method,
+        headers);
+  }
+
+  /**
+   * The same call with this HTTP method, which its destination must list in {@code allow.methods}.
+   * For no body, give an empty {@code byte[]}.
+   */
+  public Effect method(String method) {
+    String own = method.toUpperCase(Locale.ROOT);
+    return new Effect(
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        idempotencyKey,
+        targetKey,
+        name,
+        deadline,
+        own,
+        headers);
+  }
+
+  /**
+   * The same call with a header, whose name its destination must list in {@code allow.headers}. The
+   * value is printable ASCII. It is logged, so it must be no secret.
+   */
+  public Effect header(String headerName, String value) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put(headerName.toLowerCase(Locale.ROOT), value);
+    return new Effect(
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        idempotencyKey,
+        targetKey,
+        name,
+        deadline,
+        method,
+        more);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.semel.api;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 
 /** One key's records, and the changes that a handler decides on. They all commit, or none does. */
 public interface Transaction extends Records {
@@ -76,6 +77,14 @@ public interface Transaction extends Records {
    * same array at each call.
    */
   byte[] rawInput();
+
+  /**
+   * If a webhook's event runs this command, the webhook's name, a colon and the event's ID. The
+   * input is then bound without the fields that its class lacks, and a refusal is not remembered.
+   */
+  default Optional<String> eventId() {
+    return Optional.empty();
+  }
 
   /** Writes a value as JSON once, for use as the body of several effects. */
   byte[] toJson(Object value);

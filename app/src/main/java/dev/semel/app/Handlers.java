@@ -123,7 +123,11 @@ public final class Handlers {
 
   /** Binds a command's input, and gives it to its handler. */
   public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
-    return handler.handle(transaction, Codecs.readInput(transaction.rawInput(), input));
+    byte[] json = transaction.rawInput();
+    // Providers add fields to their events without notice.
+    boolean isEvent = transaction.eventId().isPresent();
+    return handler.handle(
+        transaction, isEvent ? ValueJson.readAnswer(json, input) : Codecs.readInput(json, input));
   }
 
   /** Why a request with this key and body cannot be given to any handler; or null. */

@@ -14,7 +14,9 @@ import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.Shape;
 import dev.semel.format.effect.Terms;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,6 +87,7 @@ public abstract class WriteSet<R> implements Transaction {
   private List<String> cancelled = List.of();
   private @Nullable TimerChanges<R> timers;
   private @Nullable Instant now;
+  private @Nullable String eventId;
   private long decidedBytes;
 
   private boolean ended;
@@ -132,6 +135,21 @@ public abstract class WriteSet<R> implements Transaction {
 
   /** Applies the owner's own rules to an effect for a destination that it has. */
   protected void admit(String destination, @Nullable String chosenKey) {}
+
+  /** The same for a call's own method and headers. */
+  protected void admitShape(String destination, Shape shape) {}
+
+  /** Fails unless the owner can store what {@link FeatureLevel#CALL_SHAPES} brought. */
+  protected void admitCallShapes() {}
+
+  /** Fails the run while a node that could not read what it is about to store may take over. */
+  public final void requireCallShapes() {
+    askOwner(
+        () -> {
+          admitCallShapes();
+          return true;
+        });
+  }
 
   /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
   public final boolean isInTheStore() {
@@ -310,18 +328,24 @@ public abstract class WriteSet<R> implements Transaction {
     checkEffect(effect);
   }
 
-  private void checkEffect(Effect effect) {
+  private @Nullable Shape checkEffect(Effect effect) {
     checkRunning();
     if (effect.targetKey() != null) {
       MessageRules.check(effect);
-      return;
+      return null;
     }
+    Shape shape = ShapeRules.shapeOf(effect);
     enterOwner();
     try {
       checkWithOwner(effect);
+      if (shape != null) {
+        admitCallShapes();
+        admitShape(effect.destination(), shape);
+      }
     } finally {
       leaveOwner();
     }
+    return shape;
   }
 
   private void checkWithOwner(Effect effect) {
@@ -337,7 +361,7 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   private void add(Effect effect, byte[] json) {
-    checkEffect(effect);
+    Shape shape = checkEffect(effect);
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
     if (emitted.size() == most) {
       throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
@@ -346,12 +370,13 @@ public abstract class WriteSet<R> implements Transaction {
     byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
     String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
     Intent intent =
-        new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect));
+        new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect), shape);
     spend(
         utf8Length("an outcome handler's name", handler)
             + utf8Length("an effect's context", intent.context())
             + intent.path().length()
             + key.length()
+            + intent.shapeBytes()
             + intent.body().length);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
     spend(target == null ? 0 : target.prefix().length);
@@ -404,6 +429,16 @@ public abstract class WriteSet<R> implements Transaction {
     } finally {
       leaveOwner();
     }
+  }
+
+  /** Makes this the run of a webhook's event. */
+  public final void handlesEvent(String id) {
+    eventId = id;
+  }
+
+  @Override
+  public final Optional<String> eventId() {
+    return Optional.ofNullable(eventId);
   }
 
   @Override

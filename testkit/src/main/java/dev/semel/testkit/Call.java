@@ -6,8 +6,10 @@ import dev.semel.app.Decision;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Shape;
 import dev.semel.format.effect.Terms;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,18 @@ public final class Call {
   /** A message's path is its command. */
   public String path() {
     return effect.intent().path();
+  }
+
+  /** The HTTP method, if it has its own. */
+  public Optional<String> method() {
+    return Optional.ofNullable(effect.intent().shape())
+        .map(Shape::method)
+        .filter(it -> !it.isEmpty());
+  }
+
+  /** Its own headers, by lower-case name. */
+  public Map<String, String> headers() {
+    return Optional.ofNullable(effect.intent().shape()).map(Shape::headers).orElse(Map.of());
   }
 
   /** The idempotency key that the handler chose, as its header would hold it. */

@@ -45,6 +45,7 @@ public final class Sandbox {
   private final Store store = new Store();
   private final List<Call> open = new ArrayList<>();
   private final Map<Store.Name, Timer> timers = new HashMap<>();
+  private final Map<Store.Name, Reply> events = new HashMap<>();
 
   /** Runs the application with no settings, in a cluster that has these destinations. */
   public Sandbox(Application application, String... destinations) {
@@ -66,10 +67,26 @@ public final class Sandbox {
    * @throws Refusal if the handler refuses, or with status 400 if the key or the input does not fit
    */
   public Reply command(String key, String name, Object input) {
+    return run(key, name, input, null);
+  }
+
+  /**
+   * Runs a command as a webhook's event does, unless this key has taken an event with this ID.
+   *
+   * @throws Refusal if the handler refuses, after which the provider would send the event again
+   */
+  public Reply event(String key, String name, String id, Object event) {
+    return events.computeIfAbsent(new Store.Name(key, id), _ -> run(key, name, event, id));
+  }
+
+  private Reply run(String key, String name, Object input, @Nullable String eventId) {
     byte[] body = toJson(input);
     check(key, body);
     Handlers.Command<?> command = found(handlers.command(name), "command", name);
     Run run = start(key, ValueJson.normalize(body), command.destinations());
+    if (eventId != null) {
+      run.handlesEvent(eventId);
+    }
     try {
       Decision<Store.Name> decision = decide(run, command::run);
       apply(key, Chain.begin(0), decision);

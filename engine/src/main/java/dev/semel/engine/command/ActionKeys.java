@@ -117,10 +117,10 @@ final class ActionKeys {
           && Objects.requireNonNull(outbox.queue(effect.destination())).kind()
               == DestinationKind.IDEMPOTENCY_KEY) {
         Intent intent = effect.intent();
+        // A header may hold a time as a body may, so it counts only where the body does.
+        String path = chain.forked() ? intent.head() : intent.target();
         countOf[i] =
-            count(
-                hashOfCall(
-                    chain, followsOutcome, effect.destination(), intent.path(), intent.body()));
+            count(hashOfCall(chain, followsOutcome, effect.destination(), path, intent.body()));
         calls++;
       }
     }

@@ -118,9 +118,11 @@ final class Commands {
           app == null ? AppKey.of(request.app(), request.key()) : app.appKey(request.key());
       this.body = ValueJson.normalize(request.body());
       this.spellings =
-          pending.mayHoldVersion1Rows()
-              ? IdempotencyKeys.spellings(request.idempotencyKey())
-              : List.of(IdempotencyKeys.name(request.idempotencyKey()));
+          request.isEvent()
+              ? List.of(IdempotencyKeys.nameOfEvent(request.idempotencyKey()))
+              : pending.mayHoldVersion1Rows()
+                  ? IdempotencyKeys.spellings(request.idempotencyKey())
+                  : List.of(IdempotencyKeys.name(request.idempotencyKey()));
     }
 
     @Override
@@ -174,7 +176,7 @@ final class Commands {
     }
 
     private void repeat(IdempotencyRecord stored) {
-      if (stored.fingerprint().matches(request.name(), body)) {
+      if (request.isEvent() || stored.fingerprint().matches(request.name(), body)) {
         answers.toRepeat(stored, request.settleMillis(), then);
       } else {
         fail(Problem.KEY_REUSED, "this idempotency key was used with another command or body");
@@ -192,14 +194,21 @@ final class Commands {
 
     private void execute(Handlers.Command<?> declared, List<RowRef> recordRefs) {
       RowRef recordRef = recordRefs.getFirst();
-      Fingerprint fingerprint = Fingerprint.of(request.name(), body);
+      Fingerprint fingerprint =
+          request.isEvent() ? Fingerprint.OF_EVENT : Fingerprint.of(request.name(), body);
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
+      if (request.isEvent()) {
+        run.handlesEvent(request.idempotencyKey());
+      }
       switch (run.run("command", request.name(), declared::run, this::failRun)) {
         case HandlerRun.NeedsRow(RowRef ref) ->
             pending.whenLoaded(ref, run.rowsWith(recordRefs), this, then);
         case HandlerRun.Threw(MalformedInput malformed) ->
             fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
         case HandlerRun.Threw(Throwable cause) -> failRun(cause);
+        // An event may have come early, so its next delivery must run the handler again.
+        case HandlerRun.Refused(var refusal, byte[] reply) when request.isEvent() ->
+            answers.toQuery(refusal.status(), reply, then);
         case HandlerRun.Refused _ when lacksRoom(false) -> answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Returned(var decision)
             when ports.shortOfRoom() && lacksRoom(writer.makesRoom(decision)) ->

@@ -18,6 +18,9 @@ import java.util.zip.Checksum;
  *     here or two CRCs, and they do not say which.
  */
 record Fingerprint(long first, OptionalLong second) {
+  /** That of every event, whose bytes may differ each time that it is delivered. */
+  static final Fingerprint OF_EVENT = new Fingerprint(0, OptionalLong.of(0));
+
   static Fingerprint of(String name, byte[] body) {
     byte[] head = head(name);
     ByteBuffer hash = Digests.sha256(new ByteWriter(head.length).raw(head, 0, head.length), body);

@@ -14,6 +14,7 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectField;
@@ -21,6 +22,7 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.Lineage;
+import dev.semel.format.effect.Shape;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
@@ -403,6 +405,23 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected boolean hasDestination(String name) {
     return primary.outbox.queue(name) != null;
+  }
+
+  @Override
+  protected void admitCallShapes() {
+    if (primary.log.featureLevel() < FeatureLevel.CALL_SHAPES) {
+      throw new NotReady(
+          "a call's method, headers or fill need every node of its group to be upgraded");
+    }
+  }
+
+  @Override
+  protected void admitShape(String destination, Shape shape) {
+    DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(destination));
+    String whyNot = queue.declared().allowed().whyNot(destination, shape);
+    if (whyNot != null) {
+      throw new MalformedInput(whyNot);
+    }
   }
 
   @Override

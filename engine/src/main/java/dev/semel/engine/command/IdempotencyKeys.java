@@ -34,6 +34,11 @@ final class IdempotencyKeys {
         : List.of(name, '"' + name.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
   }
 
+  /** The name of an event's record. No idempotency key has a space, so none can take its place. */
+  static String nameOfEvent(String id) {
+    return " " + id;
+  }
+
   private static boolean isQuoted(String key) {
     return key.startsWith("\"") && QUOTED.matcher(key).matches();
   }

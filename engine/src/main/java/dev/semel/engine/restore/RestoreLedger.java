@@ -211,7 +211,7 @@ final class RestoreLedger {
       ByteWriter value =
           rows.computeIfAbsent(new RowKey(LedgerCall.rowKey(row)), _ -> new ByteWriter());
       if (value.size() < MOST_ROW_BYTES) {
-        new LedgerCall(call.destination, row.intent().path(), row.intent().body(), fate)
+        new LedgerCall(call.destination, row.intent().head(), row.intent().body(), fate)
             .writeTo(value);
       }
     }

@@ -74,7 +74,8 @@ public record EffectRow(
   /** The row that is kept of a refused effect with no handler. It holds neither body. */
   public EffectRow refused(int status) {
     byte[] none = new byte[0];
-    Intent call = new Intent("", "", intent.path(), none, intent.idempotencyKey());
+    Intent call =
+        new Intent("", "", intent.path(), none, intent.idempotencyKey(), null, intent.shape());
     EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
     return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
   }
@@ -95,6 +96,7 @@ public record EffectRow(
         + intent.path().length()
         + intent.idempotencyKey().length()
         + intent.body().length
+        + intent.shapeBytes()
         + fields.encodedBytes()
         + (progress instanceof EffectProgress.Answered done ? done.answer().body().length : 0);
   }

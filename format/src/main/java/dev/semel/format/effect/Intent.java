@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param handler the outcome handler's name, or empty if there is none
  * @param idempotencyKey the key that the handler chose for a third party, as it is sent; or empty
  * @param terms null unless it has a name or a deadline
+ * @param shape null unless it has a method or headers of its own
  */
 public record Intent(
     String handler,
@@ -17,7 +18,8 @@ public record Intent(
     String path,
     byte[] body,
     String idempotencyKey,
-    @Nullable Terms terms) {
+    @Nullable Terms terms,
+    @Nullable Shape shape) {
   /**
    * An intent's options are a varint of flags, and then a field for each flag that is set. What the
    * engine adds to an effect is an {@link EffectField} instead.
@@ -25,11 +27,12 @@ public record Intent(
   private static final int HAS_IDEMPOTENCY_KEY = 1;
 
   private static final int HAS_TERMS = 2;
+  private static final int HAS_SHAPE = 4;
 
   private static final Intent EMPTY = new Intent("", "", "", new byte[0]);
 
   public Intent(String handler, String context, String path, byte[] body, String idempotencyKey) {
-    this(handler, context, path, body, idempotencyKey, null);
+    this(handler, context, path, body, idempotencyKey, null, null);
   }
 
   public Intent(String handler, String context, String path, byte[] body) {
@@ -41,11 +44,25 @@ public record Intent(
   }
 
   boolean hasOptions() {
-    return hasChosenKey() || terms != null;
+    return hasChosenKey() || terms != null || shape != null;
   }
 
   public Intent with(@Nullable Terms next) {
-    return new Intent(handler, context, path, body, idempotencyKey, next);
+    return new Intent(handler, context, path, body, idempotencyKey, next, shape);
+  }
+
+  /** The path, after the method if it has its own. */
+  public String target() {
+    return shape == null || shape.method().isEmpty() ? path : shape.method() + " " + path;
+  }
+
+  /** All but the body that tells this call from others to its destination. */
+  public String head() {
+    return shape == null ? path : target() + shape.headerLines();
+  }
+
+  public int shapeBytes() {
+    return shape == null ? 0 : shape.bytes();
   }
 
   public boolean hasHandler() {
@@ -57,23 +74,30 @@ public record Intent(
   }
 
   void writeOptions(ByteWriter out) {
-    out.varint((hasChosenKey() ? HAS_IDEMPOTENCY_KEY : 0) | (terms != null ? HAS_TERMS : 0));
+    out.varint(
+        (hasChosenKey() ? HAS_IDEMPOTENCY_KEY : 0)
+            | (terms != null ? HAS_TERMS : 0)
+            | (shape != null ? HAS_SHAPE : 0));
     if (hasChosenKey()) {
       out.text(idempotencyKey);
     }
     if (terms != null) {
       out.text(terms.name()).varint(terms.notAfterMillis());
     }
+    if (shape != null) {
+      shape.writeTo(out);
+    }
   }
 
   public Intent withOptionsFrom(ByteReader in) {
     long flags = in.varint();
-    if ((flags & ~(HAS_IDEMPOTENCY_KEY | HAS_TERMS)) != 0) {
+    if ((flags & ~(HAS_IDEMPOTENCY_KEY | HAS_TERMS | HAS_SHAPE)) != 0) {
       throw new ByteReader.Malformed("unknown options of an effect: " + flags);
     }
     String key = (flags & HAS_IDEMPOTENCY_KEY) != 0 ? in.text() : "";
     Terms read = (flags & HAS_TERMS) != 0 ? new Terms(in.text(), in.varint()) : null;
-    return new Intent(handler, context, path, body, key, read);
+    Shape own = (flags & HAS_SHAPE) != 0 ? Shape.readFrom(in) : null;
+    return new Intent(handler, context, path, body, key, read, own);
   }
 
   static void skipOptions(ByteReader in) {

@@ -12,9 +12,10 @@ import java.util.List;
  * row of {@link SystemTable#LEDGER} lists those of one command, until its handlers have emitted
  * them again.
  *
+ * @param head see {@link Intent#head}
  * @param fate its answer, or why that is unknown
  */
-public record LedgerCall(String destination, String path, byte[] body, EffectProgress fate) {
+public record LedgerCall(String destination, String head, byte[] body, EffectProgress fate) {
   /** The key of the row for this effect's command. */
   public static byte[] rowKey(EffectRow effect) {
     return SystemTable.LEDGER.key().varint(effect.commandId()).toArray();
@@ -22,13 +23,13 @@ public record LedgerCall(String destination, String path, byte[] body, EffectPro
 
   public boolean isSameCall(String otherDestination, Intent intent) {
     return destination.equals(otherDestination)
-        && path.equals(intent.path())
+        && head.equals(intent.head())
         && Arrays.equals(body, intent.body());
   }
 
   /** A row is its calls, one after another. */
   public void writeTo(ByteWriter out) {
-    EffectProgress.write(fate, out.text(destination).text(path).bytes(body));
+    EffectProgress.write(fate, out.text(destination).text(head).bytes(body));
   }
 
   public static List<LedgerCall> decodeRow(byte[] value) {

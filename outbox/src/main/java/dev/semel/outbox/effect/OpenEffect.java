@@ -9,6 +9,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Shape;
 import dev.semel.outbox.limit.Permit;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,7 @@ public final class OpenEffect {
   public final boolean hasTerms;
   public final String path;
   public final byte[] body;
+  public final @Nullable Shape shape;
 
   private EffectRow row;
   private boolean answered;
@@ -136,6 +138,7 @@ public final class OpenEffect {
     hasTerms = row.intent().terms() != null;
     path = row.intent().path();
     body = row.intent().body();
+    shape = row.intent().shape();
     if (row.progress() instanceof EffectProgress.Marked mark) {
       firstRefusalMillis = mark.firstRefusalMillis();
     }
@@ -418,6 +421,7 @@ public final class OpenEffect {
     return OVERHEAD_BYTES
         + intent.body().length
         + intent.path().length()
+        + intent.shapeBytes()
         + intent.idempotencyKey().length()
         + intent.context().length()
         + (row.progress() instanceof EffectProgress.Answered answered

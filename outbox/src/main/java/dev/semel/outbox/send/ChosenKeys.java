@@ -76,7 +76,11 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
     ByteBuffer key =
         hash(new ByteWriter().text(channel.origin()).text(effect.row().intent().idempotencyKey()));
     ByteBuffer call =
-        hash(new ByteWriter().text(channel.address()).text(effect.path).bytes(effect.body));
+        hash(
+            new ByteWriter()
+                .text(channel.address())
+                .text(effect.row().intent().head())
+                .bytes(effect.body));
     ports.claim(
         new ClaimKey(
             new UUID(key.getLong(), key.getLong()),

@@ -247,6 +247,7 @@ public final class FencedProtocol implements CallProtocol {
             effect.sequence,
             effect.path,
             effect.body,
+            effect.shape,
             until,
             restoreCheck.acknowledged(),
             restoreCheck.committedReservations());

@@ -60,7 +60,7 @@ final class ReservationCheck {
     }
     EffectCall.Fenced dryRun =
         new EffectCall.Fenced(
-            call.sequence(), call.path(), call.body(), NO_LEASE, 0, IMPOSSIBLE_COUNT);
+            call.sequence(), call.path(), call.body(), call.shape(), NO_LEASE, 0, IMPOSSIBLE_COUNT);
     inFlight.put(call.sequence(), dryRun);
     return dryRun;
   }

@@ -167,6 +167,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
         // The mark decides, so that a repeat goes exactly where the first attempt went.
         intent.path().isEmpty() && markOf(effect).address().endsWith("/") ? "/" : intent.path(),
         intent.body(),
+        effect.shape,
         effect.row().idempotencyKey(effect.id()),
         deadline);
   }

@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
  *     keys; or 0 if nothing does. It changes when a secret file does, and must not be logged
  *     unsalted.
  * @param replies what a third party's responses mean
+ * @param allowed what a call may set for itself
  */
 public record Destination(
     String name,
@@ -34,7 +35,8 @@ public record Destination(
     Duration timeout,
     List<String> addresses,
     LongSupplier account,
-    ReplyRules replies) {
+    ReplyRules replies,
+    AllowedShapes allowed) {
   public static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   /** No effect has a longer key. */
@@ -76,7 +78,8 @@ public record Destination(
         timeout,
         List.of(name),
         () -> 0,
-        ReplyRules.HTTP_STATUS);
+        ReplyRules.HTTP_STATUS,
+        AllowedShapes.NONE);
   }
 
   public static Destination fenced(String name) {
@@ -112,7 +115,8 @@ public record Destination(
         timeout,
         addresses,
         account,
-        replies);
+        replies,
+        allowed);
   }
 
   public Destination withConcurrency(int calls) {
@@ -147,7 +151,24 @@ public record Destination(
         timeout,
         addresses,
         hash,
-        replies);
+        replies,
+        allowed);
+  }
+
+  public Destination withAllowed(AllowedShapes shapes) {
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        keyLength,
+        concurrency,
+        callsPerSecond,
+        backlogQuota,
+        timeout,
+        addresses,
+        account,
+        replies,
+        shapes);
   }
 
   public Destination withReplies(ReplyRules rules) {
@@ -157,7 +178,18 @@ public record Destination(
   private Destination with(
       int calls, double rate, long quota, Duration limit, List<String> urls, ReplyRules rules) {
     return new Destination(
-        name, kind, keyLifetime, keyLength, calls, rate, quota, limit, urls, account, rules);
+        name,
+        kind,
+        keyLifetime,
+        keyLength,
+        calls,
+        rate,
+        quota,
+        limit,
+        urls,
+        account,
+        rules,
+        allowed);
   }
 
   private static void require(String name, boolean holds, String rule) {

@@ -1,5 +1,6 @@
 package dev.semel.primary.port;
 
+import dev.semel.format.effect.Shape;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to deliver an effect. */
@@ -10,6 +11,9 @@ public sealed interface EffectCall {
 
   /** Never modified. */
   byte[] body();
+
+  /** Null unless it has a method or headers of its own. */
+  @Nullable Shape shape();
 
   /**
    * A call to a fenced receiver.
@@ -23,6 +27,7 @@ public sealed interface EffectCall {
       long sequence,
       String path,
       byte[] body,
+      @Nullable Shape shape,
       @Nullable ReceiverTime lease,
       long acknowledged,
       long reservations)
@@ -32,7 +37,7 @@ public sealed interface EffectCall {
 
     public Fenced(
         long sequence, String path, byte[] body, @Nullable ReceiverTime lease, long acknowledged) {
-      this(sequence, path, body, lease, acknowledged, UNCOUNTED);
+      this(sequence, path, body, null, lease, acknowledged, UNCOUNTED);
     }
   }
 
@@ -43,6 +48,16 @@ public sealed interface EffectCall {
    * @param deadline once it has passed, the attempt must fail as certainly not sent
    */
   record ThirdParty(
-      long sequence, String path, byte[] body, String idempotencyKey, Deadline deadline)
-      implements EffectCall {}
+      long sequence,
+      String path,
+      byte[] body,
+      @Nullable Shape shape,
+      String idempotencyKey,
+      Deadline deadline)
+      implements EffectCall {
+    public ThirdParty(
+        long sequence, String path, byte[] body, String idempotencyKey, Deadline deadline) {
+      this(sequence, path, body, null, idempotencyKey, deadline);
+    }
+  }
 }

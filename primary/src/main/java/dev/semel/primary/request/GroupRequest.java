@@ -20,10 +20,28 @@ public sealed interface GroupRequest {
    *
    * @param body JSON; never modified
    * @param settleMillis how long to wait for the command's effects and those that follow, or 0
+   * @param isEvent whether {@code idempotencyKey} is the ID of a webhook's event. That alone then
+   *     tells a repeat, and a refusal is not remembered.
    */
   record Command(
-      String app, String key, String name, String idempotencyKey, byte[] body, long settleMillis)
-      implements GroupRequest {}
+      String app,
+      String key,
+      String name,
+      String idempotencyKey,
+      byte[] body,
+      long settleMillis,
+      boolean isEvent)
+      implements GroupRequest {
+    public Command(
+        String app,
+        String key,
+        String name,
+        String idempotencyKey,
+        byte[] body,
+        long settleMillis) {
+      this(app, key, name, idempotencyKey, body, settleMillis, false);
+    }
+  }
 
   /** Answered by {@link GroupReply.Done}. The parameters are those of the URL's query string. */
   record Query(String app, String key, String name, Map<String, String> parameters)

@@ -71,8 +71,12 @@ final class DestinationClient {
         call instanceof EffectCall.Fenced fenced
             ? fenced.reservations()
             : EffectCall.Fenced.UNCOUNTED;
+    EffectExchange.Head shared = head(lease, reservations);
+    String target = target(call.path());
     effectClient.send(
-        new EffectExchange(head(lease, reservations), target(call.path()), call, listener));
+        call.shape() == null && settings.oauth == null && settings.signing == null
+            ? new EffectExchange(shared, target, call, listener)
+            : ShapedExchange.of(endpoint, shared, target, call, listener));
   }
 
   @SuppressWarnings("ReferenceEquality") // Headers that are refreshed are a new object.

@@ -3,8 +3,11 @@ package dev.semel.server.destinations;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.http.Headers;
 import dev.semel.http.Tls;
+import dev.semel.primary.port.AllowedShapes;
 import dev.semel.primary.port.Destination;
+import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.SettingsTable;
+import dev.semel.server.signature.HmacScheme;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.net.URI;
@@ -12,10 +15,13 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +61,11 @@ public final class DestinationSettings {
 
   final long timeoutMillis;
   final Tls tls;
+  final @Nullable OAuthSettings oauth;
+  final @Nullable HmacScheme signing;
+
+  /** As written, with its references; empty if calls are not signed. */
+  final String signingSecret;
 
   /** Reads the table {@code destinations}. */
   public static List<DestinationSettings> readAll(SettingsTable destinations) {
@@ -95,6 +106,10 @@ public final class DestinationSettings {
         declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table, provider) : null;
     account = keyHeader != null && table.has("account") ? table.scalar("account").strip() : "";
     headers = headers(table.table("headers"), keyHeader);
+    oauth = !fenced && table.has("oauth") ? OAuthSettings.read(table.table("oauth")) : null;
+    SettingsTable sign = !fenced && table.has("sign") ? table.table("sign") : null;
+    signing = sign == null ? null : HmacScheme.read(sign);
+    signingSecret = sign == null ? "" : sign.text("secret");
     probePath =
         declared.kind() == DestinationKind.AT_MOST_ONCE && table.has("probe-path")
             ? table.text("probe-path")
@@ -115,6 +130,7 @@ public final class DestinationSettings {
     destination =
         declared
             .withAddresses(written.stream().map(this::address).toList())
+            .withAllowed(allowed(table.table("allow"), ownHeaders(table, provider)))
             .withReplies(
                 fenced ? declared.replies() : ReplySettings.read(table, provider.replies()));
     // A preset's headers choose no account, so they are no part of the addresses above.
@@ -149,7 +165,8 @@ public final class DestinationSettings {
   @Nullable String exposure() {
     boolean identifies =
         tls.certificate() != null || headers.containsKey(AsciiString.cached("authorization"));
-    for (URI url : urls) {
+    for (URI url :
+        Stream.concat(urls.stream(), Stream.ofNullable(oauth).map(OAuthSettings::url)).toList()) {
       if (url.getHost().matches("localhost|\\[::1]|127(\\.[0-9]+){3}")) {
         continue;
       }
@@ -161,6 +178,50 @@ public final class DestinationSettings {
       }
     }
     return null;
+  }
+
+  /** The names of the headers that the destination gives every call, each by one setting. */
+  private Set<String> ownHeaders(SettingsTable table, Preset provider) {
+    Set<String> names = new HashSet<>(provider.headers().keySet());
+    headers.keySet().forEach(name -> names.add(name.toString()));
+    if (oauth != null && !names.add("authorization")) {
+      throw table.bad("oauth", "takes the place of headers.authorization; give only one");
+    }
+    for (String name : signing == null ? List.<String>of() : signing.headerNames()) {
+      if (!names.add(name)) {
+        throw table.bad("sign", "sets the header " + name + ", which would be sent twice");
+      }
+    }
+    names.add("user-agent");
+    if (keyHeader != null) {
+      names.add(keyHeader.toString());
+    }
+    return names;
+  }
+
+  private AllowedShapes allowed(SettingsTable table, Set<String> ownHeaders) {
+    Set<String> methods = new HashSet<>(Set.of(method));
+    table.someScalars("methods").forEach(it -> methods.add(it.toUpperCase(Locale.ROOT)));
+    if (!METHODS.containsAll(methods)) {
+      throw table.bad("methods", "may list POST, PUT, PATCH, DELETE and GET");
+    }
+    Set<String> names = new HashSet<>();
+    try {
+      table.someScalars("headers").forEach(it -> names.add(HeaderSettings.name(it).toString()));
+    } catch (BadSetting named) {
+      throw named;
+    } catch (IllegalArgumentException e) {
+      throw table.bad("headers", "is not valid: " + e.getMessage());
+    }
+    for (String name : names) {
+      if (name.endsWith("authorization") || name.equals("cookie")) {
+        throw table.bad(
+            "headers", "lists " + name + ", but a call's headers are logged, and no secret may be");
+      } else if (ownHeaders.contains(name)) {
+        throw table.bad("headers", "lists " + name + ", which the destination sets itself");
+      }
+    }
+    return new AllowedShapes(methods, names);
   }
 
   private String address(URI url) {
@@ -221,7 +282,7 @@ public final class DestinationSettings {
   }
 
   /** No message repeats the text, which may have a password in it. */
-  private static URI url(String text) {
+  static URI url(String text) {
     URI url;
     try {
       url = URI.create(new URI(text).toASCIIString());
@@ -260,7 +321,7 @@ public final class DestinationSettings {
     return headers;
   }
 
-  private static Tls tls(SettingsTable destination, List<URI> urls) {
+  static Tls tls(SettingsTable destination, List<URI> urls) {
     if (destination.has("tls") && urls.stream().anyMatch(url -> url.getScheme().equals("http"))) {
       throw destination.bad("tls", "needs an https url");
     }

@@ -70,6 +70,10 @@ public final class Destinations implements AutoCloseable {
   public void watch(EventLoop loop, ProbeListener listener) {
     for (Endpoint endpoint : endpoints) {
       watchers.execute(() -> followSecrets(endpoint));
+      AccessTokens tokens = endpoint.tokens;
+      if (tokens != null) {
+        watchers.execute(() -> tokens.keepFresh(loop));
+      }
       List<HttpClient> clients = endpoint.controlClients(loop);
       for (int i = 0; i < clients.size(); i++) {
         int address = i;
@@ -93,6 +97,7 @@ public final class Destinations implements AutoCloseable {
     try (client) {
       while (true) {
         String failure = probe.failure();
+        failure = failure == null && endpoint.tokens != null ? endpoint.tokens.failure() : failure;
         boolean served = failure == null;
         if (served && !connected) {
           senders.forEach(sender -> sender.connect(settings, address));

@@ -12,10 +12,11 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
 import io.netty.util.AsciiString;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One effect's call over HTTP. Like an {@link HttpAttempt}, it gives exactly one result. */
-final class EffectExchange extends Exchange {
+class EffectExchange extends Exchange {
   /** What a channel's calls have in common until its lease, its count or a secret changes. */
   record Head(
       DestinationSettings settings,
@@ -36,12 +37,23 @@ final class EffectExchange extends Exchange {
   private ArrivingBodies.@Nullable Arriving reply;
 
   EffectExchange(Head head, String target, EffectCall call, CallListener listener) {
-    super(
+    this(
+        head,
         head.settings.method,
         target,
-        call.body(),
-        head.settings.timeoutMillis,
-        call instanceof EffectCall.ThirdParty it ? it.deadline()::hasPassed : null);
+        call,
+        call instanceof EffectCall.ThirdParty it ? it.deadline()::hasPassed : null,
+        listener);
+  }
+
+  EffectExchange(
+      Head head,
+      String method,
+      String target,
+      EffectCall call,
+      @Nullable BooleanSupplier deadlinePassed,
+      CallListener listener) {
+    super(method, target, call.body(), head.settings.timeoutMillis, deadlinePassed);
     this.head = head;
     this.listener = listener;
     this.sequence = call.sequence();

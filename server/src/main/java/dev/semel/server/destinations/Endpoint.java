@@ -2,7 +2,9 @@ package dev.semel.server.destinations;
 
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.Destination;
@@ -13,6 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** One destination as a running node sees it: its settings, with their secrets read. */
 final class Endpoint {
@@ -29,9 +33,11 @@ final class Endpoint {
   static final int MAX_CONTROL_BYTES = 2 << 20;
 
   final DestinationSettings settings;
+  final @Nullable AccessTokens tokens;
 
   private final Secrets secrets;
   private volatile Headers headers;
+  private volatile @Nullable SecretKeySpec signingKey;
 
   /** Written before {@link #headers}, so no call takes new credentials for the old account's. */
   private volatile long account;
@@ -43,6 +49,11 @@ final class Endpoint {
     this.settings = settings;
     this.secrets = secrets;
     certificate = readCertificate();
+    try {
+      tokens = settings.oauth == null ? null : new AccessTokens(settings.oauth, secrets);
+    } catch (IllegalArgumentException e) {
+      throw bad("oauth", e);
+    }
     headers = resolveHeaders();
   }
 
@@ -94,6 +105,21 @@ final class Endpoint {
     return headers;
   }
 
+  /** Adds a signature's headers, if the destination signs its calls. */
+  void sign(HttpRequest request, String id, long nowSeconds, FieldWriter out) {
+    SecretKeySpec key = signingKey;
+    if (settings.signing == null || key == null) {
+      return;
+    }
+    Headers signed = settings.signing.sign(key, request, id, nowSeconds);
+    for (int i = 0; i < signed.size(); i++) {
+      // The key's header may be the one for the ID, and has been written.
+      if (!AsciiString.contentEquals(settings.keyHeader, signed.name(i))) {
+        out.field(signed.name(i), signed.value(i));
+      }
+    }
+  }
+
   /** Reads the secret files again. If that throws, the old values stay in use. */
   void refreshHeaders() {
     headers = resolveHeaders();
@@ -114,6 +140,17 @@ final class Endpoint {
             throw bad("headers." + name, e);
           }
         });
+    try {
+      signingKey =
+          settings.signing == null
+              ? null
+              : settings.signing.keyOf(secrets.expand(settings.signingSecret));
+    } catch (IllegalArgumentException e) {
+      throw bad("sign.secret", e);
+    }
+    if (tokens != null) {
+      credentials.add(tokens.client());
+    }
     account =
         KeyScope.account(settings.account.isEmpty() ? credentials : List.of(settings.account));
     return resolved;

@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.format.effect.Shape;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.Set;
@@ -8,7 +9,6 @@ import java.util.regex.Pattern;
 /** Checks configured header names and values. No message shows a value, which may be a secret. */
 final class HeaderSettings {
   private static final Pattern NAME = Pattern.compile("[a-z0-9!#$%&'*+.^_`|~-]+");
-  private static final Pattern VALUE = Pattern.compile("[!-~]([ -~]*[!-~])?");
   private static final Set<String> RESERVED =
       Set.of(
           "host", "connection", "content-length", "content-type", "transfer-encoding", "upgrade");
@@ -34,9 +34,8 @@ final class HeaderSettings {
   }
 
   static AsciiString value(String text) {
-    if (!VALUE.matcher(text).matches()) {
-      throw new IllegalArgumentException(
-          "it must be one line of printable ASCII, with no space at either end");
+    if (!Shape.isHeaderValue(text)) {
+      throw new IllegalArgumentException("it " + Shape.VALUE_RULE);
     }
     return new AsciiString(text);
   }

@@ -7,6 +7,7 @@ import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Shape;
 import dev.semel.server.map.StatusJson;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -48,6 +49,11 @@ final class FindingsFile implements Closeable {
     line.put("app", finding.row().appKey().app());
     line.put("key", finding.row().appKey().key());
     line.put("path", finding.row().intent().path());
+    Shape shape = finding.row().intent().shape();
+    if (shape != null) {
+      line.put("method", shape.method());
+      line.put("headers", shape.headers());
+    }
     putBody(line, "body", finding.row().intent().body());
     switch (finding.fate()) {
       case null -> line.put("state", "closed");

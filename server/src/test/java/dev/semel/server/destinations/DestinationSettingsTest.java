@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.AllowedShapes;
 import dev.semel.primary.port.Destination;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,7 @@ class DestinationSettingsTest {
         .containsExactly(
             Destination.of("service", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
                 .withKeyLength(40)
+                .withAllowed(new AllowedShapes(Set.of("POST"), Set.of()))
                 .withAccount(declared.getFirst().account())
                 .withConcurrency(3)
                 .withCallsPerSecond(25)

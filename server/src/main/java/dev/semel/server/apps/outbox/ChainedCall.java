@@ -9,6 +9,7 @@ import dev.semel.app.json.Verbatim;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param key with {@code transact}, makes it a message to that key, in place of a call
  * @param body sent as JSON
  * @param text sent as it is, in place of {@code body}: a form, say
+ * @param fill for each place in this call, the field of the answer before it that goes there
  * @param idempotencyKey for the provider, or null for one that Semel draws
  * @param then emitted if this one succeeds
  * @param otherwise emitted if it is refused or withdrawn
@@ -30,9 +32,12 @@ record ChainedCall(
     @Nullable String destination,
     @Nullable String key,
     @Nullable Verbatim transact,
+    @Nullable String method,
     @Nullable String path,
+    @Nullable Map<String, String> headers,
     @Nullable Verbatim body,
     @Nullable String text,
+    @Nullable Map<String, String> fill,
     @Nullable String idempotencyKey,
     @Nullable OffsetDateTime notAfter,
     @Nullable List<ChainedCall> then,
@@ -40,24 +45,36 @@ record ChainedCall(
 
   static final String APP = "outbox";
   static final String COMMAND = "transact";
+  private static final int MOST_ENTRIES = 32;
 
   ChainedCall {
     if (key != null || transact != null) {
       if (key == null
           || transact == null
-          || Stream.of(destination, path, body, text, idempotencyKey, notAfter)
+          || Stream.of(
+                  destination, method, path, headers, body, text, fill, idempotencyKey, notAfter)
               .anyMatch(Objects::nonNull)) {
         throw new IllegalArgumentException(
-            "a message has a key and a transact, and no destination, path, body, text, idempotencyKey or notAfter");
+            "a message has a key and a transact, and no destination, path, body, text, method, headers, fill, idempotencyKey or notAfter");
       }
     } else if (destination == null) {
       throw new IllegalArgumentException("destination is required, or else a key and a transact");
     } else if (body != null && text != null) {
       throw new IllegalArgumentException("an effect has a body or a text, not both");
+    } else if (Stream.of(headers, fill).anyMatch(it -> it != null && it.size() > MOST_ENTRIES)) {
+      throw new IllegalArgumentException(
+          "an effect has at most " + MOST_ENTRIES + " headers, and as many places to fill");
     }
+    // Earlier releases cannot read these fields, even if they are empty.
+    headers = headers == null || headers.isEmpty() ? null : headers;
+    fill = fill == null || fill.isEmpty() ? null : fill;
     // A bad path or key must refuse the command, even in an effect that would be emitted much
     // later.
-    var _ = new Effect("", Objects.requireNonNullElse(path, ""), "", null, "", idempotencyKey);
+    var _ = new Effect("", path == null || fill != null ? "" : path, "", null, "", idempotencyKey);
+  }
+
+  boolean isFilled() {
+    return fill != null;
   }
 
   /** These calls and all that can follow from them. */
@@ -95,6 +112,10 @@ record ChainedCall(
             null,
             "",
             idempotencyKey);
+    effect = method == null ? effect : effect.method(method);
+    for (var header : Objects.requireNonNullElse(headers, Map.<String, String>of()).entrySet()) {
+      effect = effect.header(header.getKey(), header.getValue());
+    }
     effect = name == null ? effect : effect.named(storable(name));
     return notAfter == null ? effect : effect.notAfter(notAfter.toInstant());
   }

@@ -4,8 +4,12 @@ import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.app.ShapeRules;
+import dev.semel.app.json.MalformedInput;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Emits effects, follows their {@code then} and {@code otherwise}, and keeps their outcomes. */
@@ -22,8 +26,10 @@ final class Chains {
   record Followers(@Nullable String name, List<ChainedCall> then, List<ChainedCall> otherwise) {}
 
   private final Duration outcomeRetention;
+  private final AllowedCalls allowed;
 
-  Chains(Duration outcomeRetention) {
+  Chains(Duration outcomeRetention, AllowedCalls allowed) {
+    this.allowed = allowed;
     this.outcomeRetention = outcomeRetention;
   }
 
@@ -41,7 +47,9 @@ final class Chains {
         tx.put(outcomeRecord(call.name()), OutcomeReport.PENDING);
       }
     }
-    emit(tx, prefix, calls);
+    for (int i = 0; i < calls.size(); i++) {
+      emit(tx, prefix + "." + i, calls.get(i));
+    }
   }
 
   void answered(Transaction tx, Outcome outcome) {
@@ -53,13 +61,38 @@ final class Chains {
     }
     List<ChainedCall> taken = outcome.succeeded() ? followers.then() : followers.otherwise();
     List<ChainedCall> skipped = outcome.succeeded() ? followers.otherwise() : followers.then();
+    follow(tx, outcome.context(), taken, skipped, () -> outcome.body(byte[].class));
+  }
+
+  private void follow(
+      Transaction tx,
+      String prefix,
+      List<ChainedCall> taken,
+      List<ChainedCall> skipped,
+      Supplier<byte[]> answer) {
     for (ChainedCall call : ChainedCall.withFollowers(skipped)) {
       if (call.name() != null) {
         end(tx, call.name(), OutcomeReport.SKIPPED);
       }
     }
-    emit(tx, outcome.context(), taken);
-    for (ChainedCall call : taken) {
+    for (int i = 0; i < taken.size(); i++) {
+      ChainedCall call = taken.get(i);
+      String place = prefix + "." + i;
+      try {
+        if (call.isFilled()) {
+          call = Fills.from(call, answer.get());
+          allowed.check(call);
+          var _ = ShapeRules.shapeOf(call.effect());
+        }
+      } catch (IllegalArgumentException | MalformedInput unfit) {
+        end(
+            tx,
+            Objects.requireNonNull(call.name()),
+            OutcomeReport.unfit(String.valueOf(unfit.getMessage())));
+        follow(tx, place, call.onRefusal(), call.onSuccess(), () -> new byte[0]);
+        continue;
+      }
+      emit(tx, place, call);
       String name = call.name() == null ? null : ChainedCall.storable(call.name());
       if (name != null && tx.get(CANCELLED_PREFIX + name, byte[].class).isPresent()) {
         tx.cancel(name);
@@ -96,18 +129,13 @@ final class Chains {
     return OUTCOME_PREFIX + ChainedCall.storable(name);
   }
 
-  private static void emit(Transaction tx, String prefix, List<ChainedCall> calls) {
-    for (int i = 0; i < calls.size(); i++) {
-      ChainedCall call = calls.get(i);
-      if (call.needsOutcome()) {
-        String place = prefix + "." + i;
-        tx.put(
-            FOLLOWERS_PREFIX + place,
-            new Followers(call.name(), call.onSuccess(), call.onRefusal()));
-        tx.emit(call.effect().then(HANDLER, place));
-      } else {
-        tx.emit(call.effect());
-      }
+  private static void emit(Transaction tx, String place, ChainedCall call) {
+    if (call.needsOutcome()) {
+      tx.put(
+          FOLLOWERS_PREFIX + place, new Followers(call.name(), call.onSuccess(), call.onRefusal()));
+      tx.emit(call.effect().then(HANDLER, place));
+    } else {
+      tx.emit(call.effect());
     }
   }
 }

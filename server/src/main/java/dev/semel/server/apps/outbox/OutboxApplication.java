@@ -6,6 +6,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.json.Verbatim;
@@ -40,7 +41,7 @@ public final class OutboxApplication implements Application {
     Duration retention = settings.duration("outcome-retention", Duration.ofDays(7));
     // No record can have that lifetime, so every named effect would stick after its call.
     Transact.require(!retention.isZero(), "settings.outbox.outcome-retention must be above zero");
-    Chains chains = new Chains(retention);
+    Chains chains = new Chains(retention, allowed);
     registry.command(
         TRANSACT,
         Transact.class,
@@ -74,7 +75,11 @@ public final class OutboxApplication implements Application {
 
   /** A mistake in what is to run later must fail this command, while its client can mend it. */
   private static void check(Transaction tx, Transact input, AllowedCalls allowed) {
-    for (ChainedCall call : ChainedCall.withFollowers(input.calls())) {
+    for (ChainedCall written : ChainedCall.withFollowers(input.calls())) {
+      if (written.isFilled() && tx instanceof WriteSet<?> run) {
+        run.requireCallShapes();
+      }
+      ChainedCall call = Fills.sample(written);
       Verbatim sent = call.transact();
       if (sent == null) {
         allowed.check(call);

@@ -38,6 +38,11 @@ record OutcomeReport(
   /** Answers are cut to this as they arrive, but release 1.0.0 left longer ones pending. */
   private static final int MOST_BYTES = ServiceAnswer.MAX_BODY_BYTES;
 
+  static OutcomeReport unfit(String why) {
+    return new OutcomeReport(
+        "withdrawn", null, null, "the answer before it does not fit: " + why, null, null);
+  }
+
   static OutcomeReport of(Outcome outcome) {
     if (outcome.withdrawn()) {
       return WITHDRAWN;

@@ -50,6 +50,9 @@ record Transact(
         "at most " + HandlerLimits.TIMERS_PER_HANDLER + " timers, scheduled or unscheduled");
     orNone(cancel).forEach(Transact::checkName);
     require(orNone(cancel).size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " names to cancel");
+    require(
+        orNone(effects).stream().noneMatch(ChainedCall::isFilled),
+        "only an effect in a then or an otherwise has an answer to fill from");
     List<ChainedCall> all = ChainedCall.withFollowers(orNone(effects));
     require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
     Set<String> names = new HashSet<>();
@@ -58,6 +61,12 @@ record Transact(
     for (ChainedCall call : all) {
       if (call.name() != null) {
         checkName(call.name());
+      }
+      if (call.isFilled()) {
+        require(
+            call.name() != null,
+            "an effect with a fill needs a name, whose outcome tells if the answer did not fit");
+        var _ = Fills.sample(call);
       }
       require(
           call.text() == null || Unicode.isWellFormed(call.text()),

@@ -89,6 +89,64 @@ class OutboxApplicationTest {
     assertThat(semel.call("mail", "/log").isCancelled()).isTrue();
   }
 
+  private static final String FILLED =
+      """
+      {'effects': [{'destination': 'bank', 'then': [
+        {'name': 'take', 'destination': 'bank', 'method': 'put', 'path': '/charges/{id}/take',
+         'headers': {'X-Shop': '{id}'}, 'body': {'note': '{id}', 'tip': 0.10},
+         'fill': {'path.id': 'id', 'headers.if-match': 'tags.0', 'body.sum.net': 'sum'},
+         'then': [{'name': 'thanks', 'destination': 'mail', 'text': 'a=1', 'fill': {'form.to': 'to'}}],
+         'otherwise': [{'destination': 'mail', 'path': '/sorry'}]}]}]}""";
+
+  @Test
+  void aFollowerIsFilledFromTheAnswerBeforeIt() {
+    transact(FILLED);
+    semel
+        .call("bank", "")
+        .succeed(200, "{'id': 'a b/?$1', 'tags': [7], 'sum': 1e400}".replace('\'', '"'));
+    var take = semel.call("bank", "/charges/a%20b%2F%3F%241/take");
+    assertThat(take.method()).contains("PUT");
+    assertThat(take.headers()).isEqualTo(Map.of("x-shop", "{id}", "if-match", "7"));
+    assertThat(take.text().replace('"', '\''))
+        .isEqualTo("{'note':'{id}','tip':0.10,'sum':{'net':1e400}}");
+
+    take.succeed(200, Map.of("to", "é&a=2"));
+    assertThat(semel.call("mail", "").text()).isEqualTo("a=1&to=%C3%A9%26a%3D2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<html>",
+        "{'id': 'a', 'tags': [",
+        "{'id': null, 'tags': [1], 'sum': 1}",
+        "{'id': '..', 'tags': [1], 'sum': 1}",
+        "{'id': '.', 'tags': [1], 'sum': 1}",
+        "{'id': 'a', 'tags': ['1\\r\\nx: y'], 'sum': 1}"
+      })
+  void aFollowerIsWithdrawnIfTheAnswerDoesNotFit(String answer) {
+    transact(FILLED);
+    semel.call("bank", "").succeed(200, answer.replace('\'', '"'));
+
+    assertThat(semel.calls()).extracting(Object::toString).containsExactly("mail /sorry");
+    assertThat(read("outcome", "take")).contains("withdrawn", "does not fit");
+    assertThat(read("outcome", "thanks")).contains("skipped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "path.id, path.ref, has no {ref}",
+    "path.id, query.id, a place to fill",
+    "body.sum, body.note, no place",
+    "/take, /{more}, percent-encoded",
+    "form.to, body.to, not both"
+  })
+  void aBadFillRefusesItsCommand(String right, String wrong, String words) {
+    assertThatThrownBy(() -> transact(FILLED.replace(right, wrong)))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(words);
+  }
+
   @Test
   void aFollowerKeepsItsDeadline() {
     var deadline = semel.now().plusSeconds(60);

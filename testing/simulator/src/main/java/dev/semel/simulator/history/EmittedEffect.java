@@ -1,6 +1,9 @@
 package dev.semel.simulator.history;
 
+import dev.semel.api.Effect;
+import dev.semel.format.effect.Shape;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,16 @@ public record EmittedEffect(int number, int root, Provider provider, boolean han
   /** How long after its emission its deadline is, or null if it has none. */
   public @Nullable Duration patience() {
     return handled && number % 7 == 2 ? Duration.ofMillis(number % 4 * 300L) : null;
+  }
+
+  /** The method and headers that its handler gives it, or null. */
+  public @Nullable Shape shape() {
+    return handled && number % 11 == 5 ? new Shape("PUT", Map.of("if-match", "v" + number)) : null;
+  }
+
+  public Effect call(String destination, byte[] body) {
+    Effect call = Effect.call(destination, path(), body);
+    return shape() == null ? call : call.method("put").header("If-Match", "v" + number);
   }
 
   public String path() {

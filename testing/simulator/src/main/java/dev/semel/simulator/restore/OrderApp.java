@@ -76,7 +76,7 @@ record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailure
 
   static Effect effectOf(EmittedEffect call, Catalogues catalogues) {
     byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
-    Effect effect = Effect.call(call.provider().destination(), call.path(), body);
+    Effect effect = call.call(call.provider().destination(), body);
     String key = EmittedEffect.chosenKey(call.provider(), call.number());
     return key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number());
   }

@@ -1,10 +1,12 @@
 package dev.semel.simulator.service;
 
+import dev.semel.primary.port.AllowedShapes;
 import dev.semel.primary.port.Destination;
 import dev.semel.simulator.history.Provider;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The edits to the destinations' settings. A node reads them only when it starts. */
@@ -63,6 +65,7 @@ public final class Configuration {
             usual.timeout(),
             List.of(usual.name() + "-" + moves.getOrDefault(provider, 0)),
             provider == Provider.CARDS ? () -> account : usual.account(),
-            usual.replies()));
+            usual.replies(),
+            new AllowedShapes(Set.of("PUT"), Set.of("if-match"))));
   }
 }

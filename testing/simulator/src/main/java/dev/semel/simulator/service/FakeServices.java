@@ -4,9 +4,11 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.Sender;
 import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -131,12 +134,19 @@ public final class FakeServices {
 
   /** Gives an attempt the number by which the checkers know it. */
   ObservedCall number(DestinationChannel channel, dev.semel.primary.port.EffectCall effect) {
+    EmittedEffect intent = catalogues.intents().named(effect.body());
+    if (!Objects.equals(effect.shape(), intent.shape())) {
+      history.fail(
+          new Violation(
+              "P13 every attempt has its call's method and headers",
+              intent + " has " + effect.shape()));
+    }
     return new ObservedCall(
         ++calls,
         Provider.named(channel.destination().name()),
         channel.effectId(effect.sequence()),
         channel.view(),
-        catalogues.intents().named(effect.body()).number());
+        intent.number());
   }
 
   boolean suffers(Provider provider, int node, CallFault callFault) {

@@ -254,7 +254,7 @@ public final class ChainApp implements Application {
               .intents()
               .add(number -> new EmittedEffect(number, root, provider, prng.chance(0.6)));
       String tag = catalogues.intents().tag(intent.number());
-      Effect effect = Effect.call(destination, intent.path(), json(tag));
+      Effect effect = intent.call(destination, json(tag));
       String key = EmittedEffect.chosenKey(provider, intent.number());
       if (key != null) {
         effect = effect.withIdempotencyKey(key);

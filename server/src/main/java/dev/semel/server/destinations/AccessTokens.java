@@ -1,0 +1,147 @@
+package dev.semel.server.destinations;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.semel.base.Backoff;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.server.template.JsonDocument;
+import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one destination's OAuth token fresh, in this node's memory alone. No call waits for a
+ * token: without one it fails as certainly not sent. Thread-safe.
+ */
+final class AccessTokens {
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  /** The life of a token whose issuer names none. */
+  private static final Duration ASSUMED_LIFE = Duration.ofMinutes(10);
+
+  /** Paces requests while they fail, or while each new token is refused at once. */
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+
+  private static final Backoff PAUSES = Backoff.exponential(Duration.ofMillis(100), LONGEST_PAUSE);
+
+  /** One token. Its age counts from the request for it. */
+  static final class Token {
+    final AsciiString authorization;
+    private final long askedNanos;
+    private final long askedWallMillis;
+    private final long lifeMillis;
+    private final CountDownLatch refusal = new CountDownLatch(1);
+
+    private Token(
+        AsciiString authorization, long askedNanos, long askedWallMillis, long lifeMillis) {
+      this.authorization = authorization;
+      this.askedNanos = askedNanos;
+      this.askedWallMillis = askedWallMillis;
+      this.lifeMillis = lifeMillis;
+    }
+
+    /** The last tenth of its life is left for calls on their way. */
+    boolean isSpent() {
+      return ageMillis() >= lifeMillis - lifeMillis / 10;
+    }
+
+    boolean isRefused() {
+      return refusal.getCount() == 0;
+    }
+
+    void onRefused() {
+      refusal.countDown();
+    }
+
+    /** The monotonic clock stops while a machine is suspended, so it is not enough alone. */
+    private long ageMillis() {
+      return Math.max(
+          NANOSECONDS.toMillis(System.nanoTime() - askedNanos),
+          System.currentTimeMillis() - askedWallMillis);
+    }
+  }
+
+  private final OAuthSettings settings;
+  private final Secrets secrets;
+  private final ClientOptions options;
+  private volatile @Nullable Token token;
+  private volatile String lastFailure = "";
+
+  /** Throws an {@link IllegalArgumentException} if a secret or a certificate cannot be read. */
+  AccessTokens(OAuthSettings settings, Secrets secrets) {
+    this.settings = settings.withClientRead(secrets);
+    this.secrets = secrets;
+    options = new ClientOptions().http2(false).tls(settings.tls()).loadTls();
+    var _ = settings.request(secrets);
+  }
+
+  /** What selects the account. It is read once, so every token of a node is for the same one. */
+  String client() {
+    Map<String, String> selecting = new TreeMap<>(settings.parameters());
+    selecting.remove("scope");
+    return "oauth: " + settings.url() + " " + settings.clientId() + " " + selecting;
+  }
+
+  /** The latest token, which may be spent. */
+  @Nullable Token latest() {
+    return token;
+  }
+
+  /** Why this node has failed to get the token that it needs now, or null. */
+  @Nullable String failure() {
+    Token held = token;
+    String why = lastFailure;
+    return why.isEmpty() || (held != null && !held.isSpent() && !held.isRefused()) ? null : why;
+  }
+
+  /** Renews the token at half of its life, or once it is refused, until it is interrupted. */
+  void keepFresh(EventLoop loop) {
+    try (HttpClient client = new HttpClient(loop, settings.url(), options)) {
+      for (int inARow = 0; ; inARow++) {
+        Token fresh = fetch(client);
+        if (fresh != null) {
+          boolean refused = fresh.refusal.await(fresh.lifeMillis / 2, MILLISECONDS);
+          inARow = refused && fresh.ageMillis() < 2 * LONGEST_PAUSE.toMillis() ? inARow : 0;
+        }
+        NANOSECONDS.sleep(PAUSES.nanos(inARow + 1));
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private @Nullable Token fetch(HttpClient client) throws InterruptedException {
+    long nanos = System.nanoTime();
+    long wallMillis = System.currentTimeMillis();
+    try {
+      HttpResponse response = client.send(settings.request(secrets), TIMEOUT_MILLIS).get();
+      if (response.status() / 100 != 2) {
+        throw new IllegalArgumentException("HTTP " + response.status());
+      }
+      JsonDocument answer = new JsonDocument(response.body());
+      AsciiString bearer = HeaderSettings.value("Bearer " + answer.text("access_token"));
+      token = new Token(bearer, nanos, wallMillis, lifeMillis(answer));
+      lastFailure = "";
+      return token;
+    } catch (ExecutionException | IllegalArgumentException e) {
+      Throwable cause = e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
+      lastFailure = "oauth.token-url gives no token: " + cause.getMessage();
+      return null;
+    }
+  }
+
+  private static long lifeMillis(JsonDocument answer) {
+    String seconds = answer.hasText("expires_in") ? answer.text("expires_in") : "";
+    return seconds.matches("[1-9][0-9]*(\\.[0-9]+)?")
+        ? (long) (1000 * Double.parseDouble(seconds))
+        : ASSUMED_LIFE.toMillis();
+  }
+}

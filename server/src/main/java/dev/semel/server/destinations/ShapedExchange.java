@@ -1,0 +1,110 @@
+package dev.semel.server.destinations;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.Shape;
+import dev.semel.http.FieldWriter;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
+import dev.semel.server.destinations.AccessTokens.Token;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A call that has a method or headers of its own, a signature or an OAuth token. */
+final class ShapedExchange extends EffectExchange {
+  private final Attempt attempt;
+  private final String target;
+
+  private ShapedExchange(Head head, String target, Attempt attempt, CallListener listener) {
+    super(
+        head,
+        attempt.method(),
+        target,
+        attempt.call,
+        attempt.call instanceof EffectCall.ThirdParty || attempt.obstacle() != null
+            ? attempt::mustNotStart
+            : null,
+        (sequence, result) -> listener.accept(sequence, attempt.review(result)));
+    this.attempt = attempt;
+    this.target = target;
+  }
+
+  static ShapedExchange of(
+      Endpoint endpoint, Head head, String target, EffectCall call, CallListener listener) {
+    Token token = endpoint.tokens == null ? null : endpoint.tokens.latest();
+    return new ShapedExchange(head, target, new Attempt(endpoint, call, token), listener);
+  }
+
+  @Override
+  protected void writeFields(FieldWriter out) {
+    super.writeFields(out);
+    Shape shape = attempt.call.shape();
+    if (shape != null) {
+      shape.headers().forEach(out::field);
+    }
+    if (attempt.token != null) {
+      out.field(AUTHORIZATION, attempt.token.authorization);
+    }
+    if (attempt.call instanceof EffectCall.ThirdParty call) {
+      HttpRequest request = new HttpRequest(attempt.method(), target, new Headers(), call.body());
+      attempt.endpoint.sign(request, call.idempotencyKey(), Instant.now().getEpochSecond(), out);
+    }
+  }
+
+  private record Attempt(Endpoint endpoint, EffectCall call, @Nullable Token token) {
+    String method() {
+      Shape shape = call.shape();
+      return shape == null || shape.method().isEmpty() ? endpoint.settings.method : shape.method();
+    }
+
+    boolean mustNotStart() {
+      return (call instanceof EffectCall.ThirdParty it && it.deadline().hasPassed())
+          || obstacle() != null;
+    }
+
+    /**
+     * Why this node cannot make the call now, or null. Its cluster file may allow less than that of
+     * the node which logged the call.
+     */
+    @Nullable String obstacle() {
+      DestinationSettings settings = endpoint.settings;
+      // Keyed calls go on with a refused token, since only one path may be forbidden to it.
+      boolean needsSureToken = settings.kind() == DestinationKind.AT_MOST_ONCE;
+      if (endpoint.tokens != null
+          && (token == null || token.isSpent() || (needsSureToken && token.isRefused()))) {
+        return Objects.requireNonNullElse(
+            endpoint.tokens.failure(), "it waits for a new OAuth token");
+      }
+      Shape shape = call.shape();
+      return shape == null ? null : settings.destination.allowed().whyNot(settings.name(), shape);
+    }
+
+    /** A reply that refuses the token says nothing of the action, whatever rule it matches. */
+    Result.OfSend review(Result.OfSend result) {
+      if (result instanceof Result.Failed failed && !failed.maybeTaken()) {
+        String why = obstacle();
+        return why == null ? failed : new Result.Failed(why, false, 0);
+      }
+      if (token == null || !(result instanceof Result.Response reply) || !refusesToken(reply)) {
+        return result;
+      }
+      token.onRefused();
+      String why = reply + " refused the OAuth token";
+      return switch (endpoint.settings.destination.replies().read(call.path(), reply).meaning()) {
+        case REFUSED -> new Result.Failed(why, false, 0, reply.status());
+        case DONE, DUPLICATE -> new Result.Failed(why, true, 0, reply.status());
+        case RETRY, DOUBT, UNKNOWN -> reply;
+      };
+    }
+
+    private static boolean refusesToken(Result.Response reply) {
+      return reply.status() == 401
+          || (reply.status() == 403 && reply.headers().apply("www-authenticate") != null);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.semel.server.template;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.IOException;
+
+/**
+ * JSON whose fields are named as in {@code data.items.0.id}, or {@code .} for the whole. Numbers
+ * keep their spelling. Every failure is an {@link IllegalArgumentException} that names the field.
+ */
+public final class JsonDocument {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  /** With this bound, one document within another can still be written on a handler's stack. */
+  private static final int DEEPEST = 100;
+
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(DEEPEST).build())
+          .build();
+
+  private JsonNode root;
+
+  /** Bytes that are not one JSON value give a document with no fields. */
+  public JsonDocument(byte[] json) {
+    try (JsonParser in = PARSERS.createParser(json)) {
+      root = in.nextToken() == null ? NODES.missingNode() : read(in);
+      root = in.nextToken() == null ? root : NODES.missingNode();
+    } catch (IOException notJson) {
+      root = NODES.missingNode();
+    }
+  }
+
+  public JsonNode value(String field) {
+    JsonNode value = root.at(pointer(field));
+    if (value.isMissingNode()) {
+      throw new IllegalArgumentException(
+          root.isMissingNode() ? "it is not JSON" : "it has no field " + field);
+    }
+    return value;
+  }
+
+  /** Whether the field is a number, a boolean or a string that is not empty. */
+  public boolean hasText(String field) {
+    JsonNode value = root.at(pointer(field));
+    return value.isValueNode() && !value.isNull() && !"".equals(value.textValue());
+  }
+
+  public String text(String field) {
+    JsonNode value = value(field);
+    if (!hasText(field)) {
+      throw new IllegalArgumentException("its field " + field + " holds no text or number");
+    }
+    return value.isTextual() ? value.textValue() : value.toString();
+  }
+
+  /** Adds or replaces a field, and adds the objects that lead to it. */
+  public void set(String field, JsonNode value) {
+    JsonPointer place = pointer(field);
+    if (place.matches()) {
+      root = value.deepCopy();
+      return;
+    }
+    try {
+      if (root.at(place.head()) instanceof ArrayNode list) {
+        list.set(place.last().getMatchingIndex(), value.<JsonNode>deepCopy());
+      } else {
+        root.withObject(place.head()).set(place.last().getMatchingProperty(), value.deepCopy());
+      }
+    } catch (UnsupportedOperationException | IndexOutOfBoundsException noPlace) {
+      throw new IllegalArgumentException("there is no place for the field " + field, noPlace);
+    }
+  }
+
+  public byte[] bytes() {
+    return toString().getBytes(UTF_8);
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+
+  private static JsonPointer pointer(String field) {
+    if (field.chars().filter(it -> it == '.').count() > DEEPEST) {
+      throw new IllegalArgumentException("a field lies at most " + DEEPEST + " levels deep");
+    }
+    String escaped = field.replace("~", "~0").replace("/", "~1").replace('.', '/');
+    return JsonPointer.compile(field.equals(".") ? "" : "/" + escaped);
+  }
+
+  private static JsonNode read(JsonParser in) throws IOException {
+    return switch (in.currentToken()) {
+      case START_OBJECT -> {
+        ObjectNode object = NODES.objectNode();
+        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+          in.nextToken();
+          object.set(name, read(in));
+        }
+        yield object;
+      }
+      case START_ARRAY -> {
+        ArrayNode list = NODES.arrayNode();
+        while (in.nextToken() != JsonToken.END_ARRAY) {
+          list.add(read(in));
+        }
+        yield list;
+      }
+      case VALUE_STRING -> NODES.textNode(in.getText());
+      case VALUE_NULL -> NODES.nullNode();
+      default -> NODES.rawValueNode(new RawValue(in.getText()));
+    };
+  }
+}

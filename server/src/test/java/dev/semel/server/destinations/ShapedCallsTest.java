@@ -1,0 +1,176 @@
+package dev.semel.server.destinations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.semel.format.effect.Shape;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls with their own method and headers, a signature or a token, over real sockets. */
+class ShapedCallsTest {
+  private static final String ONCE = "kind = 'at-most-once'\nreplies.done = [200]";
+
+  @AutoClose private final Rig rig;
+  private final Path folder;
+  private final AtomicInteger issued = new AtomicInteger();
+  private volatile boolean issuerIsUp = true;
+  private volatile int lifeSeconds = 3600;
+  private volatile String revoked = "";
+
+  ShapedCallsTest(@TempDir Path folder) {
+    this.folder = folder;
+    rig = new Rig(folder);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void aCallHasItsOwnMethodAndHeadersAndIsSigned(String http) throws Exception {
+    rig.start(
+        ONCE,
+        service(),
+        "http = '" + http + "'",
+        "allow = { methods = 'delete', headers = ['If-Match'] }",
+        "sign = { scheme = 'standard-webhooks', secret = 'whsec_a2V5' }");
+    assertThat(send(new Shape("DELETE", Map.of("if-match", "7")))).hasToString("HTTP 200");
+
+    HttpRequest call = rig.requests.getFirst();
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec("key".getBytes(UTF_8), "HmacSHA256"));
+    byte[] expected =
+        mac.doFinal(("k." + call.headers().get("webhook-timestamp") + ".{}").getBytes(UTF_8));
+    assertThat(call.method()).isEqualTo("DELETE");
+    assertThat(call.headers().get("if-match")).isEqualTo("7");
+    assertThat(call.headers().get("webhook-id")).isEqualTo("k");
+    assertThat(call.headers().get("webhook-signature"))
+        .isEqualTo("v1," + Base64.getEncoder().encodeToString(expected));
+
+    assertNotTaken(send(new Shape("", Map.of("shop", "a"))), "allow.headers");
+    assertThat(rig.requests).hasSize(1);
+  }
+
+  @Test
+  void aRefusedTokenIsNoVerdictThoughARuleMatchesAndIsReplaced() throws IOException {
+    startWithTokens("replies.refused = [{ status = [400, 401], field = 'error' }]");
+    HttpRequest asked = rig.requests.getFirst();
+    assertThat(asked.headers().get("authorization"))
+        .isEqualTo(
+            "Basic " + Base64.getEncoder().encodeToString("shop:sk_%241_secret".getBytes(UTF_8)));
+    assertThat(asked.body()).asString(UTF_8).isEqualTo("grant_type=client_credentials&scope=a+b");
+
+    revoked = "Bearer t1";
+    assertNotTaken(rig.send("/act"), "refused the OAuth token");
+    await().until(() -> rig.send("/act") instanceof Result.Response);
+    assertThat(rig.requests)
+        .filteredOn(it -> it.target().equals("/act"))
+        .extracting(it -> it.headers().get("authorization"))
+        .containsExactly("Bearer t1", "Bearer t1", "Bearer t2");
+  }
+
+  @Test
+  void aRefusedTokenIsNoSuccessAndNoProofThatNothingWasDone() throws IOException {
+    startWithTokens("replies.duplicate = [{ status = [401, 409], field = 'error' }]");
+    revoked = "Bearer t1";
+    assertThat(((Result.Failed) rig.send("/act")).maybeTaken()).isTrue();
+  }
+
+  @Test
+  void noCallIsSentWithATokenThatHasExpired() throws IOException {
+    lifeSeconds = 1;
+    startWithTokens("");
+    issuerIsUp = false;
+    await().untilAsserted(() -> assertNotTaken(rig.send("/act"), "gives no token: HTTP 503"));
+    assertNotTaken(rig.send("/late"), "token");
+    assertThat(rig.requests).extracting(HttpRequest::target).doesNotContain("/late");
+
+    issuerIsUp = true;
+    await().until(() -> rig.send("/act") instanceof Result.Response);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      allow.headers = ['Authorization'] | no secret
+      allow.headers = ['host'] | Semel sets
+      allow.methods = ['TRACE'] | may list
+      sign = { scheme = 'svix', secret = '${env:API_KEY}' } | must be Base64
+      sign = { scheme = 'hmac', secret = 'a', header = 'sig', content = '{timestamp}{body}' } | timestamp-header is missing
+      oauth = { token-url = 'http://localhost', client-id = 1, client-secret = '${env:NONE}' } | NONE is not set
+      """)
+  void aBadSettingIsNamed(String setting, String words) {
+    assertThatThrownBy(() -> Rig.configure(folder, ONCE + "\nurl = 'http://localhost'\n" + setting))
+        .hasMessageContaining(words)
+        .hasMessageNotContaining("sk_");
+  }
+
+  private void startWithTokens(String rule) throws IOException {
+    String issuer =
+        rig.serve(
+            (_, out) ->
+                out.respond(
+                    json(
+                        issuerIsUp ? 200 : 503,
+                        "{'access_token': 't%d', 'expires_in': %d}"
+                            .formatted(issued.incrementAndGet(), lifeSeconds))));
+    rig.start(
+        ONCE,
+        service(),
+        rule,
+        "oauth = { token-url = '%s/token', client-id = 'shop', client-secret = '${env:API_KEY}', scope = ['a', 'b'] }"
+            .formatted(issuer));
+    assertNotTaken(rig.send("/act"), "waits for a new OAuth token");
+    rig.watch();
+    await().until(() -> rig.send("/act") instanceof Result.Response);
+  }
+
+  private String service() throws IOException {
+    return "url = '%s'"
+        .formatted(
+            rig.serve(
+                (call, out) ->
+                    out.respond(
+                        revoked.equals(call.headers().get("authorization"))
+                            ? json(401, "{'error': 'expired'}")
+                            : json(200, "{}"))));
+  }
+
+  private Result.OfSend send(Shape shape) {
+    return rig.send(
+        rig.channel(7, 1, ""),
+        new EffectCall.ThirdParty(1, "/act", "{}".getBytes(UTF_8), shape, "k", () -> false));
+  }
+
+  private static HttpResponse json(int status, String text) {
+    return HttpResponse.json(status, text.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static void assertNotTaken(Result.OfSend result, String words) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            Result.Failed.class,
+            failed -> {
+              assertThat(failed.maybeTaken()).isFalse();
+              assertThat(failed.why()).contains(words);
+            });
+  }
+}
