@@ -63,6 +63,12 @@ public final class GroupEngine {
   /** A hand-over runs outcomes for at most this long, so that its node does not pass for dead. */
   private static final long LAST_OUTCOMES_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * An idle primary sleeps for at most one part in so many of the time for which it has been idle.
+   * Whatever its last work has put off is therefore late by no more than that part of the delay.
+   */
+  private static final int PARTS_OF_IDLE_TIME = 4;
+
   /** What a primary has once it has loaded its state. */
   record Parts(
       DecisionLog log,
@@ -92,6 +98,12 @@ public final class GroupEngine {
   private long openedNanos;
   private boolean stopped;
   private boolean closed;
+
+  /** The last tick that found work, or found that there had been some. */
+  private long busyNanos;
+
+  private long busyOp;
+  private boolean stirred = true;
 
   GroupEngine(
       GroupId group,
@@ -133,6 +145,7 @@ public final class GroupEngine {
    * #flush} in the open view.
    */
   public void submit(GroupRequest request, Consumer<GroupReply> then) {
+    stir();
     if (stopped) {
       then.accept(ViewFailures.NOT_PRIMARY);
     } else if (!primaryLog.inContact()) {
@@ -147,6 +160,7 @@ public final class GroupEngine {
 
   /** Takes a batch of messages that a group's primary has {@linkplain PrimaryPorts#post posted}. */
   public void receive(int fromGroup, byte[] batch) {
+    stir();
     if (parts != null && !stopped) {
       parts.messages.receive(fromGroup, batch);
     }
@@ -277,7 +291,10 @@ public final class GroupEngine {
     }
   }
 
-  /** Called every 10 ms while the engine {@link #needsPromptTicks}, and otherwise every 50 ms. */
+  /**
+   * Called every 10 ms while the engine {@link #needsPromptTicks}, and otherwise every 50 ms or
+   * after a {@linkplain #sleepNanos sleep}.
+   */
   public void tick() {
     if (!closed && !primaryLog.inContact()) {
       refuseWaiting(ViewFailures.NO_MAJORITY);
@@ -294,9 +311,38 @@ public final class GroupEngine {
       parts.runner.tick();
       parts.outbox.tick();
       parts.messages.tick();
-      parts.log.tick();
+      if (stirred || busyOp != parts.log.decidedOp() || !isIdle(parts)) {
+        stirred = false;
+        busyOp = parts.log.decidedOp();
+        busyNanos = ports.nanos();
+      }
+      parts.log.tick(ports.nanos() - busyNanos);
       requestFlushIfWorkWaits(parts);
     }
+  }
+
+  /** Whether nothing waits that needs punctual ticks. A full disk waits for expiry. */
+  private boolean isIdle(Parts parts) {
+    return opened
+        && parts.outbox.isIdle()
+        && parts.messages.isIdle()
+        && requests.size() + begun() == 0
+        && !ports.shortOfRoom()
+        && parts.log.featureLevel() >= FeatureLevel.CALL_SHAPES;
+  }
+
+  /** Ends the idle time, as work does. */
+  public void stir() {
+    stirred = true;
+  }
+
+  /** How long the engine can do without a tick, unless it is given work. Ask just after one. */
+  public long sleepNanos() {
+    if (parts == null || stopped || stirred || flushWanted() != null) {
+      return 0;
+    }
+    long nanos = (ports.nanos() - busyNanos) / PARTS_OF_IDLE_TIME;
+    return Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(parts.runner.timers().sleepMillis()));
   }
 
   /**

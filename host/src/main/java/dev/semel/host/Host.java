@@ -312,8 +312,7 @@ public final class Host implements AutoCloseable {
     replay
         .left()
         .forEach((group, members) -> groupLoops.on(group, local -> local.rememberLeaving(members)));
-    groupLoops.start();
-    control.start();
+    groupLoops.start(control::start);
     if (archiver != null) {
       archiver.start();
     }
@@ -324,7 +323,7 @@ public final class Host implements AutoCloseable {
     while (in.hasMore()) {
       groupLoops.deliver(channel, readGroup(in), from, MessageCodec.read(in));
     }
-    groupLoops.afterFrame(channel);
+    groupLoops.afterFrame(channel, from.node());
   }
 
   private void deliverSnapshotMessage(Member from, ByteReader in) {

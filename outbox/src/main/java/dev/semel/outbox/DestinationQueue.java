@@ -364,6 +364,11 @@ public final class DestinationQueue {
     driver.feeds(next.driver);
   }
 
+  /** Whether it has no effect but kept refusals. */
+  boolean isEmpty() {
+    return sequences.open() == progress.refusals();
+  }
+
   public boolean isDraining() {
     return driver.isDraining();
   }

@@ -310,6 +310,16 @@ public final class Outbox {
     return watermark.needsPromptTicks();
   }
 
+  /** Whether no effect is open, and nothing is left of a take-over. */
+  public boolean isIdle() {
+    for (DestinationQueue queue : queues) {
+      if (!queue.isEmpty()) {
+        return false;
+      }
+    }
+    return !needsPromptTicks();
+  }
+
   public void tick() {
     ended.judgeAll();
     cancellations.advance();

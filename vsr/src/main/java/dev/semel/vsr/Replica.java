@@ -27,6 +27,7 @@ import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
+import dev.semel.vsr.message.Message.Sleep;
 import dev.semel.vsr.message.Message.StartViewChange;
 import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
@@ -154,6 +155,9 @@ public final class Replica {
     if (state.hasNewSilences()) {
       noteIfCutOff();
     }
+    if (role() instanceof Primary primary && !(message instanceof PrepareOk)) {
+      primary.wake(); // The sender is not asleep.
+    }
     switch (message) {
       case CommitPoint point -> onCommitPoint(from, point);
       case Diverged news -> roles.stopIfProved(news.proof());
@@ -222,6 +226,11 @@ public final class Replica {
     return working && roles.viewChangeReason() == null;
   }
 
+  /** Whether this replica is a member whose primary sleeps, so that it needs no ticks either. */
+  public boolean followsSleepingPrimary() {
+    return role() instanceof Backup backup && state.votes() && backup.maySleep();
+  }
+
   /**
    * To be called every few milliseconds, or every few dozen while the replica {@link #isSteady}.
    */
@@ -272,6 +281,7 @@ public final class Replica {
     NewPrimary newPrimary = roles.newPrimary();
     switch (message) {
       case Prepare prepare -> onPrepare(from, prepare);
+      case Sleep notice when role() instanceof Backup backup -> backup.onSleep(notice);
       case PrepareOk ok when role() instanceof Primary primary -> primary.onPrepareOk(from, ok);
       case PrepareNack nack
           when role() instanceof Primary primary

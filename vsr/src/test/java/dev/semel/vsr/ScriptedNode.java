@@ -36,6 +36,10 @@ public final class ScriptedNode implements ReplicaHost {
   boolean up = true;
   public boolean diskStalled;
   boolean hasRoom = true;
+
+  /** When the last pulse came, if they have stopped. */
+  long lastPulseNanos = Long.MAX_VALUE;
+
   boolean retired;
   boolean foundOut;
   Member snapshotSource;
@@ -206,6 +210,11 @@ public final class ScriptedNode implements ReplicaHost {
   @Override
   public void storeProvenance(Provenance next) {
     provenance = next;
+  }
+
+  @Override
+  public long nanosSincePulse(Member member) {
+    return Math.max(0, script.nowNanos() - lastPulseNanos);
   }
 
   @Override

@@ -54,6 +54,9 @@ public final class Timers {
 
   private static final int LONGEST_FAILURE = 300;
 
+  /** A sleeping group wakes this long before a timer may be due, which leaves time to read it. */
+  private static final long WAKE_EARLY_MILLIS = 500;
+
   private final PrimaryPorts ports;
   private final Counters counters;
   private final HandlerRun.Factory runs;
@@ -140,6 +143,17 @@ public final class Timers {
   /** See {@link TimerRoots#onRaised}. */
   public void onRootsChange(Limits limits) {
     TimerRoots.onRaised(log, clock, limits, outbox);
+  }
+
+  /** How long no timer needs a tick, in order to be read ahead or to fire. */
+  public long sleepMillis() {
+    long dueMillis = Long.MAX_VALUE;
+    for (DueQueue queue : List.of(table.waiting(), table.stuck())) {
+      dueMillis = queue.size() == 0 ? dueMillis : Math.min(dueMillis, queue.floor());
+    }
+    return table.size() > 0 && timers.reachedMillis() == AgreedTime.UNKNOWN
+        ? 0
+        : dueMillis - timers.reachedMillis() - WAKE_EARLY_MILLIS;
   }
 
   public TimerStatus status() {

@@ -168,6 +168,15 @@ public final class GroupMessages {
     sender.release();
   }
 
+  /** Whether no message, receipt or notice waits for anything that ticks drive. */
+  public boolean isIdle() {
+    return !inUse
+        || (table.isCounted()
+            && table.size() == table.size(MessageState.REFUSED) + table.size(MessageState.UNKNOWN)
+            && incoming.receipts() == 0
+            && sender.isEmpty());
+  }
+
   public void tick() {
     if (inUse) {
       long nowNanos = ports.nanos();

@@ -93,6 +93,10 @@ final class NoticeSender {
     }
   }
 
+  boolean isEmpty() {
+    return held.isEmpty() && batches.isEmpty();
+  }
+
   void tick(long nowNanos) {
     release();
     if (nowNanos - lingeredNanos >= LINGER_NANOS) {

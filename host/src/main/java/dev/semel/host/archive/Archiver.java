@@ -18,6 +18,7 @@ import dev.semel.host.wire.FrameSender;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,11 @@ public final class Archiver {
         stream.bytes.sum(),
         stream.objects.sum(),
         known == null ? List.of() : known.ops());
+  }
+
+  /** A value that changes when the archive fails, works again, or proves to be another. */
+  public Object condition() {
+    return Arrays.asList(stream.known(), stream.error() == null);
   }
 
   Use use() {

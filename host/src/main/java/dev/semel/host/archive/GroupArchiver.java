@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class GroupArchiver {
   private static final int FULL_OFFER_BYTES = 2 << 20;
 
-  /** Entries that only log the clock are uploaded once there are this many, a minute's. */
+  /** Entries that only log the clock are uploaded once nothing has been for this long. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(60);
+
+  /** There are then at most this many. */
   private static final int IDLE_ENTRIES = 12;
 
   /** Such an entry is smaller than this. */
@@ -51,6 +54,7 @@ public final class GroupArchiver {
 
   private long gapOp;
   private long sentOp;
+  private long sentNanos;
   private @Nullable Mark offered;
   private boolean agreed;
   private long behindSinceNanos = -1;
@@ -132,7 +136,7 @@ public final class GroupArchiver {
       archiver.consider(new ArchiveUpkeep.Candidate(group, log.checkpoint().op(), gapOp, 0), known);
     }
     if (sentOp < Math.min(engine.decidedOp(), log.commit())
-        || log.commit() - sentOp >= IDLE_ENTRIES
+        || (sentOp < log.commit() && tasks.nanos() - sentNanos >= IDLE_NANOS)
         || (joined && reached.op() < sentOp)) {
       offerEntries(
           archiver, known, joined ? null : reached, attachment.waitsFromOp(cluster, known.id));
@@ -176,9 +180,23 @@ public final class GroupArchiver {
   private void onStored(KnownArchive known, long afterOp, Mark mark) {
     if (known.equals(archive) && afterOp <= sentOp) {
       sentOp = Math.max(sentOp, mark.lastOp());
+      sentNanos = tasks.nanos();
     }
     offered = null;
     onStored.run();
+  }
+
+  /** Whether a primary awaits nothing of the archive, so that it need not look at each tick. */
+  public boolean isSettled(GroupEngine engine) {
+    Attachment attachment = engine.attachment();
+    if (archiver == null || attachment == null) {
+      return true;
+    }
+    ArchiveProgress progress = progress();
+    return offered == null
+        && progress.archivedOp() >= Math.max(gapOp, engine.decidedOp())
+        && (!attachment.holdsEffects() || attachment.archive() == progress.archive())
+        && state(attachment, progress) != State.ATTACHING;
   }
 
   /** Takes back this replica's offer, as it must when its view has ended. */

@@ -158,6 +158,7 @@ public final class FailureDetector {
     }
     from.hearsUs = hearsUs;
     from.link.onHeartbeat(heartbeat, sameBoot, hearsUs, clock.nanos());
+    cluster.setRoundTrip(envelope.fromNode(), from.link.meanRoundTripNanos());
     from.wantsReplies = heartbeat.wantsReplies();
     from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(from.link);
     if (isHeard(from) && !wasHeard) {

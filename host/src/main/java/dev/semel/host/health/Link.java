@@ -2,6 +2,7 @@ package dev.semel.host.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.base.MovingAverage;
 import dev.semel.host.policy.Policy.Health;
 import dev.semel.host.wire.Heartbeat;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ final class Link {
   private long offsetNanos;
 
   private long roundTripNanos;
+  private final MovingAverage roundTrips = new MovingAverage(Health.MEMORY_NANOS);
 
   /**
    * @param sameBoot whether the peer's last heartbeat came from the same run of its process
@@ -39,10 +41,17 @@ final class Link {
     heardNanos = nowNanos;
     offsetNanos = heartbeat.sentNanos() - nowNanos;
     roundTripNanos = hearsUs ? nowNanos - heartbeat.echoNanos() : 0;
+    if (hearsUs) {
+      roundTrips.add((double) roundTripNanos, FailureDetector.HEARTBEAT_NANOS);
+    }
   }
 
   long echoNanos(long nowNanos) {
     return nowNanos + offsetNanos;
+  }
+
+  long meanRoundTripNanos() {
+    return Math.max(0, (long) roundTrips.value());
   }
 
   long roundTripNanos() {

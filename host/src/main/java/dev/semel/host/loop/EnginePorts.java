@@ -41,6 +41,11 @@ record EnginePorts(
   }
 
   @Override
+  public long runningNanos() {
+    return executor.nanos();
+  }
+
+  @Override
   public long wallMillis() {
     return wallClock.getAsLong();
   }

@@ -26,6 +26,7 @@ import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.StoredReplica;
+import dev.semel.vsr.state.ReplicaTimeouts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -97,6 +98,9 @@ public final class Group
   private int inviter;
 
   private long invitedUntilNanos;
+
+  /** Until when the group stays awake for another member's snapshot. */
+  private long copiedUntilNanos;
 
   private volatile @Nullable GroupStatus status;
 
@@ -268,6 +272,7 @@ public final class Group
       // that is no longer true.
       takeSnapshot(from, /* urgent= */ false);
       if (message instanceof Message.Prepare) {
+        executor.wake();
         inviter = from.node();
         invitedUntilNanos = executor.nanos() + silenceNanos;
       }
@@ -276,6 +281,8 @@ public final class Group
 
   public void onSnapshotMessage(Member from, SnapshotMessage message) {
     if (message instanceof SnapshotMessage.GetChunk request) {
+      executor.wake();
+      copiedUntilNanos = executor.nanos() + ReplicaTimeouts.SILENCE_NANOS;
       snapshotSource.onRequest(from, request);
     } else if (receiver != null) {
       receiver.onAnswer(message);
@@ -346,6 +353,7 @@ public final class Group
 
     close();
     held = null;
+    executor.wake();
     retention.release(number);
     leftTo = members;
     replacingStore = true;
@@ -409,6 +417,22 @@ public final class Group
       return Resident.Pace.BUSY;
     }
     return held == null ? Resident.Pace.PASSIVE : held.pace();
+  }
+
+  @Override
+  public long sleepNanos() {
+    if (executor.nanos() < Math.max(invitedUntilNanos, copiedUntilNanos) || replacingStore) {
+      return 0;
+    }
+    return held == null ? Long.MAX_VALUE : held.sleep.nanos();
+  }
+
+  /** Moves the group to a loop, unless it sleeps on the pulses that its present one reads. */
+  void moveTo(GroupLoop target) {
+    if (held == null || !held.replica.followsSleepingPrimary()) {
+      ifHeld(replica -> replica.sleep.beforeMove());
+      executor.moveTo(target);
+    }
   }
 
   @Override

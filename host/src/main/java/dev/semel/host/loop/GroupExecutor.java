@@ -152,8 +152,15 @@ final class GroupExecutor implements GroupTasks {
 
   /** Ends the rest of the group and its loop, because the group needs its ticks. */
   void wake() {
-    stay.resident.wake();
-    stay.loop.ticker.wake();
+    stay.loop.wake(stay.resident);
+  }
+
+  boolean isAsleep() {
+    return stay.resident.isAsleep();
+  }
+
+  Pulses pulses() {
+    return stay.loop.pulses;
   }
 
   void requestSeal(Urgency urgency) {

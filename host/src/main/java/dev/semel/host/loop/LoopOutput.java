@@ -86,6 +86,10 @@ final class LoopOutput {
     requestTurn.run();
   }
 
+  void sendEmptyFrame(Member to) {
+    sender.send(to, channel, Envelope.Kind.REPLICATION, Envelope.newFrame());
+  }
+
   void post(int node, int group, Parcel parcel) {
     Member to = new Member(node, 0);
     ByteWriter frame = parcels.computeIfAbsent(to, _ -> Envelope.newFrame());

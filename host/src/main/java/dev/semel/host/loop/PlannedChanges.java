@@ -101,12 +101,12 @@ final class PlannedChanges {
     }
   }
 
-  /** Takes the next step toward the members that the cluster's map assigns. */
-  void steer() {
+  /** Takes the next step toward the members that the map assigns. Returns true if there is none. */
+  boolean steer() {
     GroupEngine engine = running.get();
     Primary primaryRole = replica.primaryRole();
     if (engine == null || primaryRole == null || !primaryRole.isServing()) {
-      return;
+      return false;
     }
     ReconfigurationPlanner planner =
         new ReconfigurationPlanner(
@@ -117,7 +117,7 @@ final class PlannedChanges {
       cooldown.whileInPlace();
     } else if (primaryRole.isCaughtUp(change.leaver())
         && !cooldown.isOver(engine.report().commands())) {
-      return;
+      return false;
     }
     if (change == null || !change.learner().equals(primaryRole.learner())) {
       primaryRole.setLearner(change == null ? null : change.learner());
@@ -130,6 +130,7 @@ final class PlannedChanges {
       primaryRole.replaceMember(change.leaver(), change.learner());
       onChange.run();
     }
+    return change == null;
   }
 
   /** Stops the engine if a seal is under way. Otherwise the next seal runs {@code again}. */

@@ -78,7 +78,15 @@ record ReplicaPorts(
   }
 
   @Override
+  public long nanosSincePulse(Member member) {
+    return executor.pulses().nanosSince(member.node(), executor.loopNanos());
+  }
+
+  @Override
   public void send(Member to, Message message) {
+    if (message instanceof Message.Sleep) {
+      executor.pulses().promise(to, executor.loopNanos());
+    }
     executor.send(to, message);
   }
 

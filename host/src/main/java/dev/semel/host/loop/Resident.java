@@ -14,6 +14,9 @@ final class Resident {
   /** A batch that no client waits for is sealed at the next multiple of this, at the latest. */
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Even the longest sleep ends in a tick, so that what no news has announced is only late. */
+  private static final long LONGEST_SLEEP_NANOS = 128 * GroupStatus.PERIOD_NANOS;
+
   /** How often a group needs a tick. */
   enum Pace {
     /** At each of the loop's ticks, because something is under way that timeouts drive. */
@@ -39,6 +42,11 @@ final class Resident {
 
     Pace pace();
 
+    /** How long the group can do without ticks and reports, as of the tick that has just ended. */
+    default long sleepNanos() {
+      return 0;
+    }
+
     /** How long work that the group has taken on has waited for the loop. */
     long behindNanos();
 
@@ -59,14 +67,24 @@ final class Resident {
   private long sealDueNanos = Long.MAX_VALUE;
   private @Nullable Urgency sealWanted;
   private boolean callsWanted;
+  private boolean asleep;
 
   Resident(Work work) {
     this.work = work;
   }
 
-  /** Has the loop's next tick include this group. */
+  /** See {@link Residents#wake}. */
   void wake() {
     tickDueNanos = 0;
+    asleep = false;
+  }
+
+  boolean isAsleep() {
+    return asleep;
+  }
+
+  long tickDueNanos() {
+    return tickDueNanos;
   }
 
   /** Ticks the group if that is due, and returns when its next tick is. */
@@ -74,14 +92,23 @@ final class Resident {
     if (nowNanos >= tickDueNanos) {
       work.tick();
       behindNanos = work.behindNanos();
-      if (nowNanos >= reportDueNanos) {
+      Pace pace = work.pace();
+      long periodNanos = pace == Pace.BUSY || hasOpenBatch() ? 0 : roundedSleepNanos();
+      asleep = periodNanos > 0;
+      if (asleep || nowNanos >= reportDueNanos) {
         reportDueNanos = nextMultiple(GroupStatus.PERIOD_NANOS, nowNanos);
         work.report();
       }
-      Pace pace = work.pace();
-      tickDueNanos = pace == Pace.BUSY ? nowNanos : nextMultiple(pace.periodNanos, nowNanos);
+      periodNanos = Math.max(periodNanos, pace.periodNanos);
+      tickDueNanos = pace == Pace.BUSY ? nowNanos : nextMultiple(periodNanos, nowNanos);
     }
     return tickDueNanos;
+  }
+
+  /** Sleeps last a power of two of periods, so that groups which wake at all wake together. */
+  private long roundedSleepNanos() {
+    long nanos = Math.clamp(work.sleepNanos(), 0, LONGEST_SLEEP_NANOS);
+    return Long.highestOneBit(nanos / GroupStatus.PERIOD_NANOS) * GroupStatus.PERIOD_NANOS;
   }
 
   /** As of the last tick. */
@@ -131,7 +158,7 @@ final class Resident {
     work.seal();
   }
 
-  private static long nextMultiple(long periodNanos, long nowNanos) {
+  static long nextMultiple(long periodNanos, long nowNanos) {
     return (nowNanos / periodNanos + 1) * periodNanos;
   }
 }

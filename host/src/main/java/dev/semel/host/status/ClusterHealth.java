@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,11 +90,6 @@ public record ClusterHealth(
     return count >= members.majority();
   }
 
-  /** Whether a node that was up in an earlier judgement is down now, or has another disk. */
-  public boolean hasLostAnyOf(ClusterHealth earlier) {
-    return earlier.up.values().stream().anyMatch(node -> of(node.member()) == null);
-  }
-
   /** Whether this node may write records that it could do without. */
   public boolean hasRoom() {
     return room.isEnough();
@@ -159,8 +155,11 @@ public record ClusterHealth(
         .orElse(Integer.MAX_VALUE);
   }
 
-  public boolean isAboutToBeGivenAGroup() {
-    return announcedByOthers().anyMatch(target -> target.node() == self.node());
+  /** The groups that other nodes are about to hand to this one. */
+  public IntStream comingGroups() {
+    return announcedByOthers()
+        .filter(target -> target.node() == self.node())
+        .mapToInt(TransferTarget::group);
   }
 
   /** A node's load once the hand-overs that other nodes have announced are made. */

@@ -12,6 +12,13 @@ public interface PrimaryPorts {
   /** A monotonic clock, the same for every loop of the node. */
   long nanos();
 
+  /**
+   * A coarse clock that leaves out the pauses of the primary's loop. It stands still if unknown.
+   */
+  default long runningNanos() {
+    return 0;
+  }
+
   long wallMillis();
 
   default AgreedTime agreedTime() {

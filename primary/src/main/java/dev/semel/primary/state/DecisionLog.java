@@ -41,6 +41,17 @@ public final class DecisionLog {
    */
   private static final long IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
+  /**
+   * After this long with no work, it appends one only when a bucket may expire. Buckets that have
+   * lasted so long are wide, so that is ever more seldom.
+   */
+  private static final long LONG_IDLE_SECONDS = 20;
+
+  /**
+   * It appends one about this often all the same, and a view change may then lose that much time.
+   */
+  private static final long LONGEST_UNLOGGED_SECONDS = 64;
+
   /** However small its part of the memory, a primary may decide this much between checkpoints. */
   private static final long LEAST_UNSTORED_BYTES = 4 << 20;
 
@@ -91,6 +102,7 @@ public final class DecisionLog {
   private boolean stopped;
   private int featureLevel;
   private Fields<GroupField> groupFields;
+  private long loggedSeconds;
   private long period;
   private long periodStartOp = -1;
 
@@ -290,18 +302,34 @@ public final class DecisionLog {
     }
   }
 
-  public void tick() {
+  /** {@code idleNanos} is how long the group has had no work. */
+  public void tick(long idleNanos) {
     clock.setRunning(primaryLog.inContact());
-    long current = Math.floorDiv(ports.nanos(), IDLE_PERIOD_NANOS);
-    if (current != period && primaryLog.inContact()) {
-      boolean idle = tipOp() == periodStartOp;
-      period = current;
-      periodStartOp = tipOp();
-      if (idle) {
-        entry();
-        entryDecides = false;
-      }
+    long idleSeconds = TimeUnit.NANOSECONDS.toSeconds(idleNanos);
+    if (primaryLog.inContact()
+        && (idleSeconds < LONG_IDLE_SECONDS ? endsIdlePeriod() : mayHaveExpired(idleSeconds))
+        && !entryOpen) {
+      entry();
+      entryDecides = false;
+      clock.advanceWatermark();
     }
+  }
+
+  private boolean endsIdlePeriod() {
+    long current = Math.floorDiv(ports.nanos(), IDLE_PERIOD_NANOS);
+    if (current == period) {
+      return false;
+    }
+    boolean idle = tipOp() == periodStartOp;
+    period = current;
+    periodStartOp = tipOp();
+    return idle;
+  }
+
+  private boolean mayHaveExpired(long idleSeconds) {
+    long width = Math.min(GroupClock.leastWidthAfter(idleSeconds), LONGEST_UNLOGGED_SECONDS);
+    return clock.nextWatermarkSeconds() / width > clock.watermarkSeconds() / width
+        || clock.seconds() - loggedSeconds > 2 * width;
   }
 
   public @Nullable Urgency flushWanted() {
@@ -336,7 +364,9 @@ public final class DecisionLog {
       lastSteps.forEach(steps -> steps.accept(writer));
       lastSteps.clear();
       int plainBytes = writer.size();
-      byte[] body = writer.seal(ports.wallMillis(), clock.millis(), clock.advanceWatermark());
+      long clockMillis = clock.millis();
+      loggedSeconds = clockMillis / 1000;
+      byte[] body = writer.seal(ports.wallMillis(), clockMillis, clock.advanceWatermark());
       unstored.enqueue(plainBytes);
       unstoredBytes += plainBytes;
       counters.add(Event.ENTRY_BYTES, body.length);

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 public final class GroupClock {
   private static final long LONGEST_LIFETIME_SECONDS = 1L << 40;
 
-  /** A primary reads the clock at each tick, so a longer gap between two readings is a pause. */
+  /** A longer gap between two readings is a pause, except as far as the loop has run meanwhile. */
   private static final long LONGEST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final PrimaryPorts ports;
@@ -25,6 +25,9 @@ public final class GroupClock {
   private long readNanos;
   private long runNanos;
   private boolean running = true;
+
+  /** {@link PrimaryPorts#runningNanos} less {@link #runNanos}, as of the last tick. */
+  private long loopOffsetNanos;
 
   /** For each time at which the clock stood still, how long it had in all by then, in this view. */
   private final TreeMap<Long, Long> stoppedNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -46,13 +49,18 @@ public final class GroupClock {
     this.ports = ports;
     this.startMillis = inherited.clockMillis();
     this.readNanos = ports.nanos();
+    this.loopOffsetNanos = ports.runningNanos();
     this.lastCommandId = inherited.lastCommandId();
     this.watermarkSeconds = inherited.watermarkSeconds();
   }
 
   public long millis() {
     long gapNanos = ports.nanos() - readNanos;
-    long stepNanos = running ? Math.min(gapNanos, LONGEST_STEP_NANOS) : 0;
+    long stepNanos = running ? gapNanos : 0;
+    if (stepNanos > LONGEST_STEP_NANOS) {
+      long sleptNanos = Math.max(0, ports.runningNanos() - loopOffsetNanos - runNanos);
+      stepNanos = Math.min(stepNanos, sleptNanos + LONGEST_STEP_NANOS);
+    }
     readNanos += gapNanos;
     runNanos += stepNanos;
     long millis = startMillis + TimeUnit.NANOSECONDS.toMillis(runNanos);
@@ -81,6 +89,7 @@ public final class GroupClock {
   void setRunning(boolean hasMajority) {
     millis();
     running = hasMajority;
+    loopOffsetNanos = ports.runningNanos() - runNanos;
   }
 
   public long seconds() {
@@ -110,6 +119,13 @@ public final class GroupClock {
     long seconds = Math.min(lifetime.toSeconds(), LONGEST_LIFETIME_SECONDS) + 2;
     long width = Long.highestOneBit(seconds / 2);
     return Math.ceilDiv(startSeconds + seconds, width) * width;
+  }
+
+  /**
+   * Every bucket that has lasted this long since its row was written is a multiple of the result.
+   */
+  static long leastWidthAfter(long seconds) {
+    return 2 * Long.highestOneBit(seconds / 5);
   }
 
   public long earliestStartSeconds() {

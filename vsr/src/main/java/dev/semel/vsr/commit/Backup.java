@@ -9,6 +9,7 @@ import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
+import dev.semel.vsr.message.Message.Sleep;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
@@ -30,6 +31,9 @@ public final class Backup implements Role {
   private long echoedRound;
   private long nackRound;
   private long heardNanos;
+
+  /** The primary's last notice of a sleep. A later round or entry has ended that sleep. */
+  private @Nullable Sleep sleep;
 
   /**
    * The last time that the group committed, had nothing to commit, or had too many slow disks to
@@ -60,6 +64,8 @@ public final class Backup implements Role {
   public void onPrepare(Prepare prepare) {
     ReplicaLog log = state.log;
     heardNanos = state.now();
+    // A sleeping backup has had no ticks to note that there was nothing to commit.
+    progressNanos = matchedOp <= log.commit() ? heardNanos : progressNanos;
     round = Math.max(round, prepare.round());
     boolean hasRoom = state.host.hasRoomFor(log.members(), prepare.entries());
     if (log.holds(prepare.previousOp(), prepare.previousView(), prepare.previousHash())) {
@@ -102,6 +108,28 @@ public final class Backup implements Role {
       }
     }
     return entries.subList(0, count);
+  }
+
+  public void onSleep(Sleep notice) {
+    if (notice.round() >= round) {
+      sleep = notice;
+    }
+  }
+
+  /**
+   * Whether this backup needs no ticks until a message comes, or a pulse or a heartbeat does not.
+   */
+  public boolean maySleep() {
+    return primarySleeps()
+        && !state.isCopy()
+        && state.host.nanosSincePulse(state.primary()) < ReplicaTimeouts.LOST_PULSE_NANOS;
+  }
+
+  private boolean primarySleeps() {
+    return sleep != null
+        && sleep.round() == round
+        && sleep.op() == matchedOp
+        && state.now() - heardNanos < ReplicaTimeouts.SLEEPING_SILENCE_NANOS;
   }
 
   public void onRecoveryResponse(Member from, RecoveryResponse response) {
@@ -155,7 +183,9 @@ public final class Backup implements Role {
     if (!state.looksAtLeast(Health.SLOW_DISK, state.primary())) {
       return "the primary's node is down or cut off";
     }
-    if (now - heardNanos > ReplicaTimeouts.SILENCE_NANOS) {
+    long silenceNanos =
+        primarySleeps() ? state.host.nanosSincePulse(state.primary()) : now - heardNanos;
+    if (silenceNanos > ReplicaTimeouts.SILENCE_NANOS) {
       return "the primary is silent";
     }
     if (matchedOp <= state.log.commit() || !state.majorityLooksAtLeast(Health.CANNOT_LEAD)) {

@@ -38,6 +38,11 @@ final class BackupProgress {
   private long heardNanos;
   private boolean answered;
 
+  /**
+   * Whether the backup knows that the primary sleeps, so that its node's heartbeats speak for it.
+   */
+  private boolean asleep;
+
   /** When the backup last took an entry, or had none that it could be expected to take. */
   private long progressNanos;
 
@@ -90,11 +95,31 @@ final class BackupProgress {
   }
 
   long heardNanos() {
-    return heardNanos;
+    return asleep && looksUp() ? state.now() : heardNanos;
   }
 
   boolean wasHeardWithin(long nanos) {
-    return state.now() - heardNanos < nanos;
+    return state.now() - heardNanos() < nanos;
+  }
+
+  void sleepIfEchoed(long round) {
+    asleep = echoedRound == round;
+  }
+
+  /** False for a backup that is back after an absence, in which it may have left the view. */
+  boolean maySleepOn() {
+    asleep &= looksUp();
+    return asleep || !looksUp();
+  }
+
+  void wake() {
+    heardNanos = heardNanos();
+    progressNanos = state.now();
+    asleep = false;
+  }
+
+  private boolean looksUp() {
+    return state.looksAtLeast(Health.SLOW_DISK, backup);
   }
 
   /** The backup may still need the entries after this op. */

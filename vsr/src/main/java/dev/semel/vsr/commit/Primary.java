@@ -9,6 +9,7 @@ import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.FetchSnapshot;
 import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.message.Message.Sleep;
 import dev.semel.vsr.port.PrimaryLog;
 import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaEvent.LeadEnded;
@@ -61,6 +62,12 @@ public final class Primary implements Role, PrimaryLog {
   private boolean roundWanted;
   private long confirmedRound;
   private boolean viewStartCommitted;
+
+  /** The round that tells the backups of this primary's sleep, or {@link #NEVER} if it is awake. */
+  private long sleepRound = NEVER;
+
+  /** Whether every backup that is up has answered that round, so that no more are started. */
+  private boolean asleep;
 
   /** Whether an entry, a round or room in a send window has appeared since the last flush. */
   private boolean needsFlush;
@@ -124,6 +131,7 @@ public final class Primary implements Role, PrimaryLog {
   public long append(byte[] body) {
     check(isServing(), "decisions are appended only by a serving primary");
     needsFlush = true;
+    wake();
     return state.log.append(view, Entry.Kind.DECISIONS, body);
   }
 
@@ -134,6 +142,7 @@ public final class Primary implements Role, PrimaryLog {
 
   @Override
   public long requestRound() {
+    wake();
     roundWanted = true;
     needsFlush = true;
     return round + 1;
@@ -169,6 +178,38 @@ public final class Primary implements Role, PrimaryLog {
     return viewStartCommitted && end == null && successor == null && reconfigurationOp == NEVER;
   }
 
+  /**
+   * Takes the next step toward a sleep, and returns whether the primary needs no more ticks until a
+   * member's health changes. An entry or a round ends the sleep.
+   */
+  public boolean trySleep() {
+    if (!isServing()
+        || learner() != null
+        || roundWanted
+        || commit() < lastOp()
+        || !inContact()
+        || !areBackupsInStep()) {
+      return false;
+    }
+    if (sleepRound != round) {
+      sleepRound = requestRound();
+    } else if (!asleep) {
+      asleep = true;
+      backups.forEach(progress -> progress.sleepIfEchoed(round));
+    }
+    return asleep;
+  }
+
+  /** Goes back to regular rounds. The backups that have slept count as heard just now. */
+  public void wake() {
+    sleepRound = NEVER;
+    if (asleep) {
+      asleep = false;
+      progressNanos = state.now();
+      backups.forEach(BackupProgress::wake);
+    }
+  }
+
   /** The replica that is catching up without a vote, if any. */
   public @Nullable Member learner() {
     return backups.size() == votes.length ? backups.getLast().backup() : null;
@@ -179,6 +220,7 @@ public final class Primary implements Role, PrimaryLog {
     backups.subList(votes.length - 1, backups.size()).clear();
     if (learner != null) {
       check(!state.members().contains(learner), "a learner is not yet a member");
+      wake();
       backups.add(new BackupProgress(state, learner, lastOp()));
     }
   }
@@ -254,6 +296,7 @@ public final class Primary implements Role, PrimaryLog {
 
   public void flush() {
     needsFlush = false;
+    boolean announcesSleep = sleepRound == round + 1;
     if (roundWanted) {
       roundWanted = false;
       round++;
@@ -262,6 +305,9 @@ public final class Primary implements Role, PrimaryLog {
     boolean awaited = awaitsLaggingBackup();
     for (BackupProgress progress : backups) {
       progress.flush(round, awaited);
+      if (announcesSleep) {
+        state.host.send(progress.backup(), new Sleep(view, lastOp(), round));
+      }
     }
     if (votes.length == 1) {
       countVotes();
@@ -282,7 +328,11 @@ public final class Primary implements Role, PrimaryLog {
   public void proceed() {
     countVotes();
     noteStall();
-    if (hasPeriodEnded(ReplicaTimeouts.RESEND_NANOS)
+    if (asleep && !backups.stream().allMatch(BackupProgress::maySleepOn)) {
+      wake();
+    }
+    if (!asleep
+        && hasPeriodEnded(ReplicaTimeouts.RESEND_NANOS)
         && (hasPeriodEnded(ReplicaTimeouts.IDLE_ROUND_NANOS) || !areBackupsInStep())) {
       requestRound();
     }

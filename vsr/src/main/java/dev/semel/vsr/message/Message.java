@@ -43,6 +43,12 @@ public sealed interface Message {
    */
   record PrepareOk(long view, long op, long round) implements Message {}
 
+  /**
+   * The primary has nothing to do, and starts no round after this one until it has. Its log ends at
+   * {@code op}. Meanwhile its node's heartbeats and its loop's pulses speak for it.
+   */
+  record Sleep(long view, long op, long round) implements Message {}
+
   /** A prepare did not follow on from the backup's log. */
   record PrepareNack(long view, LogEnd end, long round) implements Message {}
 

@@ -24,6 +24,7 @@ import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
+import dev.semel.vsr.message.Message.Sleep;
 import dev.semel.vsr.message.Message.StartViewChange;
 import java.util.List;
 
@@ -50,7 +51,8 @@ public final class MessageCodec {
     COMMIT_POINT,
     DIVERGED,
     COPY_REPORT,
-    FORKED;
+    FORKED,
+    SLEEP;
 
     ByteWriter start(ByteWriter out) {
       return out.int8(ordinal());
@@ -87,6 +89,7 @@ public final class MessageCodec {
       case Abstain _ -> Tag.ABSTAIN.start(out);
       case CopyReport m -> writeReport(m.log(), Tag.COPY_REPORT.start(out));
       case Forked _ -> Tag.FORKED.start(out);
+      case Sleep m -> Tag.SLEEP.start(out).varint(m.op()).varint(m.round());
 
       case CommitPoint m ->
           Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView()).int64(m.hash());
@@ -125,6 +128,7 @@ public final class MessageCodec {
       case ABSTAIN -> new Abstain(view);
       case COPY_REPORT -> new CopyReport(readReport(view, in));
       case FORKED -> new Forked(view);
+      case SLEEP -> new Sleep(view, in.varint(), in.varint());
 
       case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint(), in.int64());
 

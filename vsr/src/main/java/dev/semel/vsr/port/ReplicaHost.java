@@ -52,6 +52,11 @@ public interface ReplicaHost {
   /** Whether the member's node is up, and may refuse entries for want of memory or disk. */
   boolean isShortOfRoom(Member member);
 
+  /**
+   * How long no frame at all has come from the member's node, on the way that its prepares take.
+   */
+  long nanosSincePulse(Member member);
+
   void send(Member to, Message message);
 
   /**

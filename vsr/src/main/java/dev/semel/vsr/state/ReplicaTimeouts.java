@@ -26,6 +26,15 @@ public final class ReplicaTimeouts {
    */
   public static final long SILENCE_NANOS = MILLISECONDS.toNanos(4_000);
 
+  /** Between the empty frames by which a loop shows that its sleeping primaries could be heard. */
+  public static final long PULSE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Without a pulse for this long, sleeping backups wake in order to time the silence. */
+  public static final long LOST_PULSE_NANOS = SILENCE_NANOS / 2;
+
+  /** Silence that ends a sleeping primary's view. It logs its clock over twice as often. */
+  public static final long SLEEPING_SILENCE_NANOS = MILLISECONDS.toNanos(240_000);
+
   /** For a view change to finish. It doubles with each that fails, twice at most. */
   public static final long VIEW_CHANGE_NANOS = MILLISECONDS.toNanos(3_000);
 
