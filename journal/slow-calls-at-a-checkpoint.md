@@ -27,4 +27,16 @@ Each is one run of small JVMs with no optimizing compiler, at the peak's rate fo
 
 The two changes were not measured apart. A checkpoint that passed the old rules does the same work as before, apart from one count.
 
-**The peak was not measured again,** so "every call takes 2 s" still counts as missed. A group whose kept tails pass 4 MiB, as the busiest may at peak, still gets pages.
+## Bounding the write, in place of predicting it
+
+On five real nodes at 35,000 orders a second, that fix settled all orders, and the writers took 45 µs an order where 25 is usual. Measuring was 4.8% of the nodes' CPU, or 15 µs: slow calls always fail the cheap bound, so every replica opened nearly every tail.
+
+The measure existed only to protect the next checkpoint's heap. That checkpoint already bounds the pages that it rewrites, and splits the work if they are too many. Recent effects now count towards that bound, and move into pages over
+several writes if they must. So nothing is predicted, and no tail is opened. The limit on kept tails rose from 4 to 16 MiB, since by arithmetic the busiest group has 5 MB of them at peak.
+
+| Not built | Why |
+|---|---|
+| Have each entry state what its effects unpack to | Older entries would still need the measure. |
+| Keep a page open while its effects share a body | Reading one effect of such a page could unpack any number. |
+
+A node of level 6 that is given such a row still moves it in one write. That matters only if thousands of slow calls share one large body that does not compress, during an upgrade.

@@ -15,6 +15,7 @@ import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
 import dev.semel.format.page.RecentEffects;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -183,12 +185,32 @@ class ApplierTest {
   }
 
   @Test
-  void slowCallsThatShareALargeBodyGetPages() {
+  void slowCallsThatShareALargeBodyGetPagesInSmallWritesThatEachLeaveAWholeState() {
     byte[] body = noise(16_000);
     TestGroup group = storeTwoRoundsOfSlowCalls(50, () -> body);
+    Engine small =
+        new Engine(List.of(), Map.of(), List.of(), Limits.DEFAULT.withMemory(0, 64 << 20, 0));
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.rows.largestWriteBytes = 0;
 
+    int writes = 0;
+    for (int count = 0; count == 0; writes++) {
+      Engine.Applied applied = small.applySome(group.rows, List.of(group.log.getLast()));
+      group.rows.write(applied.changes());
+      count = applied.count();
+      assertThat(
+              group.rows.rows.values().stream()
+                  .flatMap(row -> RecentEffects.pagesIn(row).stream())
+                  .flatMap(page -> page.effects().stream())
+                  .filter(effect -> Arrays.equals(effect.row().intent().body(), body))
+                  .map(StoredEffect::sequence))
+          .hasSize(2_500)
+          .doesNotHaveDuplicates();
+    }
+
+    assertThat(writes).isGreaterThan(5);
+    assertThat(group.rows.largestWriteBytes).isLessThan(3 << 20);
     assertThat(group.rows.get(RowKey.ofRecentEffects())).isNull();
-    assertThat(group.report("pay").open()).isEqualTo(2_500);
   }
 
   private byte[] noise(int length) {

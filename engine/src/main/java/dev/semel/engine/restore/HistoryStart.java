@@ -169,7 +169,8 @@ final class HistoryStart {
     // Storing an entry rewrites pages, so each page gets a new cursor.
     long from = 1;
     for (EffectPage page; (page = new PageCursor(rows, number).seek(from)) != null; ) {
-      for (StoredEffect effect : page.effects()) {
+      for (int i = 0; i < page.sequences().length; i++) {
+        StoredEffect effect = new StoredEffect(page.sequences()[i], page.row(i));
         long sequence = effect.sequence();
         EffectId id = new EffectId(record.history(cut.history()), cut.group(), number, sequence);
         EffectProgress fate = ledger.fateOf(id, record.name(), effect.row());

@@ -105,9 +105,6 @@ public final class EffectTail {
   public static final class Reader {
     private static final int NOWHERE = -1;
 
-    /** About what a row's objects take, beside its texts. */
-    private static final int OBJECT_BYTES = 256;
-
     private final byte[] bytes;
     private ByteReader in;
     private int next;
@@ -139,14 +136,6 @@ public final class EffectTail {
       Fields<EffectField> fields =
           fieldsOffset == NOWHERE ? Fields.none() : Fields.readFrom(from(fieldsOffset));
       return new EffectRow(commandId, appKey, intent, progress, nonce, repeats, fields);
-    }
-
-    /** About the memory of the row at an index, with all that it shares with earlier rows. */
-    public long sizeOf(int index) {
-      passThrough(index);
-      long shared =
-          from(appKeyOffset).varint() + (bodyOffset < headOffset ? from(bodyOffset).varint() : 0);
-      return OBJECT_BYTES + shared + in.position() - headOffset;
     }
 
     private void passThrough(int index) {

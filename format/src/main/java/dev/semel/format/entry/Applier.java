@@ -128,9 +128,14 @@ public final class Applier {
   public GroupChanges splitPages(long mostBytes) {
     List<Change> changes = new ArrayList<>();
     long bytesLeft = mostBytes;
-    for (PageChanges pages : pageChanges(RecentEffects.read(rows), changes)) {
-      pages.split(bytesLeft);
+    RecentEffects recent = RecentEffects.read(rows);
+    IntList moved = new IntArrayList();
+    for (PageChanges pages : pageChanges(recent, changes)) {
+      moved.add(pages.split(bytesLeft));
       bytesLeft -= pages.sharedBytes();
+    }
+    if (moved.intStream().sum() > 0) {
+      changes.addFirst(new Change(RowKey.ofRecentEffects(), recent.without(moved), Row.PERMANENT));
     }
     Invariant.check(!changes.isEmpty(), "an entry that rewrites too much has a page to split");
     return new GroupChanges(changes, List.of(), GroupMetadata.read(rows).watermarkSeconds);
@@ -199,7 +204,9 @@ public final class Applier {
     IntList numbers = new IntArrayList();
     metadata.destinations.forEach(destination -> open.add(destination.openSequences(numbers)));
     long ended = metadata.destinations.stream().mapToLong(it -> it.touchedStored().length).sum();
-    return RecentEffects.encode(open, numbers, effects, ended);
+    return effects.areWorthKeeping(numbers, ended)
+        ? RecentEffects.encode(open, numbers, effects)
+        : null;
   }
 
   private boolean follow(List<Entry> entries, PackedEffects effects, LongPredicate fits) {

@@ -10,6 +10,7 @@ import dev.semel.rows.Rows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,10 @@ final class PageChanges {
   private final @Nullable EffectPage recent;
   private final PageWriter writer;
 
-  /** The size of the rewritten pages that held an effect which the entries left alone. */
+  /**
+   * The size of the rewritten pages that held an effect which the entries left alone, and of the
+   * recent effects' pages.
+   */
   private long sharedBytes;
 
   /** It adds to {@code changes}, in key order. */
@@ -54,9 +58,11 @@ final class PageChanges {
       return false;
     }
     if (recent != null) {
-      addLeftOf(recent);
+      moveRecent(recent, index -> applied.update(recent, index), mostBytes);
     }
-    if (emittedToo) {
+    if (sharedBytes > mostBytes) {
+      return false;
+    } else if (emittedToo) {
       applied.stillOpen().forEach(effect -> writer.add(effect.sequence(), effect.row()));
     }
     writer.endPage();
@@ -66,10 +72,28 @@ final class PageChanges {
   /**
    * Divides pages so that the effects which the entries touch share none with other effects. That
    * changes no effect, so it can be stored before the entries, in as many writes as it takes. It
-   * stops at about {@code mostBytes}.
+   * also moves recent effects into pages, and returns how many. It stops at about {@code
+   * mostBytes}.
    */
-  void split(long mostBytes) {
+  int split(long mostBytes) {
     forEachTouched(this::split, mostBytes);
+    int moved = recent == null ? 0 : moveRecent(recent, recent::row, mostBytes);
+    writer.endPage();
+    return moved;
+  }
+
+  /** Effects that share a body in their tail can take any amount of memory as pages. */
+  private int moveRecent(EffectPage page, IntFunction<@Nullable EffectRow> rows, long mostBytes) {
+    int moved = 0;
+    for (; moved < page.sequences().length && sharedBytes <= mostBytes; moved++) {
+      long before = writer.writtenBytes();
+      EffectRow row = rows.apply(moved);
+      if (row != null) {
+        writer.add(page.sequences()[moved], row);
+      }
+      sharedBytes += writer.writtenBytes() - before;
+    }
+    return moved;
   }
 
   private boolean forEachTouched(Consumer<EffectPage> action, long mostBytes) {

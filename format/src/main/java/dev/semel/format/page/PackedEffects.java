@@ -8,6 +8,7 @@ import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.RowHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,10 +20,8 @@ import org.jspecify.annotations.Nullable;
  * all are closed within seconds, and their tails are never opened.
  */
 public final class PackedEffects {
-  /** Tails are kept packed only if they take no more than this, and unpack to no more than that. */
-  private static final int MOST_KEPT_BYTES = 4 << 20;
-
-  private static final int MOST_KEPT_PLAIN_BYTES = 32 << 20;
+  /** Tails are kept packed only if they take no more than this. */
+  private static final int MOST_KEPT_BYTES = 16 << 20;
 
   /** A tail is compressed against its block's rows, so it cannot be kept without them. */
   private record Tail(Block block, int offset, int length) {
@@ -79,55 +78,34 @@ public final class PackedEffects {
   /** Numbers that ascend are the cheapest to ask for. */
   public EffectRow row(int number) {
     int index = tailOf(number);
-    return open(index).read(number - firstNumbers.getInt(index));
-  }
-
-  /** What these rows unpack to. Without opening its tail, a row may be as large as all of that. */
-  private long measure(int[] numbers) {
-    long bytes = 0;
-    for (int number : Arrays.stream(numbers).sorted().toArray()) {
-      int index = tailOf(number);
-      bytes += open(index).sizeOf(number - firstNumbers.getInt(index));
-    }
-    return bytes;
-  }
-
-  private EffectTail.Reader open(int index) {
     if (reader == null || opened != index) {
       Tail tail = tails.get(index);
       reader =
           new EffectTail.Reader(BlockReader.ofThread().tail(tail.block, tail.offset, tail.length));
       opened = index;
     }
-    return reader;
+    return reader.read(number - firstNumbers.getInt(index));
   }
 
   /**
-   * Returns {@code head} and then the tails that hold these rows, unopened. It returns null if they
-   * are too large, or if they are most of the tails and earlier effects stay open too. That shows a
-   * backlog, which takes a fifth of the space as {@link EffectPage}s.
+   * Whether these rows should stay in their tails. They should not if those are too large, or if
+   * they are most of the tails and earlier effects stay open too. That shows a backlog, which takes
+   * a fifth of the space as {@link EffectPage}s.
    *
    * @param ended how many effects of earlier checkpoints these entries have closed or changed
    */
-  byte @Nullable [] keep(ByteWriter head, int[] numbers, long ended) {
-    BitSet kept = new BitSet();
-    long plainBytes = 0;
-    long bytes = 0;
-    for (int number : numbers) {
-      int index = tailOf(number);
-      Tail tail = tails.get(index);
-      plainBytes += BlockReader.plainBytes(tail.block.bytes(), tail.offset, tail.length);
-      bytes += kept.get(index) ? 0 : tail.bytes();
-      kept.set(index);
-    }
-    boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.length;
-    if (bytes > MOST_KEPT_BYTES
-        || isBacklog
-        || (plainBytes > MOST_KEPT_PLAIN_BYTES && measure(numbers) > MOST_KEPT_PLAIN_BYTES)) {
-      return null;
-    }
+  public boolean areWorthKeeping(IntList numbers, long ended) {
+    BitSet kept = tailsOf(numbers);
+    boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.size();
+    return !isBacklog && bytesOf(kept) <= MOST_KEPT_BYTES;
+  }
+
+  /** Returns {@code head} and then the tails that hold these rows, unopened. */
+  byte[] keep(ByteWriter head, IntList numbers) {
+    BitSet kept = tailsOf(numbers);
     ByteWriter out =
-        new ByteWriter(head.size() + (int) bytes + (16 << 10)).raw(head.array(), 0, head.size());
+        new ByteWriter(head.size() + (int) bytesOf(kept) + (16 << 10))
+            .raw(head.array(), 0, head.size());
     byte[] dictionary = new byte[0];
     for (int index : kept.stream().toArray()) {
       Block block = tails.get(index).block;
@@ -141,6 +119,16 @@ public final class PackedEffects {
           .raw(block.bytes(), block.payloadOffset(), tails.get(index).bytes());
     }
     return out.toArray();
+  }
+
+  private BitSet tailsOf(IntList numbers) {
+    BitSet indexes = new BitSet();
+    numbers.forEach(number -> indexes.set(tailOf(number)));
+    return indexes;
+  }
+
+  private long bytesOf(BitSet indexes) {
+    return indexes.stream().mapToLong(index -> tails.get(index).bytes()).sum();
   }
 
   private int tailOf(int number) {

@@ -6,6 +6,7 @@ import dev.semel.format.RowKey;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,20 +24,23 @@ import org.jspecify.annotations.Nullable;
 public final class RecentEffects {
   private final Map<Integer, EffectPage> pages = new TreeMap<>();
 
+  private final List<long[]> sequences;
+  private final List<IntList> numbers = new ArrayList<>();
+  private final PackedEffects tails;
+
   /** A null row holds no effects. */
   RecentEffects(@Nullable Row row) {
-    if (row != null) {
-      ByteReader in = new ByteReader(row.value());
-      List<long[]> lists = in.list(EffectPage::readSequences);
-      int[] numbers = new int[lists.stream().mapToInt(sequences -> sequences.length).sum()];
-      Arrays.setAll(numbers, _ -> in.varint32());
-      PackedEffects tails = PackedEffects.readFrom(in, row.value());
-      for (int i = 0, next = 0; i < lists.size(); next += lists.get(i++).length) {
-        int first = next;
-        if (lists.get(i).length > 0) {
-          pages.put(
-              i + 1, new EffectPage(i + 1, lists.get(i), at -> tails.row(numbers[first + at])));
-        }
+    byte[] value = row == null ? new byte[1] : row.value();
+    ByteReader in = new ByteReader(value);
+    sequences = in.list(EffectPage::readSequences);
+    for (long[] list : sequences) {
+      numbers.add(IntArrayList.wrap(Arrays.stream(list).mapToInt(_ -> in.varint32()).toArray()));
+    }
+    tails = PackedEffects.readFrom(in, value);
+    for (int i = 0; i < sequences.size(); i++) {
+      IntList own = numbers.get(i);
+      if (!own.isEmpty()) {
+        pages.put(i + 1, new EffectPage(i + 1, sequences.get(i), at -> tails.row(own.getInt(at))));
       }
     }
   }
@@ -47,18 +51,28 @@ public final class RecentEffects {
   }
 
   /**
-   * The row's value, or null if these effects are better stored as pages.
+   * The row's value, or null if there are no effects.
    *
    * @param open each destination's open sequences
    * @param numbers their effects' numbers in the tails, in the same order
-   * @param ended see {@link PackedEffects#keep}
    */
-  public static byte @Nullable [] encode(
-      List<long[]> open, IntList numbers, PackedEffects tails, long ended) {
+  public static byte @Nullable [] encode(List<long[]> open, IntList numbers, PackedEffects tails) {
     ByteWriter head = new ByteWriter();
     head.list(open, EffectPage::writeSequences);
     numbers.forEach(head::varint);
-    return numbers.isEmpty() ? null : tails.keep(head, numbers.toIntArray(), ended);
+    return numbers.isEmpty() ? null : tails.keep(head, numbers);
+  }
+
+  /** The row's value once so many of each destination's first effects have moved into pages. */
+  public byte @Nullable [] without(IntList moved) {
+    List<long[]> left = new ArrayList<>();
+    IntList leftNumbers = new IntArrayList();
+    for (int i = 0; i < sequences.size(); i++) {
+      int count = sequences.get(i).length;
+      left.add(Arrays.copyOfRange(sequences.get(i), moved.getInt(i), count));
+      leftNumbers.addAll(numbers.get(i).subList(moved.getInt(i), count));
+    }
+    return encode(left, leftNumbers, tails);
   }
 
   /** The pages that a stored row holds: none if it holds no effects. It is for tests and tools. */

@@ -26,7 +26,8 @@ public record RestartCheck(
   }
 
   private boolean isUnreleased(EffectRow effect) {
-    return restart.earliestMillis(effect) != 0
+    return restart.op() > 0 // The row is out of the cache by the time of its call.
+        && restart.earliestMillis(effect) != 0
         && destinationState.record().fields().number(DestinationField.RELEASED_OP) < restart.op();
   }
 
