@@ -106,6 +106,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Effects that became unknown for no reason](needless-unknowns.md). *Its probe of every service was replaced* by [one judge](one-judge.md).
 - [One window in place of the controllers of rates](one-window.md). *Its rules of blame were replaced* by the next page's.
 - [A limit treats all calls alike](all-calls-alike.md)
+- [Batched control calls, and probes only where they matter](batched-control-calls.md)
 - [Slow calls at a checkpoint](slow-calls-at-a-checkpoint.md)
 - [Sharing a declared rate in a cluster of any size](sharing-a-rate.md)
 - [One judge of a destination](one-judge.md). *Its states and rate were replaced* by one window.

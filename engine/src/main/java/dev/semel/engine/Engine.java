@@ -274,6 +274,18 @@ public final class Engine {
     requireNonNull(destinations.get(destination)).address(address, nowNanos).onProbe(served);
   }
 
+  /** Whether an address is in use or in trouble. Otherwise it is seldom probed. */
+  public boolean needsProbe(String destination, int address, long nowNanos) {
+    return requireNonNull(destinations.get(destination)).address(address, nowNanos).needsProbe();
+  }
+
+  /** A peer hands its groups over unless this node soon fails to reach these addresses too. */
+  public void onPeerCannotReach(List<String> addresses) {
+    if (!addresses.isEmpty()) {
+      destinations.values().forEach(each -> each.wantProbes(addresses));
+    }
+  }
+
   public List<Destination> destinations() {
     return destinations.values().stream().map(DestinationLimits::destination).toList();
   }

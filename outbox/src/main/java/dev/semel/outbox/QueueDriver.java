@@ -209,6 +209,9 @@ final class QueueDriver {
         nowNanos,
         ports.busyNanos());
     permits.renewRate(ports.node(), gate.allows(), ports::claim, nowNanos);
+    if (!dispatcher.isIdle() || ready.size() > 0) {
+      destinationState.address().wantProbe();
+    }
     scheduler.tick(nowNanos);
     dispatcher.readSpooled();
     advance(nowNanos);

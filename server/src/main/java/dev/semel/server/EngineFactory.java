@@ -62,6 +62,7 @@ record EngineFactory(
           if (!probing.getAndSet(true)) {
             destinations.watch(
                 threads.bulk(),
+                (name, address) -> engine.needsProbe(name, address, System.nanoTime()),
                 (name, address, served) ->
                     engine.onProbe(name, address, ports.reaches(name, served), System.nanoTime()));
           }

@@ -4,6 +4,7 @@ import dev.semel.cli.terminal.Output;
 import dev.semel.cli.terminal.TextOrFile;
 import dev.semel.http.Tls;
 import dev.semel.http.client.ClientOptions;
+import dev.semel.server.destinations.ControlBatch;
 import dev.semel.server.settings.TextFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -96,6 +97,10 @@ public final class CheckReceiverCommand implements Callable<Integer> {
       if (urls.stream().anyMatch(_ -> probe.fence(1).expect("ok").showsClock())) {
         LeaseChecks.ALL.forEach(check -> findings.add(run(check, probe)));
         RestoreChecks.ALL.forEach(check -> findings.add(run(check, probe)));
+        if (urls.stream()
+            .anyMatch(_ -> probe.fence(1).response().headers().contains(ControlBatch.OFFER))) {
+          findings.add(run(BatchCheck.CHECK, probe));
+        }
       } else {
         findings.add(
             new Finding(

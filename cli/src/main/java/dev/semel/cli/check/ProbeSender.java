@@ -3,9 +3,14 @@ package dev.semel.cli.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.http.Headers;
+import dev.semel.http.HttpResponse;
+import dev.semel.server.destinations.ControlBatch;
+import dev.semel.server.destinations.ControlBatch.Item;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +89,11 @@ record ProbeSender(
 
   ProbeCall effect(long sequence, long view, String addedToBody) {
     String id = source() + "-" + sequence;
-    Headers headers = headers(view, sample.contentType()).add("semel-effect", id);
+    Headers headers =
+        headers(sample.contentType())
+            .add("semel-view", Long.toString(view))
+            .add("semel-effect", id);
+    extraHeaders.forEach(headers::add);
     byte[] body = (sample.body().replace("{id}", id) + addedToBody).getBytes(UTF_8);
     return new ProbeCall(
         "effect " + sequence + describe(view),
@@ -117,21 +126,51 @@ record ProbeSender(
     return control("closed", view, body);
   }
 
-  private ProbeCall control(String name, long view, String body) {
-    Headers headers = headers(view, "application/json").add("semel-source", source());
+  Item item(String name, long view, String body) {
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    headers.putAll(Map.of("semel-view", Long.toString(view), "semel-source", source()));
     if (!name.equals("fence")) {
-      headers.add("semel-store", store);
+      headers.put("semel-store", store);
     }
+    return new Item(name, headers, body);
+  }
+
+  /** Sends control calls, which may be those of other groups, in one request. */
+  List<ProbeCall> batch(Item... items) {
+    HttpResponse response = send(ControlBatch.wrap(List.of(items)));
+    List<ProbeCall> calls = new ArrayList<>();
+    for (HttpResponse reply : ControlBatch.unwrap(response, items.length)) {
+      Item item = items[calls.size()];
+      String echo = String.valueOf(item.headers().get("semel-source"));
+      calls.add(
+          new ProbeCall(
+              item.call() + " " + item.headers() + " in a batch", "semel-source", echo, reply));
+    }
+    if (calls.isEmpty()) {
+      throw new ProtocolViolation(
+          "a batch should get 200 and a JSON array with a reply for each call, but got HTTP "
+              + response.status()
+              + " without one");
+    }
+    return calls;
+  }
+
+  HttpResponse send(Item item) {
+    Headers headers = headers("application/json");
+    item.headers().forEach(headers::add);
+    return target.send("POST", item.path(), headers, item.body().getBytes(UTF_8));
+  }
+
+  private ProbeCall control(String name, long view, String body) {
     return new ProbeCall(
         (name + " " + body).strip() + describe(view),
         "semel-source",
         source(),
-        target.send("POST", "/semel/v1/" + name, headers, body.getBytes(UTF_8)));
+        send(item(name, view, body)));
   }
 
-  private Headers headers(long view, String contentType) {
-    Headers headers = Headers.of("semel-view", Long.toString(view), "content-type", contentType);
-    extraHeaders.forEach(headers::add);
+  private Headers headers(String contentType) {
+    Headers headers = Headers.of("content-type", contentType);
     return token == null ? headers : headers.add("authorization", "Bearer " + token);
   }
 

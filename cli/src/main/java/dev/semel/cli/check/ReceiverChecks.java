@@ -206,7 +206,7 @@ final class ReceiverChecks {
     accept(probe, 1, 1);
   }
 
-  private static String accept(ProbeSender probe, long sequence, long view) {
+  static String accept(ProbeSender probe, long sequence, long view) {
     return probe.effect(sequence, view).expect("accepted").outcome();
   }
 

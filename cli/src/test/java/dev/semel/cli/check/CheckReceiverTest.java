@@ -46,7 +46,7 @@ class CheckReceiverTest {
   @ValueSource(strings = {"1.1", "2"})
   void theLibraryPasses(String http) throws IOException {
     assertThat(check(List.of(receiver(Flaw.NONE, 5)), "--http", http, "--restart")).isZero();
-    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(22);
+    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(23);
   }
 
   /** The flaws that only a race shows get actions that last long enough to be raced. */
@@ -68,6 +68,8 @@ class CheckReceiverTest {
     "CLOSES_THE_GAPS_TOO,                1, closed effects stay refused",
     "ACTS_ON_CLOSED_EFFECTS,             1, closed effects stay refused",
     "ADMITS_ANYBODY,                     1, a sender must show the token",
+    "ADMITS_ANY_BATCH,                   1, each call of a batch counts as if it came alone",
+    "DROPS_LEASES_IN_BATCHES,            1, each call of a batch counts as if it came alone",
     "KEEPS_NOTHING,                      1, nothing is forgotten in a restart",
     "SHOWS_NO_CLOCK_ON_CLOSED,           1, the clock counts milliseconds",
     "COUNTS_SECONDS,                     1, the clock counts milliseconds",

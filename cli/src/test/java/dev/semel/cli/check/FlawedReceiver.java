@@ -1,5 +1,7 @@
 package dev.semel.cli.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
@@ -16,7 +18,6 @@ import dev.semel.receiver.Ranges;
 import dev.semel.receiver.Receiver;
 import dev.semel.receiver.Reservation;
 import dev.semel.receiver.Source;
-import dev.semel.receiver.http.BadRequest;
 import dev.semel.receiver.http.FencedHttp;
 import dev.semel.receiver.http.Reply;
 import java.nio.ByteBuffer;
@@ -53,6 +54,8 @@ final class FlawedReceiver implements HttpHandler, Journal {
     CLOSES_THE_GAPS_TOO,
     ACTS_ON_CLOSED_EFFECTS,
     ADMITS_ANYBODY,
+    ADMITS_ANY_BATCH,
+    DROPS_LEASES_IN_BATCHES,
     KEEPS_NOTHING,
     FOLLOWS_THE_FIRST_RELEASE,
     SHOWS_NO_CLOCK_ON_CLOSED,
@@ -120,17 +123,23 @@ final class FlawedReceiver implements HttpHandler, Journal {
   public synchronized void handle(HttpRequest request, Responder responder) {
     FencedHttp protocol =
         flaw == Flaw.ADMITS_ANYBODY
+                || (flaw == Flaw.ADMITS_ANY_BATCH && request.path().endsWith(FencedHttp.BATCH_PATH))
             ? FencedHttp.withoutAuthentication()
             : FencedHttp.withTokens(TOKEN);
-    try {
-      Call call = protocol.read(request.path(), request.headers()::get, request.body());
-      receiver.reserve(
-          misread(call),
-          reservation -> acting.add(() -> finish(reservation)),
-          answer -> responder.respond(response(FencedHttp.reply(call, misstate(call, answer)))));
-    } catch (BadRequest e) {
-      responder.respond(response(e.reply()));
+    byte[] body = request.body();
+    if (flaw == Flaw.DROPS_LEASES_IN_BATCHES) {
+      body = new String(body, UTF_8).replace(FencedHttp.LEASE, "dropped").getBytes(UTF_8);
     }
+    protocol.serve(
+        request.path(),
+        request.headers()::get,
+        body,
+        (call, reply) ->
+            receiver.reserve(
+                misread(call),
+                reservation -> acting.add(() -> finish(reservation)),
+                answer -> reply.accept(misstate(call, answer))),
+        reply -> responder.respond(response(reply)));
   }
 
   private void finish(Reservation reservation) {

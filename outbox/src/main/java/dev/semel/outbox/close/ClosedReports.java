@@ -75,7 +75,10 @@ public final class ClosedReports {
     if (nowNanos - dueNanos >= 0 && inFlight == 0 && closed.isEmpty()) {
       closed = closedRanges.get();
       // Each stuck effect splits a range, so the list can be long. A long list is sent less often.
-      dueNanos = nowNanos + PERIOD_NANOS * (1 + closed.size() / RANGES_PER_CALL);
+      // Reports fall on multiples of their period, so that a loop's groups can share one request.
+      dueNanos =
+          PERIOD_NANOS
+              * (Math.floorDiv(nowNanos, PERIOD_NANOS) + 1 + closed.size() / RANGES_PER_CALL);
       closedAtOp = log.tipOp();
       if (closed.equals(reported) && nowNanos - reportedNanos < REPEAT_NANOS) {
         closed = List.of();

@@ -33,6 +33,7 @@ public final class AddressState {
   private volatile long firstFailureNanos;
   private volatile boolean tooManyCalls;
   private volatile boolean probeFailed;
+  private volatile boolean probeWanted;
 
   private volatile int doubts;
   private volatile int refusals;
@@ -73,7 +74,19 @@ public final class AddressState {
     return probeFailed;
   }
 
+  /** Notes that this node has calls to make here, or that another cannot reach the address. */
+  public void wantProbe() {
+    if (!probeWanted) {
+      probeWanted = true;
+    }
+  }
+
+  public boolean needsProbe() {
+    return probeWanted || probeFailed;
+  }
+
   public void onProbe(boolean served) {
+    probeWanted = false;
     probeFailed = !served;
   }
 
@@ -90,6 +103,7 @@ public final class AddressState {
     firstFailureNanos = failures == 0 ? nowNanos : firstFailureNanos;
     failuresInRow = Math.min(failures + 1, UNREACHABLE_FAILURES);
     tooManyCalls = status == 429;
+    probeWanted = true;
   }
 
   /** Closes the breaker, because an answer has certainly come from the third party itself. */

@@ -32,6 +32,13 @@ public final class DestinationLimits {
         index -> new CallGate(destination, index, nowNanos));
   }
 
+  /** Asks for another probe of each address that has one of these names. */
+  public synchronized void wantProbes(List<String> names) {
+    gates.entrySet().stream()
+        .filter(gate -> names.contains(destination.addressName(gate.getKey())))
+        .forEach(gate -> gate.getValue().address.wantProbe());
+  }
+
   /**
    * Names the addresses whose last probes failed. Each has a name of its own, so that one which is
    * down for all nodes does not hide another that only this node cannot reach.

@@ -93,7 +93,7 @@ final class ControlBodies {
         });
   }
 
-  private static JsonNode parse(byte[] body) throws BadRequest {
+  static JsonNode parse(byte[] body) throws BadRequest {
     try {
       return JSON.readTree(body);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.semel.receiver.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
 import dev.semel.receiver.ClockTime;
@@ -8,9 +9,12 @@ import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Source;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +34,12 @@ public final class FencedHttp {
   public static final String LEASE = "semel-lease";
   public static final String ACKNOWLEDGED = "semel-acknowledged";
   public static final String RESERVATIONS = "semel-reservations";
+  public static final String BATCH = "semel-batch";
 
   public static final String FENCE_PATH = "/semel/v1/fence";
   public static final String TAKEN_PATH = "/semel/v1/taken";
   public static final String CLOSED_PATH = "/semel/v1/closed";
+  public static final String BATCH_PATH = "/semel/v1/batch";
 
   private static final int CONFLICT = 409;
   private static final byte[] NO_BODY = {};
@@ -63,9 +69,64 @@ public final class FencedHttp {
     return new FencedHttp(List.of());
   }
 
+  /**
+   * Does the work of {@link #read} and {@link #reply}, and also lets the sender batch its control
+   * calls. Each call of the request goes to {@code receiver}, with the callback for its answer. A
+   * batch is answered as a whole, so no control call may wait for an action.
+   */
+  public void serve(
+      String path,
+      Headers headers,
+      byte[] body,
+      BiConsumer<Call, Consumer<Answer>> receiver,
+      Consumer<Reply> send) {
+    try {
+      if (headers.get(EFFECT) != null || !path.endsWith(BATCH_PATH)) {
+        Call call = read(path, headers, body);
+        receiver.accept(call, answer -> send.accept(offeringBatches(call, answer)));
+        return;
+      }
+      List<Call> calls = readBatch(headers, body);
+      Batch batch = new Batch(calls.size(), send);
+      for (int i = 0; i < calls.size(); i++) {
+        int index = i;
+        receiver.accept(calls.get(i), answer -> batch.put(index, reply(calls.get(index), answer)));
+      }
+    } catch (BadRequest e) {
+      send.accept(e.reply());
+    }
+  }
+
+  private List<Call> readBatch(Headers headers, byte[] body) throws BadRequest {
+    authenticate(headers);
+    List<Call> calls = new ArrayList<>();
+    for (JsonNode item : Batch.read(body)) {
+      calls.add(
+          parse(
+              "/semel/v1/" + item.path("call").asText(),
+              name -> name.equals(EFFECT) ? null : item.path("headers").path(name).textValue(),
+              utf8(item.path("body").asText())));
+    }
+    return calls;
+  }
+
+  private static Reply offeringBatches(Call call, Answer answer) {
+    Reply reply = reply(call, answer);
+    if (!(answer instanceof Answer.Position)) {
+      return reply;
+    }
+    Map<String, String> headers = new HashMap<>(reply.headers());
+    headers.put(BATCH, "1");
+    return new Reply(reply.status(), Map.copyOf(headers), reply.body());
+  }
+
   /** Reads a request, whose path may begin with a base of the service's own. */
   public Call read(String path, Headers headers, byte[] body) throws BadRequest {
     authenticate(headers);
+    return parse(path, headers, body);
+  }
+
+  private Call parse(String path, Headers headers, byte[] body) throws BadRequest {
     long view = HeaderText.decimal(VIEW, required(headers, VIEW));
     String effect = headers.get(EFFECT);
     if (effect != null) {

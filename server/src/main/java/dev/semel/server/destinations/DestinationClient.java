@@ -1,21 +1,19 @@
 package dev.semel.server.destinations;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
-import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
-
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectId;
 import dev.semel.http.Headers;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.client.HttpClient;
-import dev.semel.http.client.ResponseHandler;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
+import dev.semel.server.destinations.ControlBatch.Item;
 import io.netty.util.AsciiString;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +25,14 @@ final class DestinationClient {
   /** Effects wait for the fence, so the first fence call has a short timeout in case it is lost. */
   private static final long FIRST_FENCE_TIMEOUT_MILLIS = 1000;
 
+  /** Nothing waits for a report of closed effects, so it waits this long for other groups'. */
+  private static final long REPORT_WAIT_MILLIS = 50;
+
   final DestinationChannel channel;
   private final Endpoint endpoint;
   private final DestinationSettings settings;
   private final HttpClient effectClient;
-  private final HttpClient controlClient;
+  private final ControlCalls control;
   private final String basePath;
   private final ArrivingBodies bodies;
   private final String idPrefix;
@@ -49,7 +50,7 @@ final class DestinationClient {
       DestinationChannel channel,
       Endpoint endpoint,
       HttpClient effectClient,
-      HttpClient controlClient,
+      ControlCalls control,
       String basePath,
       ArrivingBodies bodies) {
     this.bodies = bodies;
@@ -57,7 +58,7 @@ final class DestinationClient {
     this.endpoint = endpoint;
     this.settings = endpoint.settings;
     this.effectClient = effectClient;
-    this.controlClient = controlClient;
+    this.control = control;
     this.basePath = basePath;
     idPrefix = EffectId.prefix(channel.cluster(), channel.group(), channel.number());
     source = idPrefix.substring(0, idPrefix.length() - 1);
@@ -86,7 +87,7 @@ final class DestinationClient {
         || configured != headConfigured
         || !Objects.equals(lease, headLease)
         || reservations != head.reservations()) {
-      Headers fields = headers(settings.contentType);
+      Headers fields = endpoint.headers(settings.contentType);
       if (settings.fenced()) {
         addLease(fields.add(FencedMessages.VIEW, view).add(FencedMessages.STORE, store), lease);
       }
@@ -110,36 +111,33 @@ final class DestinationClient {
   void fence(@Nullable ReceiverTime until, Consumer<Result.OfFence> then) {
     long timeoutMillis = triedToFence ? settings.timeoutMillis : FIRST_FENCE_TIMEOUT_MILLIS;
     triedToFence = true;
-    Headers headers = controlHeaders();
-    addLease(headers, until);
-    controlClient.send(
-        HttpRequest.post(target(FencedMessages.FENCE_PATH), headers, new byte[0]),
-        timeoutMillis,
-        fenceReply(then));
+    Map<String, String> headers = controlHeaders();
+    if (until != null) {
+      headers.put(FencedMessages.LEASE.toString(), FencedMessages.lease(until));
+    }
+    control.send(new Item("fence", headers, ""), fenceReply(then), timeoutMillis, 0);
   }
 
   void taken(long after, long through, int limit, Consumer<Result.OfTaken> then) {
-    control(
-        FencedMessages.TAKEN_PATH,
-        FencedMessages.takenRequest(after, through, limit),
+    control.sendSingly(
+        forStore("taken", FencedMessages.takenRequest(after, through, limit)),
         new HttpAttempt<>(
             Endpoint.MAX_CONTROL_BYTES,
             reply -> FencedMessages.takenReply(reply, source, after, through),
             then,
-            then));
+            then),
+        settings.timeoutMillis);
   }
 
   void closed(List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
-    control(
-        FencedMessages.CLOSED_PATH,
-        FencedMessages.closedRequest(ranges, acceptedAbove),
-        fenceReply(then));
+    Item item = forStore("closed", FencedMessages.closedRequest(ranges, acceptedAbove));
+    control.send(item, fenceReply(then), settings.timeoutMillis, REPORT_WAIT_MILLIS);
   }
 
-  private void control(String path, byte[] body, ResponseHandler handler) {
-    Headers headers = controlHeaders().add(FencedMessages.STORE, store);
-    controlClient.send(
-        HttpRequest.post(target(path), headers, body), settings.timeoutMillis, handler);
+  private Item forStore(String call, String body) {
+    Map<String, String> headers = controlHeaders();
+    headers.put(FencedMessages.STORE.toString(), channel.store());
+    return new Item(call, headers, body);
   }
 
   /**
@@ -151,14 +149,13 @@ final class DestinationClient {
     }
   }
 
-  private Headers controlHeaders() {
-    return headers(APPLICATION_JSON)
-        .add(FencedMessages.SOURCE, source)
-        .add(FencedMessages.VIEW, view);
-  }
-
-  private Headers headers(AsciiString contentType) {
-    return settings.defaultHeaders().add(CONTENT_TYPE, contentType).addAll(endpoint.headers());
+  private Map<String, String> controlHeaders() {
+    return new HashMap<>(
+        Map.of(
+            FencedMessages.SOURCE.toString(),
+            source,
+            FencedMessages.VIEW.toString(),
+            view.toString()));
   }
 
   private String target(String path) {
@@ -170,7 +167,7 @@ final class DestinationClient {
     return basePath + (lastSlash ? "/" : path);
   }
 
-  private ResponseHandler fenceReply(Consumer<Result.OfFence> then) {
+  private HttpAttempt<Result.OfFence> fenceReply(Consumer<Result.OfFence> then) {
     return new HttpAttempt<>(
         Endpoint.MAX_CONTROL_BYTES, reply -> FencedMessages.fenceReply(reply, source), then, then);
   }

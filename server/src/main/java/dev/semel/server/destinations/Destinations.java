@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class Destinations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Destinations.class);
   private static final Duration SECRETS_PERIOD = Duration.ofSeconds(1);
+
+  /** A URL that is neither in use nor in trouble is probed this often. */
+  private static final Duration IDLE_PROBE_GAP = Duration.ofMinutes(1);
 
   /** Hears whether a probe was served at one of a destination's URLs, which are counted from 0. */
   public interface ProbeListener {
@@ -67,7 +71,8 @@ public final class Destinations implements AutoCloseable {
    * Starts to probe the destinations, whether or not this node leads anything, and to follow
    * changes to their secret files. Call it once, when the senders have been made.
    */
-  public void watch(EventLoop loop, ProbeListener listener) {
+  public void watch(
+      EventLoop loop, BiPredicate<String, Integer> needsProbe, ProbeListener listener) {
     for (Endpoint endpoint : endpoints) {
       watchers.execute(() -> followSecrets(endpoint));
       AccessTokens tokens = endpoint.tokens;
@@ -77,7 +82,8 @@ public final class Destinations implements AutoCloseable {
       List<HttpClient> clients = endpoint.controlClients(loop);
       for (int i = 0; i < clients.size(); i++) {
         int address = i;
-        watchers.execute(() -> keepProbing(endpoint, address, clients.get(address), listener));
+        watchers.execute(
+            () -> keepProbing(endpoint, address, clients.get(address), needsProbe, listener));
       }
     }
   }
@@ -89,7 +95,11 @@ public final class Destinations implements AutoCloseable {
   }
 
   private void keepProbing(
-      Endpoint endpoint, int address, HttpClient client, ProbeListener listener) {
+      Endpoint endpoint,
+      int address,
+      HttpClient client,
+      BiPredicate<String, Integer> needsProbe,
+      ProbeListener listener) {
     DestinationSettings settings = endpoint.settings;
     HealthProbe probe = new HealthProbe(settings, settings.urls.get(address), client);
     boolean wasServed = true;
@@ -110,7 +120,11 @@ public final class Destinations implements AutoCloseable {
         }
         wasServed = served;
         listener.onProbe(settings.name(), address, served);
-        Thread.sleep(settings.destination.probeGap(served));
+        Duration gap = settings.destination.probeGap(served);
+        long gapsLeft = IDLE_PROBE_GAP.dividedBy(gap);
+        do {
+          Thread.sleep(gap);
+        } while (--gapsLeft > 0 && !needsProbe.test(settings.name(), address));
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();

@@ -1,5 +1,7 @@
 package dev.semel.server.destinations;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.http.FieldWriter;
@@ -118,6 +120,11 @@ final class Endpoint {
         out.field(signed.name(i), signed.value(i));
       }
     }
+  }
+
+  /** A request's own copy of the headers that every call has. */
+  Headers headers(AsciiString contentType) {
+    return settings.defaultHeaders().add(CONTENT_TYPE, contentType).addAll(headers);
   }
 
   /** Reads the secret files again. If that throws, the old values stay in use. */

@@ -1,7 +1,5 @@
 package dev.semel.server.destinations;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.format.Range;
@@ -29,8 +27,6 @@ final class FencedMessages {
   static final AsciiString RESERVATIONS = AsciiString.cached("semel-reservations");
 
   static final String FENCE_PATH = "/semel/v1/fence";
-  static final String TAKEN_PATH = "/semel/v1/taken";
-  static final String CLOSED_PATH = "/semel/v1/closed";
 
   private static final AsciiString RESULT = AsciiString.cached("semel-result");
   private static final AsciiString CLOCK = AsciiString.cached("semel-clock");
@@ -41,22 +37,21 @@ final class FencedMessages {
 
   private FencedMessages() {}
 
-  static byte[] takenRequest(long after, long through, int limit) {
-    return ("{\"after\":" + after + ",\"through\":" + through + ",\"limit\":" + limit + "}")
-        .getBytes(US_ASCII);
+  static String takenRequest(long after, long through, int limit) {
+    return "{\"after\":" + after + ",\"through\":" + through + ",\"limit\":" + limit + "}";
   }
 
   static String lease(ReceiverTime until) {
     return until.clock() + "." + until.millis();
   }
 
-  static byte[] closedRequest(List<Range> ranges, long acceptedAbove) {
+  static String closedRequest(List<Range> ranges, long acceptedAbove) {
     StringJoiner json =
         new StringJoiner(",", "{\"closed\":[", "],\"acceptedAbove\":" + acceptedAbove + "}");
     for (Range range : ranges) {
       json.add("[" + range.first() + "," + range.last() + "]");
     }
-    return json.toString().getBytes(US_ASCII);
+    return json.toString();
   }
 
   static Result.OfSend effectReply(

@@ -11,6 +11,7 @@ import dev.semel.primary.port.Sender;
 import dev.semel.primary.port.SpoolFile;
 import io.netty.channel.EventLoop;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,9 +44,13 @@ final class HttpSender implements Sender {
               var _ = loop.schedule(task, 1, TimeUnit.MILLISECONDS);
             });
     for (Endpoint endpoint : endpoints) {
+      List<ControlCalls> controls = new ArrayList<>();
+      for (HttpClient client : endpoint.controlClients(loop)) {
+        String basePath = endpoint.settings.urls.get(controls.size()).getRawPath();
+        controls.add(new ControlCalls(loop, endpoint, client, basePath));
+      }
       routes.put(
-          endpoint.settings.name(),
-          new Route(endpoint, endpoint.effectClients(loop), endpoint.controlClients(loop)));
+          endpoint.settings.name(), new Route(endpoint, endpoint.effectClients(loop), controls));
     }
   }
 
@@ -82,7 +87,7 @@ final class HttpSender implements Sender {
   @SuppressWarnings("FutureReturnValueIgnored") // After a failure, the first fence connects.
   void connect(DestinationSettings settings, int address) {
     Route route = Objects.requireNonNull(routes.get(settings.name()));
-    new HealthProbe(settings, settings.urls.get(address), route.controlClients.get(address))
+    new HealthProbe(settings, settings.urls.get(address), route.controls.get(address).client)
         .askReceiver();
   }
 
@@ -114,14 +119,14 @@ final class HttpSender implements Sender {
   /**
    * The way to one destination: HTTP clients for each of its URLs.
    *
-   * @param controlClients control calls have their own connections. If a fence queued behind
-   *     effects, the receiver would meanwhile still take an old view's calls.
+   * @param controls control calls have their own connections. If a fence queued behind effects, the
+   *     receiver would meanwhile still take an old view's calls.
    */
   private record Route(
-      Endpoint endpoint, List<HttpClient> effectClients, List<HttpClient> controlClients) {
+      Endpoint endpoint, List<HttpClient> effectClients, List<ControlCalls> controls) {
     void close() {
       effectClients.forEach(HttpClient::close);
-      controlClients.forEach(HttpClient::close);
+      controls.forEach(control -> control.client.close());
     }
 
     DestinationClient newClient(DestinationChannel channel, ArrivingBodies bodies) {
@@ -131,7 +136,7 @@ final class HttpSender implements Sender {
           channel,
           endpoint,
           effectClients.get(index),
-          controlClients.get(index),
+          controls.get(index),
           url.getRawPath(),
           bodies);
     }

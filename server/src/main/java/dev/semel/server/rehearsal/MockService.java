@@ -10,11 +10,9 @@ import dev.semel.http.Transport;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
-import dev.semel.receiver.Call;
 import dev.semel.receiver.Journal;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Receiver;
-import dev.semel.receiver.http.BadRequest;
 import dev.semel.receiver.http.FencedHttp;
 import dev.semel.receiver.http.Reply;
 import io.netty.channel.EventLoopGroup;
@@ -22,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A service of every kind, which does nothing. It declines or fails a few calls. */
@@ -57,13 +56,14 @@ final class MockService implements AutoCloseable {
     if (!request.headers().contains(FencedHttp.VIEW)) {
       return HttpResponse.json(outcome.status(), outcome.body());
     }
-    Reply reply;
-    try {
-      Call call = protocol.read(request.path(), request.headers()::get, request.body());
-      reply = FencedHttp.reply(call, receiver.transact(call, () -> outcome, _ -> {}));
-    } catch (BadRequest bad) {
-      reply = bad.reply();
-    }
+    CompletableFuture<Reply> served = new CompletableFuture<>();
+    protocol.serve(
+        request.path(),
+        request.headers()::get,
+        request.body(),
+        (call, answer) -> receiver.transact(call, () -> outcome, answer),
+        served::complete);
+    Reply reply = served.resultNow();
     Headers headers = new Headers();
     reply.headers().forEach(headers::add);
     return new HttpResponse(reply.status(), headers, reply.body());

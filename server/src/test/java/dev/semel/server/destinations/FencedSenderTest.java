@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.format.Range;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
@@ -16,7 +17,9 @@ import dev.semel.server.fixtures.FencedService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +95,58 @@ class FencedSenderTest {
     assertThat(rig.send(channel, 2, "/charge", "{}")).isEqualTo(new Result.StaleView(4));
     assertThat(fence(channel)).isEqualTo(new Result.StaleView(4));
     assertThat(actions).hasValue(1);
+  }
+
+  /** Fences 40 groups under view 2 in one turn. Group 7 has a later view, which must show. */
+  private List<String> fenceManyGroups() {
+    rig.requests.clear();
+    Map<Integer, Result.OfFence> replies =
+        rig.call(
+            (sender, then) -> {
+              Map<Integer, Result.OfFence> got = new HashMap<>();
+              for (int i = 0; i < 40; i++) {
+                int group = i;
+                sender.fence(
+                    rig.channel(group, 2, ""),
+                    null,
+                    reply -> {
+                      got.put(group, reply);
+                      if (got.size() == 40) {
+                        then.accept(got);
+                      }
+                    });
+              }
+            });
+    assertThat(replies.remove(7)).isEqualTo(new Result.StaleView(3));
+    replies.values().forEach(reply -> assertFenced(reply, 0));
+    return rig.requests.stream().map(HttpRequest::path).toList();
+  }
+
+  @Test
+  void theControlCallsOfOneTurnShareARequestOnceTheReceiverHasOfferedThat() {
+    rig.send(channel, 1, "/charge", "{}");
+
+    assertThat(fenceManyGroups()).hasSize(40).containsOnly("/base/semel/v1/fence");
+    assertThat(fenceManyGroups()).containsExactly("/base/semel/v1/batch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 404, 503})
+  void callsGoSinglyIfAProxyAnswersTheirBatch(int status) throws IOException {
+    String proxy =
+        rig.serve(
+            (request, responder) -> {
+              if (request.path().endsWith("/batch")) {
+                responder.respond(HttpResponse.text(status, "[]"));
+              } else {
+                service.handle(request, responder);
+              }
+            });
+    rig.start(FENCED, "url = '" + proxy + "'", TOKEN);
+    fence(rig.channel(7, 3, ""));
+
+    assertThat(fenceManyGroups()).hasSize(41).startsWith("/semel/v1/batch");
+    assertThat(fenceManyGroups()).hasSize(40);
   }
 
   @Test

@@ -99,7 +99,7 @@ final class Rig implements AutoCloseable {
   }
 
   void watch() {
-    destinations.watch(loop, (_, _, served) -> reachable = served);
+    destinations.watch(loop, (_, _) -> true, (_, _, served) -> reachable = served);
   }
 
   DestinationChannel channel(int group, long view, String store) {

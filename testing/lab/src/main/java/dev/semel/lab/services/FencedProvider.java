@@ -13,8 +13,6 @@ import dev.semel.receiver.Journal;
 import dev.semel.receiver.Receiver;
 import dev.semel.receiver.http.BadRequest;
 import dev.semel.receiver.http.FencedHttp;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,23 +45,25 @@ final class FencedProvider implements Provider {
   @Override
   public @Nullable EffectRequest read(HttpRequest request, Conditions now, Responder responder) {
     FencedHeaders headers = new FencedHeaders(request.headers());
-    Call call;
-    try {
-      call = http.read(request.path(), headers, request.body());
-    } catch (BadRequest e) {
-      responder.respond(Responses.of(e.reply()));
-      return null;
-    }
-    if (call instanceof Call.Effect effect) {
-      return new FencedRequest(effect, Objects.requireNonNull(headers.get(FencedHttp.EFFECT)));
-    }
-    if (now.outage() == Outage.UNAVAILABLE) {
+    String id = headers.get(FencedHttp.EFFECT);
+    if (id != null) {
+      try {
+        return new FencedRequest(
+            (Call.Effect) http.read(request.path(), headers, request.body()), id);
+      } catch (BadRequest e) {
+        responder.respond(Responses.of(e.reply()));
+      }
+    } else if (now.outage() == Outage.UNAVAILABLE) {
       responder.respond(Responses.UNAVAILABLE);
     } else {
-      Consumer<Answer> reply =
-          answer -> responder.respond(Responses.of(FencedHttp.reply(call, answer)));
       RequestedAction none = RequestedAction.NONE;
-      record(call, none, 0, () -> receiver.transact(call, () -> none.outcome(now), reply));
+      http.serve(
+          request.path(),
+          headers,
+          request.body(),
+          (call, reply) ->
+              record(call, none, 0, () -> receiver.transact(call, () -> none.outcome(now), reply)),
+          reply -> responder.respond(Responses.of(reply)));
     }
     return null;
   }
