@@ -1,5 +1,6 @@
 package dev.semel.storage.blockfile;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.rows.RowHash;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The store's files, and how long each lives. A group, a snapshot or an install <i>holds</i> the
- * files that it uses. One that nobody holds is deleted, but only once a later flush has made it
+ * files that it uses. One that nobody holds is {@link Garbage}, but only once a later flush has made it
  * certain that no crash brings back a checkpoint that lists it. Thread-safe.
  */
 public final class BlockFolder implements FileBytes {
@@ -37,43 +38,32 @@ public final class BlockFolder implements FileBytes {
     void run(Runnable whenDurable) throws IOException;
   }
 
-  /** One file on the disk. */
-  public static final class Usage {
-    private final long id;
-    private long bytes;
-    private int holders;
-
-    private Usage(long id, long bytes) {
-      this.id = id;
-      this.bytes = bytes;
-    }
-  }
-
   /** Each writer uses one for every bucket that a checkpoint adds to. */
   private static final int KEPT_BUFFERS = 16;
 
   private final Disk disk;
-  private final Long2ObjectOpenHashMap<Usage> files = new Long2ObjectOpenHashMap<>();
-  private final List<Usage> released = new ArrayList<>();
-  private final ArrayDeque<Usage> garbage = new ArrayDeque<>();
+  private final Long2ObjectOpenHashMap<FileUsage> files = new Long2ObjectOpenHashMap<>();
+  private final List<FileUsage> released = new ArrayList<>();
+  private final Garbage garbage;
   private final Deque<ByteWriter> buffers = new LinkedBlockingDeque<>(KEPT_BUFFERS);
   private long nextId;
-  private volatile long bytes;
+  private final AtomicLong bytes = new AtomicLong();
 
-  /** Starts with no file held. Call {@link #releaseUnheld} once the groups hold theirs. */
-  public BlockFolder(Disk disk) {
+  /**
+   * Starts with no file held. Call {@link #releaseUnheld} once the groups hold theirs.
+   *
+   * @param fileBytes the length of a full file
+   */
+  public BlockFolder(Disk disk, int fileBytes) {
     this.disk = disk;
-    long found = 0;
+    garbage = new Garbage(disk, fileBytes);
     for (String name : call(disk::list)) {
       long id = BlockFile.idOf(name);
       if (id >= 0) {
-        Usage usage = new Usage(id, call(() -> disk.size(name)));
-        files.put(id, usage);
-        found += usage.bytes;
+        files.put(id, new FileUsage(disk, bytes, id, call(() -> disk.size(name))));
         nextId = Math.max(nextId, id + 1);
       }
     }
-    bytes = found;
   }
 
   public static CorruptStore damage(BlockFile file, String what) {
@@ -81,18 +71,31 @@ public final class BlockFolder implements FileBytes {
   }
 
   public long bytes() {
-    return bytes;
+    return bytes.get();
   }
 
-  /** Makes an empty file, which the caller holds. Its name is durable after {@link #syncNames}. */
-  public BlockFile create(long bucket, RowHash rowHash) {
+  /**
+   * Begins a file, which the caller holds. Its name is durable after {@link #syncNames}.
+   *
+   * @param recycledBytes it may be written over an old file of up to this length. Give 0 unless a
+   *     digest covers the contents, since old bytes have valid checksums.
+   */
+  public BlockFile create(long bucket, RowHash rowHash, long recycledBytes) {
     BlockFile file;
     synchronized (this) {
       file = BlockFile.empty(nextId++, bucket, rowHash);
-      files.put(file.id(), new Usage(file.id(), 0));
+    }
+    FileUsage old = garbage.takeFile(recycledBytes);
+    if (old == null) {
+      change(() -> disk.create(file.name(), 0));
+    } else {
+      change(() -> old.recycle(file.id()));
+      garbage.addTailOf(old);
+    }
+    synchronized (this) {
+      files.put(file.id(), old == null ? new FileUsage(disk, bytes, file.id(), 0) : old);
       hold(List.of(file));
     }
-    change(() -> disk.create(file.name(), 0));
     return file;
   }
 
@@ -136,13 +139,12 @@ public final class BlockFolder implements FileBytes {
   }
 
   private void write(long id, int offset, byte[] array, int length) {
-    String name = BlockFile.nameOf(id);
-    change(() -> disk.write(name, offset, array, length));
-    await(done -> disk.sync(name, done));
+    FileUsage usage;
     synchronized (this) {
-      Usage usage = files.get(id);
-      resize(usage, Math.max(usage.bytes, (long) offset + length));
+      usage = files.get(id);
     }
+    change(() -> usage.write(offset, array, length));
+    await(done -> disk.sync(BlockFile.nameOf(id), done));
   }
 
   /** Adds bytes that are no frames to a file, durably, and describes it with the given figures. */
@@ -187,17 +189,18 @@ public final class BlockFolder implements FileBytes {
 
   public synchronized void hold(List<BlockFile> held) {
     for (BlockFile file : held) {
-      Usage usage = files.get(file.id());
-      if (usage == null || usage.bytes < file.bytes()) {
+      FileUsage usage = files.get(file.id());
+      if (usage == null || usage.bytes() < file.bytes()) {
         throw damage(file, "is missing or cut short");
       }
+      usage.keep(file.bytes());
       usage.holders++;
     }
   }
 
   /** Holds a file unless it is on its way out, and returns whether it did. */
   public synchronized boolean tryHold(BlockFile file) {
-    Usage usage = files.get(file.id());
+    FileUsage usage = files.get(file.id());
     if (usage == null || usage.holders == 0) {
       return false;
     }
@@ -207,7 +210,7 @@ public final class BlockFolder implements FileBytes {
 
   public synchronized void release(List<BlockFile> held) {
     for (BlockFile file : held) {
-      Usage usage = files.get(file.id());
+      FileUsage usage = files.get(file.id());
       if (--usage.holders == 0) {
         released.add(usage);
       }
@@ -215,41 +218,35 @@ public final class BlockFolder implements FileBytes {
   }
 
   public synchronized void releaseUnheld() {
-    files.values().stream().filter(usage -> usage.holders == 0).forEach(released::add);
+    for (FileUsage usage : files.values()) {
+      if (usage.holders == 0) {
+        released.add(usage);
+      } else {
+        garbage.addTailOf(usage);
+      }
+    }
   }
 
   /** The files that were released since the last call. A flush takes them before it syncs. */
-  public synchronized List<Usage> takeReleased() {
-    List<Usage> taken = List.copyOf(released);
+  public synchronized List<FileUsage> takeReleased() {
+    List<FileUsage> taken = List.copyOf(released);
     released.clear();
     return taken;
   }
 
-  public synchronized void allowDeleting(List<Usage> taken) {
-    garbage.addAll(taken);
+  /** The flush that took these files has ended. */
+  public synchronized void discard(List<FileUsage> taken) {
+    taken.forEach(usage -> files.remove(usage.id()));
+    garbage.addFiles(taken);
   }
 
-  /** Deletes garbage until about this much is freed. One thread at a time may call. */
-  public void deleteGarbage(long mostBytes) {
-    for (long freed = 0; freed < mostBytes; ) {
-      Usage usage;
-      synchronized (this) {
-        usage = garbage.poll();
-        if (usage == null) {
-          return;
-        }
-        freed += usage.bytes;
-        files.remove(usage.id);
-        resize(usage, 0);
-      }
-      change(() -> disk.delete(BlockFile.nameOf(usage.id)));
-    }
+  /** Frees about this much of the garbage that is due. One thread at a time may call. */
+  public void freeGarbage(long nowNanos, long mostBytes) {
+    change(() -> garbage.free(nowNanos, mostBytes));
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // The caller has the lock.
-  private void resize(Usage usage, long size) {
-    bytes += size - usage.bytes;
-    usage.bytes = size;
+  public void freeAllGarbage() {
+    change(garbage::freeAll);
   }
 
   private static void await(Sync sync) {

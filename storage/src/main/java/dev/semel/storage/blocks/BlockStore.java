@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.storage.blockfile.FileUsage;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -102,7 +103,7 @@ public final class BlockStore implements StateStore {
     this.settings = settings;
     this.ordered = ordered;
     lastFlush = stored;
-    folder = new BlockFolder(disk);
+    folder = new BlockFolder(disk, settings.fileBytes());
     permanent = new PermanentRows(ordered);
     spares = new SpareFiles(folder);
     keyMaps = new KeyMapBudget(settings.keyMapBytes());
@@ -152,7 +153,7 @@ public final class BlockStore implements StateStore {
       }
       store.flush();
       // The log may need this space before it can start.
-      store.folder.deleteGarbage(Long.MAX_VALUE);
+      store.folder.freeAllGarbage();
       return store;
     } catch (CorruptStore | ByteReader.Malformed damage) {
       throw new DamagedDisk(String.valueOf(damage.getMessage()), damage);
@@ -278,7 +279,7 @@ public final class BlockStore implements StateStore {
       if (keyMaps.review(groups.values(), nowNanos)) {
         return true;
       }
-      folder.deleteGarbage(DELETED_BYTES_A_STEP);
+      folder.freeGarbage(nowNanos, DELETED_BYTES_A_STEP);
       scrubber.step(nowNanos, SCRUBBED_BYTES_A_STEP);
     } catch (RuntimeException cause) {
       fail(cause);
@@ -309,14 +310,14 @@ public final class BlockStore implements StateStore {
     change(
         () -> {
           // Both are taken before the sync, so it covers the batches that they stand on.
-          List<BlockFolder.Usage> released = folder.takeReleased();
+          List<FileUsage> released = folder.takeReleased();
           FlushRecord next = recordWithout(omitted);
           ordered.sync();
           if (!next.equals(lastFlush)) {
             folder.replace(FlushRecord.NAME, next.encode());
             lastFlush = next;
           }
-          folder.allowDeleting(released);
+          folder.discard(released);
           orderedBytes = ordered.bytesOnDisk();
         });
   }

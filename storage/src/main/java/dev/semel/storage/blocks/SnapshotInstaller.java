@@ -128,7 +128,7 @@ final class SnapshotInstaller {
 
   private void beginFile(BlockFile expected, long startId) {
     expect(arriving == null, "begins a file inside another");
-    BlockFile file = folder.create(expected.bucket(), expected.rowHash());
+    BlockFile file = folder.create(expected.bucket(), expected.rowHash(), Long.MAX_VALUE);
     held.add(file);
     FileAppender appender = new FileAppender(folder, file, new OpenIndex());
     arriving = new Arriving(appender, expected);

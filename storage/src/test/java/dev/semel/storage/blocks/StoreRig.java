@@ -62,18 +62,21 @@ final class StoreRig {
 
   /** Lets a second pass, and does all the background work that is due. */
   void maintain() {
-    nowNanos += 1_000_000_000;
+    maintainAfter(1);
+  }
+
+  void maintainAfter(int seconds) {
+    nowNanos += seconds * 1_000_000_000L;
     for (boolean again = true; again; ) {
       again = store.maintain(nowNanos);
     }
   }
 
-  /** Lets a minute pass, and deletes every file that is no longer needed. */
+  /** Lets time pass, and deletes every file that is no longer needed. */
   void letSparesGo() {
-    nowNanos += 60_000_000_000L;
-    maintain();
+    maintainAfter(60);
     store.flush();
-    maintain();
+    maintainAfter(30);
   }
 
   List<String> blockFiles() {
