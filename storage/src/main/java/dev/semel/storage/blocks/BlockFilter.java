@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import java.util.Objects;
 import dev.semel.rows.RowHash;
 import dev.semel.storage.blockfile.OpenIndex;
 import dev.semel.storage.blockfile.ShortHash;
@@ -12,7 +13,7 @@ import java.util.List;
  */
 final class BlockFilter {
   private final RowHash[] rowHashes;
-  private final char[][] keyMaps;
+  private final KeyMap[] keyMaps;
   private final long[][] openIndexes;
 
   /** A sum of cells, as in {@link OpenIndex}. */
@@ -20,19 +21,16 @@ final class BlockFilter {
   private long prefetched;
 
   BlockFilter(List<Bucket> buckets, List<RowHash> rowHashes) {
-    List<char[]> maps = new ArrayList<>();
+    List<KeyMap> maps = new ArrayList<>();
     List<long[]> tables = new ArrayList<>();
     for (Bucket bucket : buckets) {
-      KeyMap map = bucket.keyMap();
-      if (map != null && bucket.files().getFirst().file().isSealed()) {
-        maps.add(map.marks());
-      }
+      maps.addAll(Objects.requireNonNull(bucket.keyMaps()));
       if (bucket.files().getLast().index() instanceof OpenIndex open) {
         tables.add(open.cells());
       }
     }
     this.rowHashes = rowHashes.toArray(RowHash[]::new);
-    keyMaps = maps.toArray(char[][]::new);
+    keyMaps = maps.toArray(KeyMap[]::new);
     openIndexes = tables.toArray(long[][]::new);
   }
 
@@ -44,8 +42,8 @@ final class BlockFilter {
       for (long[] cells : openIndexes) {
         sum += cells[ShortHash.slot(hash, cells.length)];
       }
-      for (char[] marks : keyMaps) {
-        sum += marks[ShortHash.slot(hash, marks.length)];
+      for (KeyMap map : keyMaps) {
+        sum += map.prefetch(hash);
       }
       prefetched = sum;
       for (long[] cells : openIndexes) {
@@ -53,8 +51,8 @@ final class BlockFilter {
           return true;
         }
       }
-      for (char[] marks : keyMaps) {
-        if (KeyMap.mayBeInAny(marks, hash)) {
+      for (KeyMap map : keyMaps) {
+        if (map.filesWith(hash) != 0) {
           return true;
         }
       }

@@ -49,8 +49,7 @@ final class BlockSearch {
   @SuppressWarnings("ReferenceEquality")
   @Nullable Row find(GroupState state, byte[] key) {
     List<RowHash> rowHashes = state.rowHashes();
-    long[] hashes = new long[rowHashes.size()];
-    Arrays.setAll(hashes, i -> ShortHash.of(rowHashes.get(i).of(key)));
+    long[] hashes = state.hashesOf(key);
     for (Bucket bucket : state.buckets()) {
       byte[] value = lastChange(bucket, key, rowHashes, hashes);
       if (value != null && value != BlockReader.TOMBSTONE) {
@@ -62,12 +61,11 @@ final class BlockSearch {
 
   private byte @Nullable [] lastChange(
       Bucket bucket, byte[] key, List<RowHash> rowHashes, long[] hashes) {
-    for (int position = bucket.files().size() - 1; position >= 0; position--) {
+    for (int position = bucket.lastThatMayName(hashes, bucket.files().size());
+ position >= 0;
+ position = bucket.lastThatMayName(hashes, position)) {
       IndexedFile each = bucket.files().get(position);
       long hash = hashes[rowHashes.indexOf(each.file().rowHash())];
-      if (!bucket.mayName(position, hash)) {
-        continue;
-      }
       // Another key may have the same hash, so the search goes on until a block names this key.
       FileIndex index = each.index();
       for (int offset = index.lastBefore(hash, each.file().length(), files);

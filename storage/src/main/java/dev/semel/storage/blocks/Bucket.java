@@ -1,8 +1,7 @@
 package dev.semel.storage.blocks;
 
-import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.IndexedFile;
-import dev.semel.storage.blockfile.SortedIndex;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,18 +10,42 @@ import org.jspecify.annotations.Nullable;
  * holds it.
  *
  * @param files oldest first; all are sealed but perhaps the last
- * @param keyMap covers every sealed file; null while the group is not mapped
+ * @param keyMaps one for each run of 64 sealed files; null while the group is not mapped
  */
-record Bucket(long seconds, List<IndexedFile> files, @Nullable KeyMap keyMap) {
-  /** Whether the file at a position may name a hash, as far as memory shows. */
-  boolean mayName(int position, long hash) {
-    return keyMap == null
-        || !files.get(position).file().isSealed()
-        || keyMap.mayBeIn(position, hash);
+record Bucket(long seconds, List<IndexedFile> files, @Nullable List<KeyMap> keyMaps) {
+
+  /**
+   * The last position before {@code limit} whose file may list one of the hashes, as far as memory
+   * shows; or -1.
+   */
+  int lastThatMayName(long[] hashes, int limit) {
+    int last = limit - 1;
+    while (keyMaps != null && last >= 0 && last < sealedFiles()) {
+      int place = last % KeyMap.MOST_FILES;
+      long found = 0;
+      for (long hash : hashes) {
+        found |= keyMaps.get(last / KeyMap.MOST_FILES).filesWith(hash);
+      }
+      found <<= KeyMap.MOST_FILES - 1 - place;
+      if (found != 0) {
+        return last - Long.numberOfLeadingZeros(found);
+      }
+      last -= place + 1;
+    }
+    return last;
   }
 
-  long sealedKeys() {
-    return keysFrom(0);
+  /** What its key maps take, or would take. */
+  long mapBytes() {
+    long bytes = 0;
+    for (List<IndexedFile> run : runs()) {
+      long keys = 0;
+      for (IndexedFile each : run) {
+        keys += each.file().keys();
+      }
+      bytes += KeyMap.bytesFor(keys);
+    }
+    return bytes;
   }
 
   Bucket unmapped() {
@@ -31,37 +54,31 @@ record Bucket(long seconds, List<IndexedFile> files, @Nullable KeyMap keyMap) {
 
   /** Reads the indexes of all sealed files. */
   Bucket mapped() {
-    return mapFrom(0, new KeyMap(sealedKeys(), files.size()));
+    return new Bucket(seconds, List.of(), List.of()).with(files);
   }
 
-  /** The bucket with later files, which start with this one's sealed files. */
-  Bucket grownTo(List<IndexedFile> later) {
-    Bucket grown = new Bucket(seconds, later, null);
-    if (keyMap == null) {
-      return grown;
+  /** The bucket with other files. If it is mapped, this reads the indexes of the new ones. */
+  Bucket with(List<IndexedFile> others) {
+    Bucket changed = new Bucket(seconds, others, null);
+    if (keyMaps == null) {
+      return changed;
     }
-    int covered = files.size() - (files.getLast().file().isSealed() ? 0 : 1);
-    return keyMap.hasRoomFor(grown.keysFrom(covered))
-        ? grown.mapFrom(covered, keyMap)
-        : grown.mapped();
-  }
-
-  private long keysFrom(int first) {
-    return files.stream()
-        .skip(first)
-        .map(IndexedFile::file)
-        .filter(BlockFile::isSealed)
-        .mapToLong(BlockFile::keys)
-        .sum();
-  }
-
-  private Bucket mapFrom(int first, KeyMap map) {
-    for (int i = first; i < files.size(); i++) {
-      int position = i;
-      if (files.get(i).index() instanceof SortedIndex index) {
-        index.forEachPage(hashes -> map.add(hashes, position));
-      }
+    List<KeyMap> maps = new ArrayList<>();
+    for (List<IndexedFile> run : changed.runs()) {
+      maps.add(KeyMap.of(run, maps.size() < keyMaps.size() ? keyMaps.get(maps.size()) : null));
     }
-    return new Bucket(seconds, files, map);
+    return new Bucket(seconds, others, List.copyOf(maps));
+  }
+
+  private int sealedFiles() {
+    return files.size() - (files.getLast().file().isSealed() ? 0 : 1);
+  }
+
+  private List<List<IndexedFile>> runs() {
+    List<List<IndexedFile>> runs = new ArrayList<>();
+    for (int first = 0, sealed = sealedFiles(); first < sealed; first += KeyMap.MOST_FILES) {
+      runs.add(files.subList(first, Math.min(first + KeyMap.MOST_FILES, sealed)));
+    }
+    return runs;
   }
 }

@@ -59,7 +59,7 @@ final class BucketScan {
           }
           Frame frame = FrameCursor.readOne(files, each.file(), offset);
           if (!frame.isDictionary()) {
-            addLiveRows(bucket, place, offset);
+            addLiveRows(state, bucket, place, offset);
           }
           offset += frame.length();
         }
@@ -68,7 +68,7 @@ final class BucketScan {
     return BucketPage.last(rows);
   }
 
-  private void addLiveRows(Bucket bucket, int place, int offset) {
+  private void addLiveRows(GroupState state, Bucket bucket, int place, int offset) {
     Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
     search
         .open(bucket.files().get(place), offset)
@@ -81,26 +81,20 @@ final class BucketScan {
             });
     values.forEach(
         (key, value) -> {
-          if (!hasLaterChange(bucket, place, offset, key)) {
+          if (!hasLaterChange(state, bucket, place, offset, key)) {
             rows.add(new Row(key, value, bucket.seconds()));
           }
         });
   }
 
-  private boolean hasLaterChange(Bucket bucket, int place, int offset, byte[] key) {
-    RowHash hashedBy = null;
-    long hash = 0;
-    for (int at = place; at < bucket.files().size(); at++) {
+  private boolean hasLaterChange(GroupState state, Bucket bucket, int place, int offset, byte[] key) {
+    long[] hashes = state.hashesOf(key);
+    for (int at = bucket.lastThatMayName(hashes, bucket.files().size());
+        at >= place;
+        at = bucket.lastThatMayName(hashes, at)) {
       IndexedFile each = bucket.files().get(at);
-      if (!each.file().rowHash().equals(hashedBy)) {
-        hashedBy = each.file().rowHash();
-        hash = ShortHash.of(hashedBy.of(key));
-      }
-      int later =
-          bucket.mayName(at, hash)
-              ? each.index().lastBefore(hash, each.file().length(), files)
-              : FileIndex.ABSENT;
-      for (;
+      long hash = hashes[state.rowHashes().indexOf(each.file().rowHash())];
+      for (int later = each.index().lastBefore(hash, each.file().length(), files);
           later > (at == place ? offset : FileIndex.ABSENT);
           later = each.index().lastBefore(hash, later, files)) {
         // Another key may have the same hash.

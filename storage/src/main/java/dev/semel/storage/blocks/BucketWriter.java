@@ -148,7 +148,7 @@ final class BucketWriter {
         files.add(appender.finish());
       }
       if (before != null) {
-        return before.grownTo(List.copyOf(files));
+        return before.with(List.copyOf(files));
       }
       Bucket bucket = new Bucket(files.getFirst().file().bucket(), List.copyOf(files), null);
       return mapped ? bucket.mapped() : bucket;

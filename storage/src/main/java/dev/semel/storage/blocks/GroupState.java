@@ -1,5 +1,7 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.storage.blockfile.ShortHash;
+import java.util.Arrays;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.RowHash;
@@ -100,10 +102,32 @@ record GroupState(
     return buckets.stream().flatMap(bucket -> bucket.files().stream()).toList();
   }
 
-  GroupState withMaps(boolean wanted) {
-    UnaryOperator<Bucket> change = wanted ? Bucket::mapped : Bucket::unmapped;
+  /** A key's hash under each of the {@link #rowHashes}. */
+  long[] hashesOf(byte[] key) {
+    long[] hashes = new long[rowHashes.size()];
+    Arrays.setAll(hashes, i -> ShortHash.of(rowHashes.get(i).of(key)));
+    return hashes;
+  }
+
+  /** Reads the indexes of the files that these mapped buckets of an earlier state lack. */
+  GroupState withMaps(List<Bucket> earlier) {
+    return withBuckets(
+        bucket ->
+            earlier.stream()
+                .filter(it -> it.seconds() == bucket.seconds())
+                .findAny()
+                .map(it -> it.with(bucket.files()))
+                .orElseGet(bucket::mapped),
+        /* mapped= */ true);
+  }
+
+  GroupState withoutMaps() {
+    return withBuckets(Bucket::unmapped, /* mapped= */ false);
+  }
+
+  private GroupState withBuckets(UnaryOperator<Bucket> change, boolean mapped) {
     List<Bucket> changed = buckets.stream().map(change).toList();
-    return of(generation, checkpoint, watermarkSeconds, changed, wanted).withHot(hot);
+    return of(generation, checkpoint, watermarkSeconds, changed, mapped).withHot(hot);
   }
 
   GroupState withHot(HotFiles next) {
@@ -123,8 +147,7 @@ record GroupState(
   long mapBytes() {
     long bytes = 0;
     for (Bucket bucket : buckets) {
-      KeyMap map = bucket.keyMap();
-      bytes += map == null ? KeyMap.bytesFor(bucket.sealedKeys()) : map.bytes();
+      bytes += bucket.mapBytes();
     }
     return bytes;
   }

@@ -1,112 +1,136 @@
 package dev.semel.storage.blocks;
 
-import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.storage.blockfile.BlockFile;
+import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.ShortHash;
+import dev.semel.storage.blockfile.SortedIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Says which of a bucket's sealed files may hold a hash, in about four bytes a key, so that a
- * primary knows a key to be absent without reading anything. It is a hash table of 16 bits of each
- * hash, and of the file's position modulo 128. An absent hash matches about once in 10,000 times.
+ * Says which of up to 64 sealed files may list a hash, in just over three bytes a key, so that a
+ * primary knows a key to be absent without reading anything. A hash chooses a slot. For each file
+ * that lists the hash, that slot has a cell with 16 other bits of it and the file's place. An absent
+ * hash matches once in 700 times if all the files are full, and less often if not.
  *
- * <p>A hash that several files list has one cell too, or a record that is often rewritten would
- * make a long run of them. That cell gives only a bound on the position of the last such file.
- *
- * <p>It cannot grow, since it keeps too little of each hash; a full one is built again from the
- * files' indexes. One thread writes and any may read, as for {@link OpenIndex#cells}.
+ * <p>A map never changes. The next one copies its cells and reads only the new files' indexes, so
+ * sealing a file costs no more in a large bucket. See journal/large-stores.md.
  */
 final class KeyMap {
+  static final int MOST_FILES = Long.SIZE;
+
   private static final int CELL_BYTES = Character.BYTES + Byte.BYTES;
-  private static final double MOST_LOAD = 0.85;
-  private static final double FIRST_LOAD = 0.5;
+  private static final int MOST_SLOTS = 1 << Character.SIZE;
 
-  private static final int POSITIONS = 128;
+  /** A small map gets four times the slots when they hold more than this, and is read again. */
+  private static final int CELLS_A_SLOT = 16;
 
-  /** Zero in an empty cell. */
+  private final List<BlockFile> files;
+
+  /** Each slot's first cell, and last the number of cells. */
+  private final int[] starts;
+
+  /** With a spare one at the end, for {@link #prefetch}. */
   private final char[] marks;
 
-  /** A position modulo 128, or the complement of a bound, in units of {@link #stride} files. */
-  private final byte[] files;
+  private final byte[] places;
 
-  private final int stride;
-  private long keys;
+  /** The earlier map, if there is one, has as many slots and covers the first of the files. */
+  private KeyMap(List<IndexedFile> sealed, int slots, @Nullable KeyMap earlier) {
+    files = sealed.stream().map(IndexedFile::file).toList();
+    int known = earlier == null ? 0 : earlier.files.size();
+    List<int[]> added = sealed.stream().skip(known).map(file -> cellsOf(file, slots)).toList();
 
-  /** A sum of cells. Loading them in a loop with no branches lets their cache misses overlap. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetched;
+    int[] next = new int[slots];
+    int cells = earlier == null ? 0 : earlier.places.length;
+    for (int[] ofFile : added) {
+      cells += ofFile.length;
+      for (int cell : ofFile) {
+        next[cell >>> Character.SIZE]++;
+      }
+    }
+    starts = new int[slots + 1];
+    marks = new char[cells + 1];
+    places = new byte[cells];
+    for (int slot = 0; slot < slots; slot++) {
+      int kept = earlier == null ? 0 : earlier.copySlot(slot, marks, places, starts[slot]);
+      starts[slot + 1] = starts[slot] + kept + next[slot];
+      next[slot] = starts[slot] + kept;
+    }
+    for (int i = 0; i < added.size(); i++) {
+      for (int cell : added.get(i)) {
+        int at = next[cell >>> Character.SIZE]++;
+        marks[at] = (char) cell;
+        places[at] = (byte) (known + i);
+      }
+    }
+  }
 
-  /** Has room for 70% more than this many keys, and bounds for twice this many files. */
-  KeyMap(long expectedKeys, int presentFiles) {
-    stride = 1 + 2 * presentFiles / POSITIONS;
-    marks = new char[Math.toIntExact(bytesFor(expectedKeys) / CELL_BYTES)];
-    files = new byte[marks.length];
+  /** The map of these files. An earlier one saves reading those that it shares with them. */
+  static KeyMap of(List<IndexedFile> sealed, @Nullable KeyMap earlier) {
+    List<BlockFile> files = sealed.stream().map(IndexedFile::file).toList();
+    int slots = slotsFor(files.stream().mapToLong(BlockFile::keys).sum());
+    if (earlier == null
+        || earlier.slots() != slots
+        || !earlier.files.equals(files.subList(0, Math.min(earlier.files.size(), files.size())))) {
+      return new KeyMap(sealed, slots, null);
+    }
+    return earlier.files.size() == files.size() ? earlier : new KeyMap(sealed, slots, earlier);
   }
 
   static long bytesFor(long keys) {
-    return ((long) (keys / FIRST_LOAD) + 2) * CELL_BYTES;
+    return keys * CELL_BYTES + (long) slotsFor(keys) * Integer.BYTES;
   }
 
-  long bytes() {
-    return (long) marks.length * CELL_BYTES;
+  /** Begins to load a hash's slot into the processor's cache. The result means nothing. */
+  int prefetch(long hash) {
+    int slot = ShortHash.slot(hash, slots());
+    return marks[starts[slot]] + marks[starts[slot + 1]];
   }
 
-  boolean hasRoomFor(long moreKeys) {
-    return keys + moreKeys <= marks.length * MOST_LOAD;
-  }
-
-  /** Adds hashes of the file at this position among the bucket's files, which come in order. */
-  void add(long[] hashes, int position) {
-    for (long hash : hashes) {
-      int at = ShortHash.slot(hash, marks.length);
-      prefetched += marks[at] + files[at];
-    }
-    for (long hash : hashes) {
-      int at = ShortHash.slot(hash, marks.length);
-      char mark = markOf(hash);
-      while (marks[at] != 0 && marks[at] != mark) {
-        at = next(at, marks);
-      }
-      files[at] = (byte) (marks[at] == 0 ? position % POSITIONS : ~boundOf(position));
-      marks[at] = mark;
-    }
-    keys += hashes.length;
-  }
-
-  /** The table, for {@link #mayBeInAny}. */
-  char[] marks() {
-    return marks;
-  }
-
-  static boolean mayBeInAny(char[] marks, long hash) {
-    char mark = markOf(hash);
-    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at, marks)) {
-      if (marks[at] == mark) {
-        return true;
+  /** A bit for each file that may list the hash. The lowest is the first file's. */
+  long filesWith(long hash) {
+    int slot = ShortHash.slot(hash, slots());
+    long found = 0;
+    for (int at = starts[slot], end = starts[slot + 1]; at < end; at++) {
+      if (marks[at] == (char) hash) {
+        found |= 1L << places[at];
       }
     }
-    return false;
+    return found;
   }
 
-  boolean mayBeIn(int position, long hash) {
-    char mark = markOf(hash);
-    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at, marks)) {
-      if (marks[at] == mark
-          && (files[at] == position % POSITIONS || ~files[at] >= boundOf(position))) {
-        return true;
-      }
+  private int slots() {
+    return starts.length - 1;
+  }
+
+  private int copySlot(int slot, char[] toMarks, byte[] toPlaces, int at) {
+    int count = starts[slot + 1] - starts[slot];
+    System.arraycopy(marks, starts[slot], toMarks, at, count);
+    System.arraycopy(places, starts[slot], toPlaces, at, count);
+    return count;
+  }
+
+  private static int slotsFor(long keys) {
+    int slots = 1;
+    while (slots < MOST_SLOTS && keys > (long) slots * CELLS_A_SLOT) {
+      slots *= 4;
     }
-    return false;
+    return slots;
   }
 
-  /** The greatest bound stands for all later files too. */
-  private int boundOf(int position) {
-    return Math.min(position / stride, POSITIONS - 1);
-  }
-
-  private static int next(int at, char[] marks) {
-    return at + 1 == marks.length ? 0 : at + 1;
-  }
-
-  private static char markOf(long hash) {
-    return (char) Math.max(1, (char) hash);
+  /** For each of a file's hashes, its slot in the high half of an int and its mark in the low. */
+  private static int[] cellsOf(IndexedFile sealed, int slots) {
+    IntArrayList cells = new IntArrayList(sealed.file().keys());
+    ((SortedIndex) sealed.index())
+        .forEachPage(
+            hashes -> {
+              for (long hash : hashes) {
+                cells.add(ShortHash.slot(hash, slots) << Character.SIZE | (char) hash);
+              }
+            });
+    cells.trim();
+    return cells.elements();
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import java.util.function.UnaryOperator;
 import dev.semel.rows.BucketPage;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
@@ -210,7 +211,9 @@ final class StoredGroup implements Rows {
 
   /** Builds what answers "absent" from memory. One thread at a time maps and unmaps groups. */
   void map() {
-    setMapped(true);
+    if (!isMapped()) {
+      mapBlocks();
+    }
     if (keys.needsFilter()) {
       // The scan runs without the monitor, so that a large group's checkpoints do not wait.
       Runnable scan = whileStill(it -> it == null ? () -> {} : keys.beginFilter(it.generation()));
@@ -220,7 +223,7 @@ final class StoredGroup implements Rows {
 
   void unmap() {
     keys.dropFilter();
-    setMapped(false);
+    changeMaps(GroupState::withoutMaps);
   }
 
   /** Runs an action while nothing changes the group. Its argument is null for an unknown group. */
@@ -365,10 +368,27 @@ final class StoredGroup implements Rows {
     return row != null ? row : search.find(seen, key);
   }
 
-  private synchronized void setMapped(boolean wanted) {
+  /** The indexes are read without the monitor, so that a large group's checkpoints do not wait. */
+  private void mapBlocks() {
+    List<Bucket> held =
+        whileStill(
+            seen -> {
+              List<Bucket> buckets = seen == null ? List.of() : seen.buckets();
+              folder.hold(GroupState.filesOf(buckets));
+              return buckets;
+            });
+    try {
+      List<Bucket> mapped = held.stream().map(Bucket::mapped).toList();
+      changeMaps(latest -> latest.withMaps(mapped));
+    } finally {
+      folder.release(GroupState.filesOf(held));
+    }
+  }
+
+  private synchronized void changeMaps(UnaryOperator<GroupState> change) {
     GroupState before = state;
-    if (before != null && before.mapped() != wanted) {
-      state = before.withMaps(wanted);
+    if (before != null) {
+      state = change.apply(before);
       committed = state;
     }
   }

@@ -230,7 +230,7 @@ class BlockStoreTest {
 
   @Test
   void aGroupThatThisNodeLeadsTakesTheMapsOfOneThatItDoesNot() throws Exception {
-    StoreRig rig = new StoreRig(FILE_BYTES, KeyMap.bytesFor(1_500 * ROWS_A_BLOCK));
+    StoreRig rig = new StoreRig(FILE_BYTES, KeyMap.bytesFor(1_900 * ROWS_A_BLOCK));
     write(rig, 0, 0, 1_000);
     write(rig, 1, 0, 1_000);
     rig.maintain();

@@ -2,39 +2,86 @@ package dev.semel.storage.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockWriter;
+import dev.semel.rows.RowHash;
+import dev.semel.storage.blockfile.BlockFolder;
+import dev.semel.storage.blockfile.FileAppender;
+import dev.semel.storage.blockfile.IndexedFile;
+import dev.semel.storage.blockfile.OpenIndex;
 import dev.semel.storage.blockfile.ShortHash;
-import java.util.Arrays;
-import java.util.Random;
+import dev.semel.storage.wal.FakeDisk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeyMapTest {
-  private final Random random = new Random(1);
+  private static final RowHash HASH = new RowHash(9, -1);
+
+  private final FakeDisk disk = new FakeDisk(Runnable::run);
+  private final BlockFolder folder = new BlockFolder(disk, 1 << 20);
 
   @Test
-  void aHashInManyFilesTakesOneCellAndRulesOutLaterFiles() {
-    long[] hashes = random.longs(100).map(ShortHash::of).toArray();
-    KeyMap map = new KeyMap(200L * hashes.length, 400);
-    IntStream.range(0, 200).forEach(position -> map.add(hashes, position));
+  void aLookUpTriesJustTheFilesThatHaveItsKey() {
+    List<IndexedFile> files = new ArrayList<>(List.of(fileOf(IntStream.of(0))));
+    Bucket bucket = new Bucket(1, List.copyOf(files), null).mapped();
+    while (files.size() < 200) {
+      files.add(fileOf(IntStream.range(1, 200).filter(key -> files.size() % key == 0)));
+      bucket = bucket.with(List.copyOf(files));
+    }
 
-    char[] marks = map.marks();
-    assertThat(IntStream.range(0, marks.length).filter(at -> marks[at] != 0)).hasSize(100);
-    assertThat(IntStream.range(0, 200)).allMatch(position -> map.mayBeIn(position, hashes[0]));
-    assertThat(IntStream.range(210, 400)).noneMatch(position -> map.mayBeIn(position, hashes[0]));
+    for (int key : IntStream.range(1, 300).toArray()) {
+      assertThat(filesTriedFor(key, bucket).reversed())
+          .isEqualTo(IntStream.range(1, 200).filter(at -> at % key == 0).boxed().toList());
+    }
   }
 
   @Test
-  void noFileIsRuledOutForAHashThatItListsWhateverCollides() {
-    // The hashes have only four marks, and the files outgrow the bounds that the map was made for.
-    long[] pool = random.longs(2_000).map(hash -> ShortHash.of(hash) & ~0xFFFCL).toArray();
-    long[][] files = new long[500][];
-    KeyMap map = new KeyMap(5L * files.length, 10);
-    for (int position = 0; position < files.length; position++) {
-      files[position] = random.ints(5, 0, pool.length).mapToLong(i -> pool[i]).toArray();
-      map.add(files[position], position);
+  void aLargeBucketGrowsWithoutReadingItsEarlierFiles() {
+    List<IndexedFile> files = new ArrayList<>();
+    while (files.size() < 10) {
+      files.add(fileOf(IntStream.range(0, 90_000).map(key -> key * 10 + files.size())));
     }
+    Bucket bucket = new Bucket(1, files.subList(0, 3), null).mapped();
+    disk.failReads("0.blocks", Integer.MAX_VALUE);
 
-    assertThat(IntStream.range(0, files.length))
-        .allMatch(at -> Arrays.stream(files[at]).allMatch(hash -> map.mayBeIn(at, hash)));
+    bucket = bucket.with(files);
+
+    assertThat(filesTriedFor(770, bucket)).containsExactly(0);
+    assertThat(filesTriedFor(779, bucket)).containsExactly(9);
+    assertThat(bucket.mapBytes()).isLessThan(3_000_000);
+  }
+
+  @Test
+  void aFileThatIsReplacedIsReadAgain() {
+    IndexedFile last = fileOf(IntStream.of(2));
+    Bucket bucket = new Bucket(1, List.of(fileOf(IntStream.of(1)), last), null).mapped();
+
+    bucket = bucket.with(List.of(fileOf(IntStream.of(3)), last));
+
+    assertThat(filesTriedFor(1, bucket)).isEmpty();
+    assertThat(filesTriedFor(3, bucket)).containsExactly(0);
+  }
+
+  private static List<Integer> filesTriedFor(int key, Bucket bucket) {
+    long[] hashes = {ShortHash.of(HASH.of(bytesOf(key)))};
+    int last = bucket.lastThatMayName(hashes, bucket.files().size());
+    return IntStream.iterate(last, at -> at >= 0, at -> bucket.lastThatMayName(hashes, at))
+        .boxed()
+        .toList();
+  }
+
+  private IndexedFile fileOf(IntStream keys) {
+    BlockWriter block = new BlockWriter(HASH);
+    keys.forEach(key -> block.add(bytesOf(key), new byte[0]));
+    FileAppender file = new FileAppender(folder, folder.create(1, HASH, 0), new OpenIndex());
+    file.add(block.seal(1, 1, BlockCompressor.PLAIN));
+    return file.seal();
+  }
+
+  private static byte[] bytesOf(int key) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(key).array();
   }
 }
