@@ -1,6 +1,5 @@
 package dev.semel.storage.blockfile;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.rows.RowHash;
@@ -12,18 +11,18 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The store's files, and how long each lives. A group, a snapshot or an install <i>holds</i> the
- * files that it uses. One that nobody holds is {@link Garbage}, but only once a later flush has made it
- * certain that no crash brings back a checkpoint that lists it. Thread-safe.
+ * files that it uses. One that nobody holds is {@link Garbage}, but only once a later flush has
+ * made it certain that no crash brings back a checkpoint that lists it. Thread-safe.
  */
 public final class BlockFolder implements FileBytes {
   private interface Call<T> {

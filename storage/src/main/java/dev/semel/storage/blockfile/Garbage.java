@@ -11,9 +11,9 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Space that no checkpoint needs: whole files, and the stale tails of others. It is kept for a while
- * to be written over, because a disk that frees blocks and allocates new ones holds up the log's
- * syncs. See journal/recycled-files.md. Thread-safe.
+ * Space that no checkpoint needs: whole files, and the stale tails of others. It is kept for a
+ * while to be written over, because a disk that frees blocks and allocates new ones holds up the
+ * log's syncs. See journal/recycled-files.md. Thread-safe.
  */
 final class Garbage {
   /** A file waits this long to be recycled, and its stale tail as long again to be written over. */
@@ -22,7 +22,9 @@ final class Garbage {
   /** A file is not worth keeping if a full one is this many times as large. */
   private static final int SMALL = 64;
 
-  /** Nothing is kept unless the disk has room for this many full files, and as much garbage again. */
+  /**
+   * Nothing is kept unless the disk has room for this many full files, and as much garbage again.
+   */
   private static final long AMPLE_FILES = 256;
 
   private final Disk disk;
@@ -32,7 +34,9 @@ final class Garbage {
   private final Map<FileUsage, Long> files = new LinkedHashMap<>();
   private final Map<FileUsage, Long> tails = new LinkedHashMap<>();
 
-  /** Counts from the first call of {@link #free}, since garbage may come before any time is known. */
+  /**
+   * Counts from the first call of {@link #free}, since garbage may come before any time is known.
+   */
   private long nowNanos;
 
   private @Nullable Long firstNanos;
@@ -47,7 +51,9 @@ final class Garbage {
     unlisted.forEach(file -> files.put(file, nowNanos));
   }
 
-  /** A tail keeps its first time, or a file that is recycled often could keep old bytes for ever. */
+  /**
+   * A tail keeps its first time, or a file that is recycled often could keep old bytes for ever.
+   */
   synchronized void addTailOf(FileUsage file) {
     tails.putIfAbsent(file, nowNanos);
   }
@@ -60,7 +66,8 @@ final class Garbage {
   /** Frees what has waited long enough, up to about this much. One thread at a time may call. */
   void free(long nanos, long mostBytes) throws IOException {
     long bytes = measure(nanos);
-    long keptNanos = bytes == 0 || disk.freeBytes() - bytes < AMPLE_FILES * fileBytes ? 0 : KEPT_NANOS;
+    long keptNanos =
+        bytes == 0 || disk.freeBytes() - bytes < AMPLE_FILES * fileBytes ? 0 : KEPT_NANOS;
     for (long freed = 0; freed < mostBytes; ) {
       FileUsage tail = take(tails, (_, waited) -> waited >= keptNanos);
       FileUsage file = take(files, (it, waited) -> waited >= keptNanos || isSmall(it));

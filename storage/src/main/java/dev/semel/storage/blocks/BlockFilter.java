@@ -1,11 +1,11 @@
 package dev.semel.storage.blocks;
 
-import java.util.Objects;
 import dev.semel.rows.RowHash;
 import dev.semel.storage.blockfile.OpenIndex;
 import dev.semel.storage.blockfile.ShortHash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Says whether any block of a mapped group may name a key. An event loop asks this several times

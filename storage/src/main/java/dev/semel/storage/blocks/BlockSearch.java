@@ -62,8 +62,8 @@ final class BlockSearch {
   private byte @Nullable [] lastChange(
       Bucket bucket, byte[] key, List<RowHash> rowHashes, long[] hashes) {
     for (int position = bucket.lastThatMayName(hashes, bucket.files().size());
- position >= 0;
- position = bucket.lastThatMayName(hashes, position)) {
+        position >= 0;
+        position = bucket.lastThatMayName(hashes, position)) {
       IndexedFile each = bucket.files().get(position);
       long hash = hashes[rowHashes.indexOf(each.file().rowHash())];
       // Another key may have the same hash, so the search goes on until a block names this key.

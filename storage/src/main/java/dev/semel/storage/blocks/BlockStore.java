@@ -1,6 +1,5 @@
 package dev.semel.storage.blocks;
 
-import dev.semel.storage.blockfile.FileUsage;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -17,6 +16,7 @@ import dev.semel.storage.StateStore;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileAppender;
+import dev.semel.storage.blockfile.FileUsage;
 import dev.semel.storage.blockfile.FrameCursor;
 import dev.semel.storage.blockfile.SortedIndex;
 import dev.semel.storage.hot.HotFiles;
@@ -222,7 +222,12 @@ public final class BlockStore implements StateStore {
     SnapshotInstaller installer =
         group(group)
             .whileStill(
-                present -> new SnapshotInstaller(folder, permanent, present, spares.hold(group)));
+                present ->
+                    new SnapshotInstaller(
+                        folder,
+                        new ArrivingRows(folder, permanent, settings.rowLogBytes()),
+                        present,
+                        spares.hold(group)));
     return new Install() {
       @Override
       public byte[] inventory() {

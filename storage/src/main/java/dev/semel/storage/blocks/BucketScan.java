@@ -4,14 +4,12 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.BucketPage;
 import dev.semel.rows.Row;
-import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.storage.blockfile.FileBytes;
 import dev.semel.storage.blockfile.FileIndex;
 import dev.semel.storage.blockfile.Frame;
 import dev.semel.storage.blockfile.FrameCursor;
 import dev.semel.storage.blockfile.IndexedFile;
-import dev.semel.storage.blockfile.ShortHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,7 +85,8 @@ final class BucketScan {
         });
   }
 
-  private boolean hasLaterChange(GroupState state, Bucket bucket, int place, int offset, byte[] key) {
+  private boolean hasLaterChange(
+      GroupState state, Bucket bucket, int place, int offset, byte[] key) {
     long[] hashes = state.hashesOf(key);
     for (int at = bucket.lastThatMayName(hashes, bucket.files().size());
         at >= place;

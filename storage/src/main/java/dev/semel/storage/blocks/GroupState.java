@@ -1,7 +1,5 @@
 package dev.semel.storage.blocks;
 
-import dev.semel.storage.blockfile.ShortHash;
-import java.util.Arrays;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.RowHash;
@@ -9,9 +7,11 @@ import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.storage.blockfile.ShortHash;
 import dev.semel.storage.hot.HotFiles;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says which of up to 64 sealed files may list a hash, in just over three bytes a key, so that a
  * primary knows a key to be absent without reading anything. A hash chooses a slot. For each file
- * that lists the hash, that slot has a cell with 16 other bits of it and the file's place. An absent
- * hash matches once in 700 times if all the files are full, and less often if not.
+ * that lists the hash, that slot has a cell with 16 other bits of it and the file's place. An
+ * absent hash matches once in 700 times if all the files are full, and less often if not.
  *
  * <p>A map never changes. The next one copies its cells and reads only the new files' indexes, so
  * sealing a file costs no more in a large bucket. See journal/large-stores.md.

@@ -36,8 +36,7 @@ final class SnapshotInstaller {
   private record Arriving(FileAppender appender, BlockFile expected) {}
 
   private final BlockFolder folder;
-  private final PermanentRows permanent;
-  private final int generation;
+  private final ArrivingRows rows;
 
   /** The group's files when the install began, and its spare ones. They are held until it ends. */
   private final List<IndexedFile> offered = new ArrayList<>();
@@ -50,18 +49,16 @@ final class SnapshotInstaller {
 
   private final List<BlockFile> held = new ArrayList<>();
   private @Nullable Arriving arriving;
-  private boolean hasRows;
   private long watermarkSeconds = UNKNOWN;
 
   /** Nothing may change the group during this call. */
   SnapshotInstaller(
       BlockFolder folder,
-      PermanentRows permanent,
+      ArrivingRows rows,
       @Nullable GroupState present,
       List<IndexedFile> heldSpares) {
     this.folder = folder;
-    this.permanent = permanent;
-    generation = permanent.takeGeneration();
+    this.rows = rows;
     if (present != null) {
       folder.hold(present.files());
       offered.addAll(present.indexedFiles());
@@ -90,15 +87,10 @@ final class SnapshotInstaller {
           arriving().appender.add(frame);
         }
         case END_OF_FILE -> endFile(arriving());
-        case ROWS -> {
-          hasRows = true;
-          permanent.batchOf(generation, readRows(in.varint32(), in.bytes())).commit();
-        }
+        case ROWS -> rows.add(readRows(in.varint32(), in.bytes()));
         case END -> watermarkSeconds = in.varint();
-        case DELETED_ROWS -> {
-          List<Change> rows = in.list(item -> new Change(item.bytes(), null, Row.PERMANENT));
-          permanent.batchOf(generation, rows).commit();
-        }
+        case DELETED_ROWS ->
+            rows.add(in.list(item -> new Change(item.bytes(), null, Row.PERMANENT)));
       }
     }
   }
@@ -108,15 +100,14 @@ final class SnapshotInstaller {
     expect(watermarkSeconds != UNKNOWN && arriving == null, "ends early");
     folder.syncNames();
     folder.release(offeredFiles());
-    return GroupState.of(generation, checkpoint, watermarkSeconds, files);
+    return GroupState.of(rows.generation, checkpoint, watermarkSeconds, files)
+        .withHot(rows.hotFiles());
   }
 
   void abort() {
     folder.release(offeredFiles());
     folder.release(held);
-    if (hasRows) {
-      permanent.discard(generation);
-    }
+    rows.discard();
   }
 
   private void keep(IndexedFile kept) {

@@ -1,6 +1,5 @@
 package dev.semel.storage.blocks;
 
-import java.util.function.UnaryOperator;
 import dev.semel.rows.BucketPage;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ final class StoredGroup implements Rows {
     GroupState before = state;
     followers.forEach(Follower::pin);
     keys.reset();
-    commit(next, permanent.newBatch(), new HotRows.Next(HotRows.NONE, List.of(), () -> {}));
+    HotRows rows = next == null ? HotRows.NONE : HotRows.load(next.hot(), folder);
+    commit(next, permanent.newBatch(), new HotRows.Next(rows, List.of(), () -> {}));
     if (before != null) {
       folder.release(before.files());
       folder.release(before.hot().all());

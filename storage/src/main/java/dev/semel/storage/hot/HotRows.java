@@ -22,6 +22,9 @@ public final class HotRows {
 
   public static final HotRows NONE = new HotRows(null, null, RowLogIndex.WHOLE_TAGS);
 
+  /** Live rows that fill more of a log than this go to the ordered store when it is cleaned. */
+  public static final double MOST_LIVE_SHARE = 0.4;
+
   private static final int EVICTED_A_BATCH = 4_096;
 
   /**
@@ -95,7 +98,7 @@ public final class HotRows {
       return this;
     }
     RowLog.Live live = log.live(RowLog.read(log.file(), folder));
-    if (live.rows().isEmpty() || live.length() > logBytes * 0.4) {
+    if (live.rows().isEmpty() || live.length() > logBytes * MOST_LIVE_SHARE) {
       List<Change> rows = live.sorted();
       for (int from = 0; from < rows.size(); from += EVICTED_A_BATCH) {
         evict.accept(

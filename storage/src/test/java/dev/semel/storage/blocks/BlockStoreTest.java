@@ -1,7 +1,5 @@
 package dev.semel.storage.blocks;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,6 +28,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockStoreTest {
@@ -471,7 +471,8 @@ class BlockStoreTest {
 
   private static StoreRig expired(int blocks) throws Exception {
     StoreRig rig = filled(blocks);
-    rig.store.write(0, Model.checkpoint(blocks + 1), new GroupChanges(List.of(), List.of(), BUCKET));
+    rig.store.write(
+        0, Model.checkpoint(blocks + 1), new GroupChanges(List.of(), List.of(), BUCKET));
     rig.store.flush();
     return rig;
   }

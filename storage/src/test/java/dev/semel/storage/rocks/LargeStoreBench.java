@@ -23,9 +23,10 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * Shows what grows with a store: {@code LargeStoreBench FOLDER GROUPS ROUNDS}. Each round gives each
- * group 5,000 orders with Larkfield's keys and tiny values, so 312 rounds are a group's share of 100
- * million. They fill four buckets, and the page cache is emptied after every round. Linux only.
+ * Shows what grows with a store: {@code LargeStoreBench FOLDER GROUPS ROUNDS}. Each round gives
+ * each group 5,000 orders with Larkfield's keys and tiny values, so 312 rounds are a group's share
+ * of 100 million. They fill four buckets, and the page cache is emptied after every round. Linux
+ * only.
  */
 final class LargeStoreBench {
   private static final int ORDERS = 5_000;

@@ -1,7 +1,7 @@
 package dev.semel.simulator.world;
 
-import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.Disk;
+import dev.semel.storage.blockfile.BlockFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
