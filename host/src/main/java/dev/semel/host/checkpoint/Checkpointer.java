@@ -108,7 +108,8 @@ public final class Checkpointer {
   }
 
   public void tick(long now, List<GroupStatus> groups) {
-    writers.review(now, running ? now - begunNanos : 0, backlogBytes());
+    boolean leads = groups.stream().anyMatch(group -> group.state() == GroupStatus.State.PRIMARY);
+    writers.review(now, running ? now - begunNanos : 0, backlogBytes(), leads);
     boolean due =
         (now >= dueNanos || (caughtUp && !begunSinceCaughtUp)) && !isStandingStill(groups);
     if (!running && (due || wouldFreeMuch(groups))) {

@@ -35,13 +35,14 @@ public final class CheckpointWriters implements Executor {
    *
    * @param roundNanos how long the present round has been running
    * @param backlogBytes the log that no checkpoint covers yet
+   * @param leads whether the node is primary of any group. If not, it has no clients to yield to.
    */
-  public void review(long nowNanos, long roundNanos, long backlogBytes) {
+  public void review(long nowNanos, long roundNanos, long backlogBytes, boolean leads) {
     if (roundNanos > 2 * settings.checkpointNanos()
         || backlogBytes > settings.checkpointBytes() * 5 / 2) {
       highPriorityUntilNanos = nowNanos + HIGH_PRIORITY_NANOS;
     }
-    useHighPriority = nowNanos < highPriorityUntilNanos;
+    useHighPriority = !leads || nowNanos < highPriorityUntilNanos;
   }
 
   @Override

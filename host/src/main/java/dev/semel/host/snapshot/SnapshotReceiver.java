@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pulls one snapshot into the store, beside the group's current rows. It first takes the sealed
- * files that it lacks from another member, the <i>helper</i>, and then the rest from the source. So
+ * files that it lacks from a near member, the <i>helper</i>, and then the rest from the source. So
  * the source, which is usually the primary, keeps its log for the receiver only briefly, however
  * large the group is. The next chunks travel while the last ones are stored.
  */
@@ -158,7 +158,6 @@ public final class SnapshotReceiver {
     }
   }
 
-  /** A healthy node that should hold the group, at random; null if there is none. */
   private @Nullable Member chooseHelper() {
     List<Integer> nodes = cluster.nodesOf(executor.group());
     ClusterHealth health = cluster.health();
@@ -170,7 +169,7 @@ public final class SnapshotReceiver {
             .map(ClusterHealth.Node::member)
             .filter(member -> health.healthOf(member) == Health.HEALTHY)
             .toList();
-    return members.isEmpty() ? null : members.get(executor.random().nextInt(members.size()));
+    return HelperChoice.among(members, source, cluster::roundTripNanos, executor.random());
   }
 
   private void begin() {

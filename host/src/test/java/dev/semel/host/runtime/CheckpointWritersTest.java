@@ -34,8 +34,17 @@ class CheckpointWritersTest {
     assertThat(pools).containsExactly("lowPriority", "highPriority");
   }
 
+  @Test
+  void aNodeThatLeadsNothingCheckpointsAtHighPriority() {
+    writers.review(0, 0, 0, /* leads= */ false);
+    writers.execute(() -> {});
+    writeAt(1, 0, 0);
+
+    assertThat(pools).containsExactly("highPriority", "lowPriority");
+  }
+
   private void writeAt(int second, int roundSeconds, long backlogBytes) {
-    writers.review(SECONDS.toNanos(second), SECONDS.toNanos(roundSeconds), backlogBytes);
+    writers.review(SECONDS.toNanos(second), SECONDS.toNanos(roundSeconds), backlogBytes, true);
     writers.execute(() -> {});
   }
 }

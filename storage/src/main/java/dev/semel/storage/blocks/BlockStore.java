@@ -117,7 +117,7 @@ public final class BlockStore implements StateStore {
             });
     stored.checkReachedBy(states);
     scrubber = new Scrubber(this::checks, settings.scrubPauseNanos());
-    scrubber.check(settings.bootCheckBytes());
+    scrubber.check(settings.bootCheckBytes(), inParallel);
     permanent.keepOnly(states.values().stream().map(GroupState::generation).toList());
     folder.releaseUnheld();
   }
@@ -135,7 +135,7 @@ public final class BlockStore implements StateStore {
     return open(disk, ordered, settings, /* inParallel= */ false);
   }
 
-  /** The same, and it may read and index several groups' files at once. */
+  /** The same, and it may read, check and index several groups' files at once. */
   public static BlockStore open(
       Disk disk, OrderedStore ordered, Settings settings, boolean inParallel)
       throws DamagedDisk, IOException {

@@ -1,5 +1,7 @@
 package dev.semel.storage.blocks;
 
+import java.util.stream.StreamSupport;
+import java.util.ArrayList;
 import dev.semel.storage.FileCheck;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,13 +33,15 @@ final class Scrubber {
   }
 
   /** Checks files until this many bytes are read or the pass is over, and returns the bytes. */
-  long check(long mostBytes) {
+  long check(long mostBytes, boolean inParallel) {
+    List<Runnable> checks = new ArrayList<>();
     long bytes = 0;
     while (bytes < mostBytes && !unchecked.isEmpty()) {
       FileCheck next = unchecked.remove();
-      next.verify().run();
+      checks.add(next.verify());
       bytes += next.bytes();
     }
+    StreamSupport.stream(checks.spliterator(), inParallel).forEach(Runnable::run);
     return bytes;
   }
 
@@ -49,7 +53,7 @@ final class Scrubber {
     if (stepped && unchecked.isEmpty()) {
       unchecked.addAll(files.get());
     }
-    long bytes = check(mostBytes);
+    long bytes = check(mostBytes, /* inParallel= */ false);
     pauseNanos = unchecked.isEmpty() ? betweenPassesNanos : bytes * NANOS_A_BYTE;
     steppedNanos = nowNanos;
     stepped = true;
