@@ -9,6 +9,7 @@ import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Checkpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import java.util.function.LongSupplier;
  */
 public final class Checkpointer {
   private static final int TURNS = 5;
+
+  private record Owed(Checkpoint at, long outcomes) {}
 
   private final NodeLog log;
   private final LongSupplier carriedOver;
@@ -57,6 +60,9 @@ public final class Checkpointer {
   private boolean storedCatchUp;
 
   private volatile long owedOutcomes;
+
+  /** By group, so that a round reads nothing of an idle one. Only a round's last task uses it. */
+  private final Map<Integer, Owed> owed = new HashMap<>();
 
   public Checkpointer(
       NodeLog log,
@@ -170,9 +176,12 @@ public final class Checkpointer {
   }
 
   private long countOwedOutcomes() {
-    return store.checkpoints().keySet().stream()
-        .mapToLong(group -> Engine.owedOutcomes(store.rows(group)))
-        .sum();
+    Map<Integer, Checkpoint> stored = store.checkpoints();
+    owed.entrySet().removeIf(it -> !it.getValue().at().equals(stored.get(it.getKey())));
+    stored.forEach(
+        (group, at) ->
+            owed.computeIfAbsent(group, _ -> new Owed(at, Engine.owedOutcomes(store.rows(group)))));
+    return owed.values().stream().mapToLong(Owed::outcomes).sum();
   }
 
   private void release(long plainPosition, long position, long carried) {

@@ -20,7 +20,10 @@ final class HelperChoice {
    * since it is usually a busy primary. Null if there is no other.
    */
   static @Nullable Member among(
-      List<Member> others, Member source, IntToLongFunction roundTripNanos, RandomGenerator random) {
+      List<Member> others,
+      Member source,
+      IntToLongFunction roundTripNanos,
+      RandomGenerator random) {
     if (others.isEmpty()) {
       return null;
     }

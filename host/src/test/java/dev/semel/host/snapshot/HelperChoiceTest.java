@@ -25,7 +25,8 @@ class HelperChoiceTest {
 
   /** The round trips are by node, and the first is the source's. */
   private static List<Integer> chosenAt(int... millis) {
-    List<Member> others = IntStream.range(1, millis.length).mapToObj(n -> new Member(n, 1)).toList();
+    List<Member> others =
+        IntStream.range(1, millis.length).mapToObj(n -> new Member(n, 1)).toList();
     Random random = new Random(1);
     return Stream.generate(
             () -> HelperChoice.among(others, SOURCE, node -> millis[node] * 1_000_000L, random))

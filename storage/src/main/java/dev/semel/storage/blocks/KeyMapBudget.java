@@ -24,6 +24,9 @@ final class KeyMapBudget {
   /** A group counts as led for this long after a peek. */
   private static final long LED_NANOS = SECONDS.toNanos(60);
 
+  /** The time between reviews while no primary lacks its maps. */
+  private static final long REST_NANOS = SECONDS.toNanos(1);
+
   private record Claim(
       StoredGroup group,
       boolean led,
@@ -34,6 +37,8 @@ final class KeyMapBudget {
 
   private final long budgetBytes;
   private final Map<StoredGroup, Long> peekedNanos = new HashMap<>();
+  private long reviewedNanos;
+  private boolean isSettled;
 
   KeyMapBudget(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -41,6 +46,12 @@ final class KeyMapBudget {
 
   /** Drops what no longer fits, takes at most one long step, and says whether it did. */
   boolean review(Collection<StoredGroup> groups, long nowNanos) {
+    if (isSettled
+        && nowNanos - reviewedNanos < REST_NANOS
+        && groups.stream().noneMatch(StoredGroup::awaitsMaps)) {
+      return false;
+    }
+    reviewedNanos = nowNanos;
     long room =
         budgetBytes
             - limit(
@@ -78,7 +89,8 @@ final class KeyMapBudget {
     if (step != null) {
       step.run();
     }
-    return step != null;
+    isSettled = step == null;
+    return !isSettled;
   }
 
   /** Has the largest indexes of one kind freed, and returns the bytes that the others take. */

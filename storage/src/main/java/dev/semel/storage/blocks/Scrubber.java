@@ -1,11 +1,11 @@
 package dev.semel.storage.blocks;
 
-import java.util.stream.StreamSupport;
-import java.util.ArrayList;
 import dev.semel.storage.FileCheck;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 
 /**
  * Checks every file of the store: some at boot, the rest slowly, and then all of them again and

@@ -206,6 +206,10 @@ final class StoredGroup implements Rows {
     }
   }
 
+  boolean awaitsMaps() {
+    return peeked && needsMapping();
+  }
+
   boolean needsMapping() {
     return committed != null && (!isMapped() || keys.needsFilter());
   }
