@@ -7,6 +7,7 @@ import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -32,7 +33,12 @@ public interface Worker extends Application {
    * @param records some of the key's records. The worker takes every other to be absent.
    * @param nowMillis 0 while the group's clocks disagree
    */
-  record Question(Task task, String key, Map<String, byte[]> records, long nowMillis) {}
+  record Question(
+      Task task,
+      String key,
+      Map<String, byte[]> records,
+      long nowMillis,
+      Optional<String> eventId) {}
 
   sealed interface Reply {}
 

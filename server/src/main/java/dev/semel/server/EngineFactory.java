@@ -6,9 +6,12 @@ import dev.semel.engine.Engine;
 import dev.semel.primary.port.Sender;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.apps.Applications;
+import dev.semel.server.apps.remote.RemoteApplication;
+import dev.semel.server.apps.remote.RemoteSettings;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.destinations.Destinations;
+import dev.semel.server.destinations.Secrets;
 import dev.semel.server.destinations.Spool;
 import dev.semel.server.settings.BadSetting;
 import java.util.ArrayList;
@@ -36,6 +39,7 @@ record EngineFactory(
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
     options.checkExposures(destinations.exposures());
+    options.checkExposures(file.remotes().stream().flatMap(RemoteSettings::exposure).toList());
     Applications applications = new Applications(threads::replace);
     List<Application> all = new ArrayList<>(applications.builtIn(ports::applications));
     Map<String, Settings> settings = new TreeMap<>();
@@ -43,6 +47,8 @@ record EngineFactory(
       settings.put(app.name(), new Settings(file.settings().getOrDefault(app.name(), Map.of())));
     }
     all.add(new MapAuthority());
+    Secrets secrets = new Secrets(file.folder(), System.getenv());
+    file.remotes().forEach(it -> all.add(new RemoteApplication(it, secrets, threads.loops())));
     Engine engine = new Engine(all, settings, destinations.declared(), budget.fit(file.limits()));
     settings.forEach(
         (app, its) -> {

@@ -187,7 +187,8 @@ final class WorkerRuns {
         throw new OverLimit("a worker's run may read at most " + MOST_SHOWN_BYTES + " bytes");
       }
     }
-    Worker.Question question = new Worker.Question(task, tx.key(), shown, nowMillis());
+    Worker.Question question =
+        new Worker.Question(task, tx.key(), shown, nowMillis(), tx.eventId());
     worker.ask(question, reply -> ports.execute(() -> onReply(visit, question, reply)));
     visit.question = question;
     visit.questions++;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.primary.port.Limits;
+import dev.semel.server.apps.remote.RemoteSettings;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
@@ -50,6 +51,7 @@ public record ClusterFile(
     List<Path> applications,
     Map<String, Map<String, String>> settings,
     List<DestinationSettings> destinations,
+    List<RemoteSettings> remotes,
     @Nullable Credentials credentials,
     @Nullable BackupSettings backup,
     @Nullable String detached) {
@@ -127,6 +129,7 @@ public record ClusterFile(
         top.paths("applications"),
         settings(top.table("settings")),
         DestinationSettings.readAll(top.table("destinations")),
+        RemoteSettings.readAll(top.table("remote")),
         top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
         top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null,
         top.has(DETACHED) ? detached(top) : null);

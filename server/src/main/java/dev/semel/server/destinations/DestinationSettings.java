@@ -71,12 +71,20 @@ public final class DestinationSettings {
   public static List<DestinationSettings> readAll(SettingsTable destinations) {
     List<DestinationSettings> all = new ArrayList<>();
     for (String name : destinations.names()) {
-      if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
-        throw destinations.bad(name, "must be named by 1 to 64 letters, digits, - or _");
-      }
+      checkName(destinations, name);
       all.add(new DestinationSettings(name, destinations.table(name)));
     }
     return all;
+  }
+
+  public static void checkName(SettingsTable table, String name) {
+    if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
+      throw table.bad(name, "must be named by 1 to 64 letters, digits, - or _");
+    }
+  }
+
+  public static boolean isLoopback(URI url) {
+    return url.getHost().matches("localhost|\\[::1]|127(\\.[0-9]+){3}");
   }
 
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
@@ -167,7 +175,7 @@ public final class DestinationSettings {
         tls.certificate() != null || headers.containsKey(AsciiString.cached("authorization"));
     for (URI url :
         Stream.concat(urls.stream(), Stream.ofNullable(oauth).map(OAuthSettings::url)).toList()) {
-      if (url.getHost().matches("localhost|\\[::1]|127(\\.[0-9]+){3}")) {
+      if (isLoopback(url)) {
         continue;
       }
       if (!url.getScheme().equals("https")) {
@@ -282,7 +290,7 @@ public final class DestinationSettings {
   }
 
   /** No message repeats the text, which may have a password in it. */
-  static URI url(String text) {
+  public static URI url(String text) {
     URI url;
     try {
       url = URI.create(new URI(text).toASCIIString());
@@ -321,7 +329,7 @@ public final class DestinationSettings {
     return headers;
   }
 
-  static Tls tls(SettingsTable destination, List<URI> urls) {
+  public static Tls tls(SettingsTable destination, List<URI> urls) {
     if (destination.has("tls") && urls.stream().anyMatch(url -> url.getScheme().equals("http"))) {
       throw destination.bad("tls", "needs an https url");
     }

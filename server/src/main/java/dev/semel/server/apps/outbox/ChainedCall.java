@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
+import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherwise emitted if it is refused or withdrawn
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record ChainedCall(
+public record ChainedCall(
     @Nullable String name,
     @Nullable String destination,
     @Nullable String key,
@@ -47,7 +48,7 @@ record ChainedCall(
   static final String COMMAND = "transact";
   private static final int MOST_ENTRIES = 32;
 
-  ChainedCall {
+  public ChainedCall {
     if (key != null || transact != null) {
       if (key == null
           || transact == null
@@ -99,7 +100,16 @@ record ChainedCall(
     return name != null || !onSuccess().isEmpty() || !onRefusal().isEmpty();
   }
 
-  Effect effect() {
+  /** Refuses text that UTF-8 cannot hold. Calls that release 1.0.0 stored may have some. */
+  public void checkText() {
+    Transact.require(
+        text == null || Unicode.isWellFormed(text),
+        "an effect's text has half of a surrogate pair");
+    Transact.require(
+        name == null || Unicode.isWellFormed(name), "a name has half of a surrogate pair");
+  }
+
+  public Effect effect() {
     if (key != null) {
       return Effect.send(APP, key, COMMAND, requireNonNull(transact).bytes());
     }

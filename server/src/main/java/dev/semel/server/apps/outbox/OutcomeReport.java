@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param truncated true if the answer is not whole, and otherwise null
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record OutcomeReport(
+public record OutcomeReport(
     String state,
     @Nullable Integer status,
     @Nullable Verbatim body,
@@ -41,6 +41,11 @@ record OutcomeReport(
   static OutcomeReport unfit(String why) {
     return new OutcomeReport(
         "withdrawn", null, null, "the answer before it does not fit: " + why, null, null);
+  }
+
+  /** An outcome as a client or a worker gets it. */
+  public static OutcomeReport showing(Outcome outcome) {
+    return outcome.withdrawn() ? WITHDRAWN : of(outcome).shown();
   }
 
   static OutcomeReport of(Outcome outcome) {

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param after a delay such as {@code 15m}
  * @param at a time with its offset, in place of {@code after}
  */
-record Scheduled(@Nullable String after, @Nullable OffsetDateTime at, Verbatim transact) {
+public record Scheduled(@Nullable String after, @Nullable OffsetDateTime at, Verbatim transact) {
   private static final Duration LONGEST_DELAY = ChronoUnit.MILLENNIA.getDuration().multipliedBy(7);
 
-  Scheduled {
+  public Scheduled {
     if ((after == null) == (at == null)) {
       throw new IllegalArgumentException("a timer has either an after, such as \"15m\", or an at");
     } else if (at != null
@@ -33,7 +33,7 @@ record Scheduled(@Nullable String after, @Nullable OffsetDateTime at, Verbatim t
     }
   }
 
-  Instant due(Transaction tx) {
+  public Instant due(Transaction tx) {
     return at != null ? at.toInstant() : tx.now().plus(delay(requireNonNull(after)));
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expectedVersion the version that the key must have, 0 if it is new; null for any
  */
-record Transact(
+public record Transact(
     @Nullable Long expectedVersion,
     @Nullable Map<String, Verbatim> put,
     @Nullable List<String> delete,
@@ -31,7 +31,7 @@ record Transact(
 
   private static final int MAX_NAME_LENGTH = 64;
 
-  Transact {
+  public Transact {
     put = Objects.requireNonNullElse(put, Map.of());
     put.keySet().forEach(Transact::checkName);
     for (String name : orNone(delete)) {
@@ -68,9 +68,7 @@ record Transact(
             "an effect with a fill needs a name, whose outcome tells if the answer did not fit");
         var _ = Fills.sample(call);
       }
-      require(
-          call.text() == null || Unicode.isWellFormed(call.text()),
-          "an effect's text has half of a surrogate pair");
+      call.checkText();
       require(
           call.name() == null || names.add(call.name()), "two effects are named " + call.name());
     }
@@ -100,7 +98,7 @@ record Transact(
     return orNone(effects);
   }
 
-  private static <T> List<T> orNone(@Nullable List<T> list) {
+  public static <T> List<T> orNone(@Nullable List<T> list) {
     return list == null ? List.of() : list;
   }
 
@@ -111,7 +109,7 @@ record Transact(
     require(Unicode.isWellFormed(name), "a name has half of a surrogate pair");
   }
 
-  static void require(boolean holds, String rule) {
+  public static void require(boolean holds, String rule) {
     if (!holds) {
       throw new IllegalArgumentException(rule);
     }

@@ -1,0 +1,96 @@
+package dev.semel.server.apps.remote;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.semel.app.Worker;
+import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.ValueJson;
+import dev.semel.app.json.Verbatim;
+import dev.semel.server.apps.outbox.OutcomeReport;
+import dev.semel.server.destinations.Secrets;
+import io.netty.channel.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An application whose worker gets each run as a line of JSON over HTTP. Thread-safe. */
+public final class RemoteApplication implements Worker {
+  /** One line of a request. Its values have been parsed, so none can spoil another run's line. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Run(
+      String app,
+      String kind,
+      String name,
+      String key,
+      Object input,
+      @Nullable String context,
+      @Nullable String eventId,
+      @Nullable Long now,
+      Map<String, Verbatim> records) {}
+
+  private final String name;
+  private final WorkerClient client;
+  private final Unavailable unavailable;
+
+  public RemoteApplication(
+      RemoteSettings settings, Secrets secrets, List<? extends EventLoop> loops) {
+    name = settings.name();
+    client = new WorkerClient(settings, secrets, loops);
+    unavailable = new Unavailable("the worker of " + name + " is down or too slow");
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public void ask(Question question, Consumer<Reply> then) {
+    Run run =
+        switch (question.task()) {
+          case OfCommand(_, byte[] input) ->
+              runOf(question, "command", inputOf(question, input), null);
+          case OfQuery(_, var parameters) -> runOf(question, "query", parameters, null);
+          case OfOutcome(_, var outcome) ->
+              runOf(question, "outcome", OutcomeReport.showing(outcome), outcome.context());
+        };
+    client.post(
+        ValueJson.writePlain(run),
+        line -> then.accept(line == null ? unavailable : WorkerAnswer.parse(line).asRun()));
+  }
+
+  /**
+   * A provider cannot mend its events, so those may be nested more deeply than a client's input.
+   */
+  private static Verbatim inputOf(Question question, byte[] json) {
+    return question.eventId().isPresent()
+        ? ValueJson.readStrictly(json, Verbatim.class)
+        : ValueJson.readInput(json, Verbatim.class);
+  }
+
+  private Run runOf(Question question, String kind, Object input, @Nullable String context) {
+    Map<String, Verbatim> records = new LinkedHashMap<>();
+    question.records().forEach((record, value) -> records.put(record, jsonOf(record, value)));
+    Long now = question.nowMillis() == 0 ? null : question.nowMillis();
+    String handler = question.task().handler();
+    return new Run(
+        name,
+        kind,
+        handler,
+        question.key(),
+        input,
+        context,
+        question.eventId().orElse(null),
+        now,
+        records);
+  }
+
+  private static Verbatim jsonOf(String record, byte[] value) {
+    try {
+      return ValueJson.readStrictly(value, Verbatim.class);
+    } catch (MalformedInput notJson) {
+      throw new IllegalStateException("a worker cannot read " + record + ", which is not JSON");
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.semel.server.apps.remote;
+
+import dev.semel.http.Tls;
+import dev.semel.server.destinations.DestinationSettings;
+import dev.semel.server.settings.SettingsTable;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One {@code [remote.NAME]} table of the cluster file.
+ *
+ * @param token as written, with its reference to a secret
+ */
+public record RemoteSettings(String name, URI url, String token, Duration timeout, Tls tls) {
+  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A forwarding node gives a request 30 s in all. */
+  private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Reads the table {@code remote}. */
+  public static List<RemoteSettings> readAll(SettingsTable remote) {
+    return remote.names().stream().map(name -> read(remote, name)).toList();
+  }
+
+  private static RemoteSettings read(SettingsTable remote, String name) {
+    DestinationSettings.checkName(remote, name);
+    SettingsTable table = remote.table(name);
+    URI url = table.parsed("url", DestinationSettings::url);
+    if (!table.has("token")) {
+      throw table.bad("token", "is missing; give the worker's secret, as in \"${file:token}\"");
+    }
+    Duration timeout = table.duration("timeout", USUAL_TIMEOUT);
+    if (timeout.compareTo(LONGEST_TIMEOUT) > 0) {
+      throw table.bad("timeout", "must be at most 10s, since a handler does not wait for anything");
+    }
+    Tls tls = DestinationSettings.tls(table, List.of(url));
+    return new RemoteSettings(name, url, table.text("token"), timeout, tls);
+  }
+
+  /** A sentence, if records could be read or decisions forged on their way. */
+  public Stream<String> exposure() {
+    return DestinationSettings.isLoopback(url) || url.getScheme().equals("https")
+        ? Stream.empty()
+        : Stream.of("remote." + name + " is called without TLS at " + url);
+  }
+
+  @Override
+  public String toString() {
+    return "remote." + name;
+  }
+}

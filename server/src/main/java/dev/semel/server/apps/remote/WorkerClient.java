@@ -1,0 +1,230 @@
+package dev.semel.server.apps.remote;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.semel.base.LogLimiter;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.ResponseHandler;
+import dev.semel.server.destinations.Secrets;
+import dev.semel.server.settings.BadSetting;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Posts lines to a worker, which answers each with a line. The lines of one turn of a loop share a
+ * request, and so do those that come while the worker is busy. Thread-safe.
+ */
+final class WorkerClient {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerClient.class);
+
+  // The limits of each loop.
+  private static final int MOST_REQUESTS = 8;
+  private static final int MOST_HELD_BYTES = 32 << 20;
+
+  // The limits of one request. It takes a larger line by itself.
+  private static final int MOST_LINES = 128;
+  private static final int MOST_BYTES = 512 << 10;
+  private static final int MOST_ANSWER_BYTES = 8 << 20;
+
+  private record Line(byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {}
+
+  private final RemoteSettings settings;
+  private final Secrets secrets;
+  private final List<OnLoop> loops;
+  private final AtomicBoolean isReadingToken = new AtomicBoolean();
+  private volatile Headers headers;
+
+  WorkerClient(RemoteSettings settings, Secrets secrets, List<? extends EventLoop> loops) {
+    this.settings = settings;
+    this.secrets = secrets;
+    headers = readHeaders();
+    ClientOptions options =
+        new ClientOptions().http2(false).tls(settings.tls()).maxBodyBytes(MOST_ANSWER_BYTES);
+    try {
+      this.loops =
+          loops.stream()
+              .map(loop -> new OnLoop(loop, new HttpClient(loop, settings.url(), options)))
+              .toList();
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting(settings + ".tls is not valid: " + e.getMessage());
+    }
+  }
+
+  /** Later, {@code then} gets the answer on some loop, or null if there is none. */
+  void post(byte[] json, Consumer<byte @Nullable []> then) {
+    Line line = new Line(json, System.nanoTime(), then);
+    for (OnLoop each : loops) {
+      if (each.loop.inEventLoop()) {
+        each.add(line);
+        return;
+      }
+    }
+    loops.getFirst().loop.execute(() -> loops.getFirst().add(line));
+  }
+
+  private Headers readHeaders() {
+    try {
+      String token = secrets.expand(settings.token());
+      if (!token.matches("[!-~]+")) {
+        throw new IllegalArgumentException("it must be printable ASCII, with no space");
+      }
+      return Headers.of(HttpHeaderNames.AUTHORIZATION, "Bearer " + token)
+          .add(HttpHeaderNames.CONTENT_TYPE, "application/jsonl")
+          .add(HttpHeaderNames.USER_AGENT, "Semel");
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting(settings + ".token is not valid: " + e.getMessage());
+    }
+  }
+
+  private void readTokenAgain() {
+    try {
+      headers = readHeaders();
+    } catch (BadSetting unreadable) {
+      LOG.debug("The old token stays in use", unreadable);
+    } finally {
+      isReadingToken.set(false);
+    }
+  }
+
+  /** One loop's lines and connections. Only that loop uses it. */
+  private final class OnLoop {
+    final EventLoop loop;
+    private final HttpClient client;
+    private final LogLimiter warnings = LogLimiter.perPeriod(1, Duration.ofSeconds(10));
+    private final ArrayDeque<Line> queue = new ArrayDeque<>();
+    private int requests;
+    private long heldBytes;
+
+    OnLoop(EventLoop loop, HttpClient client) {
+      this.loop = loop;
+      this.client = client;
+    }
+
+    void add(Line line) {
+      if (heldBytes > MOST_HELD_BYTES) {
+        loop.execute(() -> line.then.accept(null));
+        return;
+      } else if (queue.isEmpty()) {
+        loop.execute(this::flush);
+      }
+      heldBytes += line.json.length;
+      queue.add(line);
+    }
+
+    private void flush() {
+      long oldestNanos = System.nanoTime() - settings.timeout().toNanos();
+      while (!queue.isEmpty() && queue.element().sinceNanos - oldestNanos < 0) {
+        fail(List.of(queue.remove()), "it does not keep up");
+      }
+      while (!queue.isEmpty() && requests < MOST_REQUESTS) {
+        List<Line> lines = new ArrayList<>();
+        int bytes = 0;
+        do {
+          lines.add(queue.remove());
+          bytes += lines.getLast().json.length;
+        } while (!queue.isEmpty()
+            && lines.size() < MOST_LINES
+            && bytes + queue.element().json.length <= MOST_BYTES);
+        new Batch(lines, false).send();
+      }
+    }
+
+    private void fail(List<Line> lines, String why) {
+      if (warnings.allows(settings.name(), System.nanoTime())) {
+        LOG.warn("The worker of {} is unavailable: {}", settings.name(), why);
+      }
+      lines.forEach(line -> end(line, null));
+    }
+
+    private void end(Line line, byte @Nullable [] answer) {
+      heldBytes -= line.json.length;
+      line.then.accept(answer);
+    }
+
+    /** One request. */
+    private final class Batch implements ResponseHandler {
+      private final List<Line> lines;
+      private final boolean isRepeat;
+
+      Batch(List<Line> lines, boolean isRepeat) {
+        this.lines = lines;
+        this.isRepeat = isRepeat;
+      }
+
+      void send() {
+        ByteArrayOutputStream body = new ByteArrayOutputStream(512 * lines.size());
+        for (Line line : lines) {
+          body.writeBytes(line.json);
+          body.write('\n');
+        }
+        String path = settings.url().getRawPath().isEmpty() ? "/" : settings.url().getRawPath();
+        requests++;
+        client.send(
+            HttpRequest.post(path, headers, body.toByteArray()),
+            settings.timeout().toMillis(),
+            this);
+      }
+
+      @Override
+      public void onResponse(HttpResponse response) {
+        requests--;
+        // This charset keeps every byte as it is.
+        List<String> answers = new String(response.body(), ISO_8859_1).lines().toList();
+        if (response.status() == 401) {
+          if (!isReadingToken.getAndSet(true)) {
+            Thread.startVirtualThread(WorkerClient.this::readTokenAgain);
+          }
+          fail(lines, "it refuses " + settings + ".token");
+        } else if (response.status() == 413 || response.status() == 500) {
+          repeatSingly("it answers with status " + response.status());
+        } else if (response.status() != 200) {
+          fail(lines, "it answers with status " + response.status());
+        } else if (answers.size() != lines.size()) {
+          repeatSingly("it answers " + lines.size() + " lines with " + answers.size());
+        } else {
+          for (int i = 0; i < lines.size(); i++) {
+            end(lines.get(i), answers.get(i).getBytes(ISO_8859_1));
+          }
+        }
+        flush();
+      }
+
+      @Override
+      public void onFailure(HttpFailure failure) {
+        requests--;
+        String why = String.valueOf(failure.getMessage());
+        switch (failure.kind()) {
+          case BROKEN, INVALID -> repeatSingly(why);
+          default -> fail(lines, why);
+        }
+        flush();
+      }
+
+      /**
+       * One run may have spoilt the others' request. A run has no effects, so repeating is safe.
+       */
+      private void repeatSingly(String why) {
+        if (isRepeat) {
+          fail(lines, why);
+        } else {
+          lines.forEach(line -> new Batch(List.of(line), true).send());
+        }
+      }
+    }
+  }
+}
