@@ -68,6 +68,16 @@ final class Program implements AutoCloseable {
     }
   }
 
+  void awaitMoreOutput() throws IOException, InterruptedException {
+    for (long size = Files.size(log); Files.size(log) == size; ) {
+      checkAlive();
+    }
+  }
+
+  void endInput() throws IOException {
+    process.getOutputStream().close();
+  }
+
   String output() throws IOException {
     return Files.readString(log);
   }

@@ -1,0 +1,160 @@
+import { inspect } from "node:util";
+import { messageOf, Refusal } from "./errors.js";
+import { parseJson, writeJson } from "./json.js";
+import { type Records, Run, type Transaction } from "./transaction.js";
+
+export interface CommandOptions<I> {
+  /** Checks the command's input, as a schema's `parse` does. If it throws, the command gets 400 with its message. */
+  input: (value: unknown) => I;
+  /**
+   * Those that its outcome handlers may go on to call. The command gets 429 while one of them, or one that it calls
+   * itself, is over its backlog quota.
+   */
+  destinations?: readonly string[];
+}
+
+/** The final answer to a call or a message. */
+export interface Outcome {
+  /** A withdrawn call was cancelled, and has certainly never acted. */
+  state: "succeeded" | "refused" | "withdrawn";
+  /** What the effect was emitted with. */
+  context: string;
+  status?: number;
+  /** The answer, if it is JSON. */
+  body?: unknown;
+  /** The answer, if it is not. */
+  text?: string;
+  /** The answer's exact bytes, if they are not UTF-8. */
+  base64?: string;
+  /** The answer was cut at 64 KiB, or could not be decoded. */
+  truncated?: true;
+}
+
+type Kind = "command" | "query" | "outcome";
+
+/** One line of a primary's request. */
+interface Question {
+  app: string;
+  kind: Kind;
+  name: string;
+  key: string;
+  input: unknown;
+  context: string;
+  eventId?: string;
+  now?: number;
+  records: Record<string, unknown>;
+}
+
+interface Handler {
+  run: (tx: Run, question: Question) => unknown;
+  /** As JSON. */
+  destinations: string;
+}
+
+/** Any result but a promise, since nothing waits inside a handler. */
+type Immediate<T> = T extends PromiseLike<unknown> ? never : T;
+
+/** A run that decided nothing, and for a reason other than a bug. */
+class Failure extends Error {
+  constructor(
+    readonly kind: "missing" | "malformed",
+    detail: string,
+  ) {
+    super(detail);
+  }
+}
+
+/**
+ * A set of handlers. A handler has no side effects and does not wait, since any run may be discarded and made again.
+ * It need not be deterministic: only what it decides is replicated.
+ */
+export class Application {
+  readonly #handlers = new Map<`${Kind} ${string}`, Handler>();
+
+  /** The name is that of its `[remote.NAME]` table in the cluster file. */
+  constructor(readonly name: string) {}
+
+  /** Adds a command, which a client, a timer, a message or a webhook can run. What it returns is the reply. */
+  command<I, R>(name: string, options: CommandOptions<I>, handler: (tx: Transaction, input: I) => Immediate<R>): this {
+    return this.#add("command", name, options.destinations ?? [], (tx, question) => {
+      let input: I;
+      try {
+        input = options.input(question.input);
+      } catch (thrown) {
+        throw new Failure("malformed", messageOf(thrown));
+      }
+      return handler(tx, immediate(input));
+    });
+  }
+
+  query<R>(
+    name: string,
+    handler: (records: Records, parameters: Readonly<Record<string, string | undefined>>) => Immediate<R>,
+  ): this {
+    return this.#add("query", name, [], (tx, { input }) =>
+      handler({ key: tx.key, get: (record) => tx.get(record) }, input as Record<string, string>),
+    );
+  }
+
+  /** Adds the handler of the outcomes of the effects that name it. If it throws, it is tried again later. */
+  outcome<R>(name: string, handler: (tx: Transaction, outcome: Outcome) => Immediate<R>): this {
+    return this.#add("outcome", name, [], (tx, { input, context }) => {
+      immediate(handler(tx, { ...(input as Outcome), context }));
+    });
+  }
+
+  /** Gives the answer to one line of a primary's request. `serve` calls it, and so can a test. */
+  answer(line: string): string {
+    const question = parseJson(line) as Question;
+    const tx = new Run(this.name, question.key, question.eventId, question.records, question.now, (kind, name) => {
+      if (!this.#handlers.has(`${kind} ${name}`)) throw new Error(this.#lacks(kind, name));
+    });
+    let ending: string;
+    try {
+      ending = this.#decide(tx, question);
+    } catch (thrown) {
+      ending = endingOf(thrown);
+    }
+    tx.end();
+    if (tx.lackedTime) ending = '"failure":{"kind":"time"}';
+    return `{"read":${JSON.stringify([...tx.read])},${ending}}`;
+  }
+
+  #decide(tx: Run, question: Question): string {
+    if (question.app !== this.name) throw new Error(`this worker runs ${this.name}, not ${question.app}`);
+    const handler = this.#handlers.get(`${question.kind} ${question.name}`);
+    if (handler === undefined) throw new Failure("missing", this.#lacks(question.kind, question.name));
+    const reply = writeJson(immediate(handler.run(tx, question)));
+    return `"reply":${reply},"destinations":${handler.destinations},"transact":${tx.transact()}`;
+  }
+
+  #add(kind: Kind, name: string, destinations: readonly string[], run: Handler["run"]): this {
+    if (this.#handlers.has(`${kind} ${name}`)) throw new Error(`${this.name} declares the ${kind} ${name} twice`);
+    this.#handlers.set(`${kind} ${name}`, { run, destinations: JSON.stringify(destinations) });
+    return this;
+  }
+
+  #lacks(kind: Kind, name: string): string {
+    return `${this.name} has no ${kind === "outcome" ? "outcome handler" : kind} named ${name}`;
+  }
+}
+
+function immediate<T>(result: T): T {
+  if (result instanceof Promise) {
+    // It will fail at its next use of the records, which must not end the process.
+    result.catch(() => {});
+    throw new TypeError("a handler cannot be async; emit a call, and go on in its outcome handler");
+  }
+  return result;
+}
+
+function endingOf(thrown: unknown): string {
+  if (thrown instanceof Refusal) {
+    return `"refusal":${JSON.stringify({ status: thrown.status, detail: thrown.message })}`;
+  }
+  const failure =
+    thrown instanceof Failure
+      ? { kind: thrown.kind, detail: thrown.message }
+      : { kind: "error", detail: inspect(thrown) };
+  return `"failure":${JSON.stringify(failure)}`;
+}

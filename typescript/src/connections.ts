@@ -1,0 +1,98 @@
+import http2 from "node:http2";
+
+export interface Request {
+  path: string;
+  headers?: http2.OutgoingHttpHeaders;
+  /** Makes it a POST. */
+  body?: string | undefined;
+}
+
+export interface Response {
+  status: number;
+  headers: http2.IncomingHttpHeaders;
+  text: string;
+}
+
+/** A request under way. */
+export interface Exchange {
+  /** Gives the reason in place of a response that never came. */
+  result: Promise<Response | string>;
+  /** Whether its connection has opened, so that the node may have it. */
+  maybeSent: () => boolean;
+  abandon: (why: string) => void;
+}
+
+/** A connection that takes this long to open, or to answer a ping, is replaced. */
+const SILENCE_MILLIS = 3000;
+
+/** One HTTP/2 connection to each node. An idle one does not keep the process alive. */
+export class Connections {
+  readonly #sessions = new Map<string, http2.ClientHttp2Session>();
+  readonly #probed = new WeakSet<http2.ClientHttp2Session>();
+
+  constructor(
+    private readonly headers: http2.OutgoingHttpHeaders,
+    private readonly options: http2.SecureClientSessionOptions,
+  ) {}
+
+  send(origin: string, request: Request, timeoutMillis: number): Exchange {
+    const session = this.#sessionTo(origin);
+    const method = request.body === undefined ? "GET" : "POST";
+    const stream = session.request({ ":method": method, ":path": request.path, ...this.headers, ...request.headers });
+    let end: (result: Response | string) => void;
+    const result = new Promise<Response | string>((resolve) => {
+      end = (value) => {
+        clearTimeout(timer);
+        resolve(value);
+      };
+    });
+    const abandon = (why: string) => {
+      end(why);
+      stream.close(http2.constants.NGHTTP2_CANCEL);
+      this.#probe(session);
+    };
+    const timer = setTimeout(abandon, timeoutMillis, `${origin} did not answer in time`);
+    stream.on("response", (headers) => {
+      const chunks: Buffer[] = [];
+      stream.on("data", (chunk: Buffer) => chunks.push(chunk));
+      stream.on("end", () => {
+        // A stream whose connection breaks ends too, with a part of its body.
+        const body = Buffer.concat(chunks);
+        if (!stream.rstCode && body.length === Number(headers["content-length"] ?? body.length)) {
+          end({ status: Number(headers[":status"]), headers, text: body.toString() });
+        }
+      });
+    });
+    stream.on("error", (error: Error) => end(`${origin}: ${error.message}`));
+    stream.on("close", () => end(`the connection to ${origin} broke`));
+    if (request.body !== undefined) stream.end(request.body);
+    return { result, maybeSent: () => stream.id !== undefined, abandon };
+  }
+
+  close(): void {
+    for (const session of this.#sessions.values()) session.destroy();
+  }
+
+  #sessionTo(origin: string): http2.ClientHttp2Session {
+    let session = this.#sessions.get(origin);
+    if (session === undefined || session.closed || session.destroyed) {
+      session = http2.connect(origin, { maxSessionMemory: 1000, ...this.options });
+      // Each of its streams reports the error too.
+      session.on("error", () => {}).unref();
+      this.#sessions.set(origin, session);
+    }
+    return session;
+  }
+
+  #probe(session: http2.ClientHttp2Session): void {
+    if (session.destroyed || this.#probed.has(session)) return;
+    this.#probed.add(session);
+    const timer = setTimeout(() => session.destroy(), SILENCE_MILLIS).unref();
+    const onHeard = () => {
+      clearTimeout(timer);
+      this.#probed.delete(session);
+    };
+    if (session.connecting) session.once("connect", onHeard);
+    else session.ping(onHeard);
+  }
+}

@@ -1,0 +1,135 @@
+import type { Connections, Response } from "./connections.js";
+import { SemelError } from "./errors.js";
+
+/** What `GET /v1/routing` gives. Each group lists its nodes, the preferred primary first. */
+interface ClusterMap {
+  cluster: string;
+  version: number;
+  nodes: { id: number; url: string }[];
+  groups: number[][];
+}
+
+const QUESTION_MILLIS = 2000;
+
+const CRC_TABLE = Uint32Array.from({ length: 256 }, (_, byte) => {
+  let crc = byte;
+  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? (crc >>> 1) ^ 0x82f63b78 : crc >>> 1;
+  return crc;
+});
+
+/** The group of a key, from the CRC-32C of its UTF-8. */
+export function groupOf(key: string, groups: number): number {
+  let crc = ~0;
+  for (const byte of Buffer.from(key)) crc = (crc >>> 8) ^ (CRC_TABLE[(crc ^ byte) & 0xff] ?? 0);
+  const mixed = BigInt.asUintN(64, BigInt(~crc >>> 0) * 0x9e3779b97f4a7c15n) >> 32n;
+  return Number((mixed * BigInt(groups)) >> 32n);
+}
+
+/** One group's nodes, and which of them is taken for its primary. */
+export class Route {
+  primary: string;
+  readonly #members: string[];
+  #question: Promise<unknown> | undefined;
+
+  constructor(
+    private readonly group: number,
+    private readonly map: ClusterMap,
+    private readonly connections: Connections,
+  ) {
+    this.#members = (map.groups[group] ?? []).flatMap((id) => this.#urlOf(id) ?? []);
+    this.primary = this.#members[0] ?? "";
+  }
+
+  /** Turns from a node that has not served a request, to the one that it names or else to the next. */
+  passOver(node: string, response?: Response): void {
+    if (this.primary !== node) return;
+    const named = response && this.#namedIn(response);
+    const next = this.#members[(this.#members.indexOf(node) + 1) % this.#members.length] ?? node;
+    this.primary = named !== undefined && named !== node ? named : next;
+  }
+
+  /** Asks the other nodes whether one has taken over from a silent one. Requests that wait share the question. */
+  async hasMovedFrom(silent: string): Promise<boolean> {
+    const ask = async (node: string) => {
+      const answer = await this.connections.send(node, { path: `/v1/routing/${this.group}` }, QUESTION_MILLIS).result;
+      if (typeof answer !== "string" && this.#namedIn(answer) === node) this.primary = node;
+    };
+    if (this.primary === silent) {
+      this.#question ??= Promise.all(this.#members.filter((node) => node !== silent).map(ask)).finally(() => {
+        this.#question = undefined;
+      });
+      await this.#question;
+    }
+    return this.primary !== silent;
+  }
+
+  #namedIn(response: Response): string | undefined {
+    return this.#urlOf(Number(response.headers["semel-primary"]));
+  }
+
+  #urlOf(id: number): string | undefined {
+    return this.map.nodes.find((node) => node.id === id)?.url;
+  }
+}
+
+/** The routes of a cluster's groups, which it learns from any node. */
+export class Routing {
+  #map: ClusterMap | undefined;
+  #routes: Route[] = [];
+  #fetch: Promise<SemelError | undefined> | undefined;
+  #fetchedAt = Number.NEGATIVE_INFINITY;
+
+  constructor(
+    private readonly seeds: readonly string[],
+    private readonly connections: Connections,
+  ) {}
+
+  /** The key's route, or why no node has given the map. */
+  async routeOf(key: string): Promise<Route | SemelError> {
+    const failure = this.#map === undefined ? await this.#refresh() : undefined;
+    const route = this.#routes[groupOf(key, this.#routes.length)];
+    return route ?? failure ?? new SemelError("unreachable", "the cluster has no groups");
+  }
+
+  /** Fetches the map again after an attempt has failed, unless its response shows the same map. */
+  doubt(response?: Response): void {
+    const isSame =
+      response?.headers["semel-cluster"] === this.#map?.cluster &&
+      Number(response?.headers["semel-map"]) <= (this.#map?.version ?? 0);
+    if (!isSame && performance.now() - this.#fetchedAt > QUESTION_MILLIS) void this.#refresh();
+  }
+
+  #refresh(): Promise<SemelError | undefined> {
+    const nodes = new Set([...this.seeds, ...(this.#map?.nodes.map((node) => node.url) ?? [])]);
+    this.#fetch ??= Promise.any([...nodes].map((node) => this.#fetchFrom(node)))
+      .then(
+        () => undefined,
+        ({ errors }: { errors: SemelError[] }) => errors.find((each) => each.code !== "unreachable") ?? errors[0],
+      )
+      .finally(() => {
+        this.#fetch = undefined;
+        this.#fetchedAt = performance.now();
+      });
+    return this.#fetch;
+  }
+
+  async #fetchFrom(node: string): Promise<void> {
+    const response = await this.connections.send(node, { path: "/v1/routing" }, QUESTION_MILLIS).result;
+    if (typeof response === "string") throw new SemelError("unreachable", response);
+    if (response.status !== 200) throw problemIn(response);
+    const map = JSON.parse(response.text) as ClusterMap;
+    if (map.cluster !== this.#map?.cluster || map.version > this.#map.version) {
+      this.#routes = map.groups.map((_, group) => new Route(group, map, this.connections));
+      this.#map = map;
+    }
+  }
+}
+
+/** The error that a problem document describes. Anything else comes from something in between. */
+export function problemIn(response: Response): SemelError {
+  if (!response.headers["content-type"]?.startsWith("application/problem+json")) {
+    return new SemelError("unreachable", `an answer with status ${response.status} is not Semel's`);
+  }
+  const { code, detail } = JSON.parse(response.text) as { code: string; detail: string };
+  return new SemelError(code, detail);
+}

@@ -1,0 +1,199 @@
+import { parseJson, writeJson, writeRecord } from "./json.js";
+
+/** Such as `"15m"`. */
+export type Duration = `${number}${"ms" | "s" | "m" | "h" | "d"}`;
+
+interface Effect {
+  /** The outcome handler. An effect with none is expected to succeed, and is kept for an operator if it is refused. */
+  handler?: string;
+  /** Handed to the outcome handler. It is logged with the effect, so keep it short. */
+  context?: string;
+}
+
+/** One call to an outside service. */
+export interface Call extends Effect {
+  /** The name of a destination in the cluster file. */
+  destination: string;
+  /** Appended to the destination's URL, and already percent-encoded. */
+  path?: string;
+  method?: "POST" | "PUT" | "PATCH" | "DELETE" | "GET";
+  /** Only those that the destination allows. They are logged, so put no secret in one. */
+  headers?: Readonly<Record<string, string>>;
+  /** Sent as JSON. */
+  body?: unknown;
+  /** Sent as it is, in place of `body`. */
+  text?: string;
+  /** Names the action at the provider, so that it acts once even if two commands emit the call. */
+  idempotencyKey?: string;
+  /** Lets the key's handlers cancel it. */
+  name?: string;
+  /** It is cancelled if it is still open after this time. */
+  notAfter?: Date;
+}
+
+/** A command that runs exactly once on another key. Its reply or its refusal is the outcome. */
+export interface Message extends Effect {
+  /** This application, unless another is named. */
+  app?: string;
+  key: string;
+  command: string;
+  input?: unknown;
+}
+
+/** One key's named records. It is valid only until the handler returns. */
+export interface Records {
+  readonly key: string;
+  /** A copy of the record, with this run's own writes. The type is not checked. */
+  get<T = unknown>(name: string): T | undefined;
+}
+
+/** One key's records, and the changes that a handler decides on. They all commit, or none does. */
+export interface Transaction extends Records {
+  /** If a webhook's event runs this command, the webhook's name, a colon and the event's ID. */
+  readonly eventId: string | undefined;
+  /** Writes plain JSON data, which stays for at least the lifetime, or else until it is deleted. */
+  put(name: string, value: NonNullable<unknown>, lifetime?: Duration): void;
+  delete(name: string): void;
+  /** Keeps a record from expiring while this chain of runs waits, as reading or writing it does. */
+  keep(name: string): void;
+  /** Has a call made after this transaction commits. Effects are unordered. */
+  call(call: Call): void;
+  send(message: Message): void;
+  /** Asks that the calls which this key has emitted so far under a name are not sent. */
+  cancel(name: string): void;
+  /** Has a command run on this key once, and not before that time. It replaces the key's timer of this name. */
+  schedule(name: string, due: Date | Duration, command: string, input?: unknown): void;
+  unschedule(name: string): void;
+  /** The time by the clocks of most of the group's nodes. It stays the same throughout one run. */
+  now(): Date;
+}
+
+const LONG_AGO = new Date(0);
+
+/** @internal One run's transaction. It copies each value when it gets it, so that later changes do not count. */
+export class Run implements Transaction {
+  readonly read = new Set<string>();
+  /** Whether the handler asked for the time while the group's clocks disagree. */
+  lackedTime = false;
+
+  /** JSON by name, or undefined for a delete. */
+  readonly #writes = new Map<string, string | undefined>();
+  readonly #lifetimes = new Map<string, string>();
+  readonly #timers = new Map<string, string | undefined>();
+  readonly #effects: string[] = [];
+  readonly #cancelled = new Set<string>();
+  #hasEnded = false;
+
+  constructor(
+    private readonly app: string,
+    readonly key: string,
+    readonly eventId: string | undefined,
+    private readonly stored: Readonly<Record<string, unknown>>,
+    private readonly nowMillis: number | undefined,
+    private readonly requireHandler: (kind: "command" | "outcome", name: string) => void,
+  ) {}
+
+  get<T>(name: string): T | undefined {
+    this.#use(name);
+    if (this.#writes.has(name)) {
+      const json = this.#writes.get(name);
+      return json === undefined ? undefined : (parseJson(json) as T);
+    }
+    this.read.add(name);
+    return Object.hasOwn(this.stored, name) ? (parseJson(writeJson(this.stored[name])) as T) : undefined;
+  }
+
+  put(name: string, value: unknown, lifetime?: Duration): void {
+    if (value === undefined || value === null) throw new TypeError(`the record ${name} cannot be ${value}; delete it`);
+    const json = writeRecord(value);
+    this.delete(name);
+    this.#writes.set(name, json);
+    if (lifetime !== undefined) this.#lifetimes.set(name, writeJson(lifetime));
+  }
+
+  delete(name: string): void {
+    this.#use(name);
+    this.#writes.set(name, undefined);
+    this.#lifetimes.delete(name);
+  }
+
+  keep(name: string): void {
+    this.get(name);
+  }
+
+  call({ handler, context, ...call }: Call): void {
+    this.#emit({ call, handler, context });
+  }
+
+  send({ handler, context, input = {}, ...target }: Message): void {
+    if (target.app === undefined) this.requireHandler("command", target.command);
+    this.#emit({ send: { ...target, app: target.app ?? this.app, input }, handler, context });
+  }
+
+  cancel(name: string): void {
+    this.#use(name);
+    this.#cancelled.add(name);
+    // The primary cancels before it emits, so a call of this same run gets a deadline that has passed.
+    this.#effects.forEach((json, index) => {
+      const effect = parseJson(json) as { call?: Call };
+      if (effect.call?.name === name) {
+        this.#effects[index] = writeJson({ ...effect, call: { ...effect.call, notAfter: LONG_AGO } });
+      }
+    });
+  }
+
+  schedule(name: string, due: Date | Duration, command: string, input: unknown = {}): void {
+    this.#use(name);
+    this.requireHandler("command", command);
+    this.#timers.set(name, writeJson({ [typeof due === "string" ? "after" : "at"]: due, command, input }));
+  }
+
+  unschedule(name: string): void {
+    this.#use(name);
+    this.#timers.set(name, undefined);
+  }
+
+  now(): Date {
+    if (this.nowMillis === undefined) {
+      this.lackedTime = true;
+      throw new Error("the clocks of this group's nodes disagree");
+    }
+    return new Date(this.nowMillis);
+  }
+
+  end(): void {
+    this.#hasEnded = true;
+  }
+
+  /** What the handler has decided, as JSON. */
+  transact(): string {
+    return (
+      `{"put":${objectOf(this.#writes)},"delete":${removedIn(this.#writes)},"lifetimes":${objectOf(this.#lifetimes)}` +
+      `,"schedule":${objectOf(this.#timers)},"unschedule":${removedIn(this.#timers)}` +
+      `,"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]}`
+    );
+  }
+
+  #emit(effect: { call?: object; send?: object; handler: string | undefined; context: string | undefined }): void {
+    this.#use(effect.context ?? "");
+    if (effect.handler !== undefined) this.requireHandler("outcome", effect.handler);
+    this.#effects.push(writeJson(effect));
+  }
+
+  #use(name: unknown): void {
+    if (this.#hasEnded) throw new Error("a handler's records cannot be used after it has returned");
+    if (typeof name !== "string") throw new TypeError(`a name or a context must be a string, not ${typeof name}`);
+  }
+}
+
+function objectOf(values: ReadonlyMap<string, string | undefined>): string {
+  const fields: string[] = [];
+  for (const [name, json] of values) {
+    if (json !== undefined) fields.push(`${JSON.stringify(name)}:${json}`);
+  }
+  return `{${fields.join()}}`;
+}
+
+function removedIn(values: ReadonlyMap<string, string | undefined>): string {
+  return JSON.stringify([...values.keys()].filter((name) => values.get(name) === undefined));
+}
