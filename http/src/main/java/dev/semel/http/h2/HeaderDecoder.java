@@ -1,8 +1,5 @@
 package dev.semel.http.h2;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
 
 import dev.semel.http.h2.HeaderField.Kind;
@@ -32,10 +29,6 @@ final class HeaderDecoder {
 
   /** Starts a field that is not indexed, and that has the static table's first name. */
   private static final byte[] LITERAL_FIELD = {1};
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** The dynamic table is a ring, whose newest entry is at {@link #newest}. */
   private final HeaderField[] table = new HeaderField[MAX_ENTRIES];
@@ -72,43 +65,9 @@ final class HeaderDecoder {
       } else if (first >= 0x20) {
         throw malformed("the table's size changes in the middle of a block");
       } else {
-        addUnindexed(block, to, integer(block, to, 4), out);
+        out.add(literal(block, to, integer(block, to, 4), false));
       }
     }
-  }
-
-  /** Most fields that change from message to message have a name in a table, and a plain value. */
-  private void addUnindexed(byte[] block, int to, int nameIndex, ReceivedHeaders out)
-      throws Http2Exception {
-    if (nameIndex == 0) {
-      out.add(literal(block, to, nameIndex, false));
-      return;
-    }
-    HeaderField named = entry(nameIndex);
-    int start = at;
-    String value = string(block, to);
-    if (block[start] >= 0 && !mayHaveControl(block, at - value.length(), at)) {
-      out.add(named.name(), named.kind(), value);
-    } else {
-      out.add(new HeaderField(named.name(), named.kind(), value));
-    }
-  }
-
-  /**
-   * Looks at eight bytes at a time for one below a space. It reads the block and not the value's
-   * string, since the processor stalls on reading what it has only just copied.
-   */
-  private static boolean mayHaveControl(byte[] block, int from, int to) {
-    if (to > block.length - Long.BYTES) {
-      return true;
-    }
-    long found = 0;
-    for (int at = from; at < to; at += Long.BYTES) {
-      long word = (long) WORDS.get(block, at);
-      // Taking a space from a byte below it sets its high bit. The shift drops those past the end.
-      found |= ((word - ' ' * EACH_BYTE) & ~word) << Byte.SIZE * Math.max(0, at + Long.BYTES - to);
-    }
-    return (found & (EACH_BYTE << 7)) != 0;
   }
 
   /** A name that is kept is interned, so that a search finds the very constant that it asks for. */

@@ -1,6 +1,5 @@
 package dev.semel.http.h2;
 
-import dev.semel.http.h2.HeaderField.Kind;
 import dev.semel.http.Body;
 import dev.semel.http.Headers;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +30,7 @@ public final class ReceivedHeaders {
   /** Why the block is unacceptable, or null if it is not. */
   @Nullable String fault;
 
-  private int pathBytes;
-
   void start() {
- pathBytes = 0;
     fields = new Headers();
     method = null;
     path = null;
@@ -46,39 +42,32 @@ public final class ReceivedHeaders {
   }
 
   void add(HeaderField field) {
-    if (field.valid()) {
-      add(field.name(), field.kind(), field.value(), field.bytes());
-    } else {
+    if (!field.valid()) {
       fault = "a header has a line break or a NUL";
-    }
-  }
-
-  /** Adds a field whose value is known to be valid. */
-  void add(String name, Kind kind, String value) {
-    add(name, kind, value, HeaderField.bytes(name, value));
-  }
-
-  private void add(String name, Kind kind, String value, int fieldBytes) {
-    boolean firstPath = kind == Kind.PATH && path == null;
-    if ((firstPath ? value.length() : bytes - pathBytes + fieldBytes) > Body.MAX_HEAD_BYTES) {
+    } else if (!fits(field)) {
       tooLarge = true;
-      return;
-    }
-    bytes += fieldBytes;
-    switch (kind) {
-      case ORDINARY -> fields.add(name, value);
-      case METHOD -> method = value;
-      case PATH -> {
-        path = value;
-        pathBytes = fieldBytes;
-      }
-      case STATUS -> status = parseStatus(value);
-      case OTHER_PSEUDO -> {}
-      case BAD_NAME -> {
-        hasBadName = true;
-        fields.add(name, value);
+    } else {
+      bytes += field.bytes();
+      switch (field.kind()) {
+        case ORDINARY -> fields.add(field.name(), field.value());
+        case METHOD -> method = field.value();
+        case PATH -> path = field.value();
+        case STATUS -> status = parseStatus(field.value());
+        case OTHER_PSEUDO -> {}
+        case BAD_NAME -> {
+          hasBadName = true;
+          fields.add(field.name(), field.value());
+        }
       }
     }
+  }
+
+  private boolean fits(HeaderField field) {
+    if (path == null && field.kind() == HeaderField.Kind.PATH) {
+      return field.value().length() <= Body.MAX_HEAD_BYTES;
+    }
+    int pathBytes = path == null ? 0 : HeaderField.bytes(":path", path);
+    return bytes - pathBytes + field.bytes() <= Body.MAX_HEAD_BYTES;
   }
 
   private static int parseStatus(String text) {
