@@ -52,6 +52,9 @@ public final class FencedHttp {
   /** By group, whose calls repeat a lease until it is renewed. A race only loses an entry. */
   private final @Nullable Lease[] lastLeases = new Lease[1024];
 
+  /** Over HTTP/2, a connection's requests may all show the very same string. */
+  private volatile @Nullable String lastAdmitted;
+
   private FencedHttp(List<byte[]> credentials) {
     this.credentials = credentials;
   }
@@ -187,13 +190,19 @@ public final class FencedHttp {
     };
   }
 
+  @SuppressWarnings(
+      "ReferenceEquality") // Comparing the texts would take a time that tells of them.
   private void authenticate(Headers headers) throws BadRequest {
     if (credentials.isEmpty()) {
       return;
     }
     String shown = headers.get("authorization");
+    if (shown != null && shown == lastAdmitted) {
+      return;
+    }
     for (byte[] credential : credentials) {
       if (shown != null && MessageDigest.isEqual(utf8(shown), credential)) {
+        lastAdmitted = shown;
         return;
       }
     }

@@ -1,5 +1,7 @@
 package dev.semel.lab.load;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.Callback;
@@ -16,6 +18,7 @@ import io.netty.channel.EventLoopGroup;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,11 +38,15 @@ public final class InterfaceBench implements AutoCloseable {
     HTTP_2_FORWARDED
   }
 
-  /** What it asks. A large order is ten times the usual size. */
+  /**
+   * What it asks. A large order is ten times the usual size. An order of the built-in outbox makes
+   * six calls, each to any of its destinations.
+   */
   public enum RequestKind {
     ORDER,
     LARGE_ORDER,
     SETTLED_ORDER,
+    OUTBOX_ORDER,
     READ
   }
 
@@ -48,11 +55,13 @@ public final class InterfaceBench implements AutoCloseable {
 
   private static final int CUSTOMERS = 100_000;
   private static final int ORDER_BYTES = 400;
+  private static final int CALL_DATA_BYTES = 50;
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
   private final EventLoopGroup loops = Transport.loops("ways", 1);
   private final EventLoop loop = loops.next();
   private final List<URI> nodes;
+  private final List<String> outboxDestinations;
   private final SemelClient client;
   private final Map<URI, HttpClient> http1 = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom();
@@ -60,7 +69,8 @@ public final class InterfaceBench implements AutoCloseable {
   private final Baskets large = new Baskets(random, 10 * ORDER_BYTES);
   private long orders;
 
-  public InterfaceBench(List<URI> nodes) {
+  public InterfaceBench(List<URI> nodes, List<String> outboxDestinations) {
+    this.outboxDestinations = outboxDestinations;
     this.nodes = nodes;
     this.client = SemelClient.builder(nodes).loops(loops).deadline(DEADLINE).build();
     ClientOptions pool = new ClientOptions().http2(false).maxConnections(2000);
@@ -91,8 +101,35 @@ public final class InterfaceBench implements AutoCloseable {
       return Call.query("larkfield", customer, "customer");
     }
     byte[] order = (kind == RequestKind.LARGE_ORDER ? large : usual).next(orders++).json();
+    if (kind == RequestKind.OUTBOX_ORDER) {
+      return Call.command(
+          "outbox", customer, "transact", usual.idempotencyKey(), transaction(order));
+    }
     Call place = Call.command("larkfield", customer, "place", usual.idempotencyKey(), order);
     return kind == RequestKind.SETTLED_ORDER ? place.awaitSettled(DEADLINE) : place;
+  }
+
+  /** As in one of Larkfield's orders, two calls come first, and four follow an answer. */
+  private byte[] transaction(byte[] order) {
+    String followOns = String.join(",", effect(""), effect(""), effect(""), effect(""));
+    return ("{\"put\":{\"order\":"
+            + new String(order, US_ASCII)
+            + "},\"effects\":["
+            + effect(followOns)
+            + ","
+            + effect("")
+            + "]}")
+        .getBytes(US_ASCII);
+  }
+
+  private String effect(String followOns) {
+    byte[] data = new byte[CALL_DATA_BYTES];
+    random.nextBytes(data);
+    return "{\"destination\":\"%s\",\"path\":\"/email\",\"body\":{\"text\":\"%s\"},\"then\":[%s]}"
+        .formatted(
+            outboxDestinations.get(random.nextInt(outboxDestinations.size())),
+            HexFormat.of().formatHex(data),
+            followOns);
   }
 
   private void sendByClient(Call call, IntConsumer onStatus) {

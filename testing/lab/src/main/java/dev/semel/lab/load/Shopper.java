@@ -21,8 +21,13 @@ final class Shopper implements AutoCloseable {
   /** Requests that are due are sent at the next step. That delay counts in their measured waits. */
   private static final long STEP_MICROS = 250;
 
-  /** A step costs a write to each node, so from this many orders a second it is twice as long. */
+  /**
+   * A step costs a write and a TLS record for each loop of each node, here and there. So from this
+   * many orders a second, steps are about as far apart as the turns of a busy node.
+   */
   private static final int BUSY_RATE = 10_000;
+
+  private static final long BUSY_STEP_MICROS = 1_500;
 
   private static final long PUBLISH_EVERY_MILLIS = 100;
 
@@ -52,7 +57,7 @@ final class Shopper implements AutoCloseable {
       RecordFile file,
       Executor writer) {
     this.workload = workload;
-    stepMicros = workload.rate / shoppers < BUSY_RATE ? STEP_MICROS : 2 * STEP_MICROS;
+    stepMicros = workload.rate / shoppers < BUSY_RATE ? STEP_MICROS : BUSY_STEP_MICROS;
     client = target.client().loops(loop).deadline(workload.deadline).build();
     random = new SplittableRandom(new SplittableRandom(workload.seed).nextLong() + number).split();
     customers = new Customers(workload, number, shoppers);

@@ -27,11 +27,18 @@ final class CallBody {
   /** The body, its list of items, and an item. */
   private static final int MAX_DEPTH = 3;
 
-  private static final byte[] ORDER = "\"order\":".getBytes(US_ASCII);
-  private static final byte[] CUSTOMER = "\"customer\":".getBytes(US_ASCII);
-  private static final byte[] CENTS = "\"cents\":".getBytes(US_ASCII);
-  private static final byte[] DECLINED_CARD = "\"card\":\"declined".getBytes(US_ASCII);
-  private static final byte[] SOLD_OUT_ITEM = "\"sku\":\"gone".getBytes(US_ASCII);
+  /** The start of a field, of at least eight bytes. One comparison tells most others from it. */
+  private record Start(long word, String rest) {
+    static Start of(String text) {
+      return new Start((long) WORDS.get(text.getBytes(US_ASCII), 0), text.substring(Long.BYTES));
+    }
+  }
+
+  private static final Start ORDER = Start.of("\"order\":");
+  private static final Start CUSTOMER = Start.of("\"customer\":");
+  private static final Start CENTS = Start.of("\"cents\":");
+  private static final Start DECLINED_CARD = Start.of("\"card\":\"declined");
+  private static final Start SOLD_OUT_ITEM = Start.of("\"sku\":\"gone");
 
   private final byte[] body;
   private int at;
@@ -143,21 +150,23 @@ final class CallBody {
     }
   }
 
-  private boolean comesNext(byte[] expected) {
-    if (at + expected.length > body.length) {
+  private boolean comesNext(Start expected) {
+    int rest = at + Long.BYTES;
+    if (rest + expected.rest.length() > body.length
+        || (long) WORDS.get(body, at) != expected.word) {
       return false;
     }
-    for (int i = 0; i < expected.length; i++) {
-      if (body[at + i] != expected[i]) {
+    for (int i = 0; i < expected.rest.length(); i++) {
+      if (body[rest + i] != expected.rest.charAt(i)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean skip(byte[] expected) {
+  private boolean skip(Start expected) {
     boolean found = comesNext(expected);
-    at += found ? expected.length : 0;
+    at += found ? Long.BYTES + expected.rest.length() : 0;
     return found;
   }
 

@@ -34,6 +34,10 @@ public final class ServiceProcesses implements AutoCloseable {
           "-XX:MaxTenuringThreshold=1",
           "-XX:ParallelGCThreads=4",
           "-XX:CICompilerCount=4",
+          // These are a node's, and bin/node-jvm.options gives their reasons.
+          "-XX:InlineSmallCode=1200",
+          "-XX:FreqInlineSize=150",
+          "-XX:-SplitIfBlocks",
           "-XX:+AlwaysPreTouch",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");

@@ -96,6 +96,9 @@ public final class Setup {
   /** Further tables for the cluster file. */
   public final List<String> tables = new ArrayList<>();
 
+  /** The names of further fenced destinations, all at the notification service. */
+  public final List<String> moreDestinations = new ArrayList<>();
+
   /** The zones that the nodes are dealt into, in turn; 0 for none. */
   public int zones;
 

@@ -221,16 +221,25 @@ public final class Testbed implements AutoCloseable {
     lines.addAll(setup.archive.table());
     lines.addAll(setup.tables);
     addresses.forEach(
-        (service, address) -> {
-          lines.add("\n[destinations." + service.destination() + "]");
-          lines.add("url = \"" + (setup.tls ? "https://" : "http://") + address.calls() + '"');
-          lines.addAll(destinationSettings(service));
-          if (setup.tls) {
-            lines.add("tls.authority = \"" + CERTS + "/ca.pem\"");
-            lines.add("headers.authorization = \"Bearer ${file:" + CERTS + "/client.token}\"");
-          }
-        });
+        (service, address) -> lines.addAll(destination(service.destination(), service, address)));
+    for (String name : setup.moreDestinations) {
+      Service service = Service.NOTIFICATION;
+      lines.addAll(destination(name, service, Objects.requireNonNull(addresses.get(service))));
+    }
     return String.join("\n", lines) + "\n";
+  }
+
+  private List<String> destination(
+      String name, Service service, ServiceProcesses.Addresses address) {
+    List<String> lines = new ArrayList<>();
+    lines.add("\n[destinations." + name + "]");
+    lines.add("url = \"" + (setup.tls ? "https://" : "http://") + address.calls() + '"');
+    lines.addAll(destinationSettings(service));
+    if (setup.tls) {
+      lines.add("tls.authority = \"" + CERTS + "/ca.pem\"");
+      lines.add("headers.authorization = \"Bearer ${file:" + CERTS + "/client.token}\"");
+    }
+    return lines;
   }
 
   /** A line that the setup gives takes the place of the usual one with its name. */
