@@ -369,6 +369,10 @@ public final class DestinationQueue {
     return sequences.open() == progress.refusals();
   }
 
+  boolean hasWork() {
+    return sequences.open() > 0 || driver.isUnfinished();
+  }
+
   public boolean isDraining() {
     return driver.isDraining();
   }

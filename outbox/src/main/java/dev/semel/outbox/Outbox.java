@@ -4,6 +4,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +58,15 @@ public final class Outbox {
   /** In order of destination number. */
   private DestinationQueue[] queues = {};
 
+  private BusyQueues busy = new BusyQueues(queues, 0);
+
   @SuppressWarnings("NullAway.Init") // It is set by start.
   private DestinationQueues destinations;
 
   private final ExpiryWatermark watermark;
   private RestoreDoubts doubts = new RestoreDoubts(List.of());
 
-  /** The index of the queue whose outcomes are taken next. */
+  /** The index of the busy queue whose outcomes are taken next. */
   private int turn;
 
   /** Whether the last turn left outcomes waiting. */
@@ -146,6 +150,7 @@ public final class Outbox {
             Math.max(1, declared.size()));
     destinations = new DestinationQueues(view, gate, declared, metadata);
     queues = destinations.all().toArray(DestinationQueue[]::new);
+    busy = new BusyQueues(queues, ports.nanos());
     tick();
   }
 
@@ -163,7 +168,11 @@ public final class Outbox {
 
   /** The queue for new effects to a destination, or null if this node does not declare it. */
   public @Nullable DestinationQueue queue(String destination) {
-    return destinations.forNewEffects(destination);
+    DestinationQueue queue = destinations.forNewEffects(destination);
+    if (queue != null) {
+      busy.add(queue);
+    }
+    return queue;
   }
 
   public DestinationQueue queueOf(OpenEffect effect) {
@@ -211,7 +220,7 @@ public final class Outbox {
 
   /** See {@link dev.semel.outbox.close.Acknowledgements#forEachNearing}. */
   public void forEachNearingOutcome(Consumer<OpenEffect> action) {
-    for (DestinationQueue queue : queues) {
+    for (DestinationQueue queue : busy.list()) {
       queue.acknowledgements().forEachNearing(action);
     }
   }
@@ -219,7 +228,7 @@ public final class Outbox {
   /** Some of the effects with handlers that {@link #takeOutcome} is about to return. */
   public List<OpenEffect> nextOutcomes(int most) {
     List<OpenEffect> effects = new ArrayList<>();
-    for (DestinationQueue queue : queues) {
+    for (DestinationQueue queue : busy.list()) {
       queue.acknowledgements().addFreshTo(effects, most);
     }
     return effects;
@@ -230,15 +239,15 @@ public final class Outbox {
    * again. Handlers that have not run yet go before retries.
    */
   public @Nullable OpenEffect takeOutcome() {
-    for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
-      OpenEffect effect = queues[turn].acknowledgements().take();
-      if (effect != null) {
-        return effect;
-      }
-    }
+    OpenEffect effect = takeInTurn(Acknowledgements::take);
+    return effect != null ? effect : takeInTurn(Acknowledgements::takeRetry);
+  }
 
-    for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
-      OpenEffect effect = queues[turn].acknowledgements().takeRetry();
+  private @Nullable OpenEffect takeInTurn(Function<Acknowledgements, @Nullable OpenEffect> take) {
+    List<DestinationQueue> some = busy.list();
+    for (int i = 0; i < some.size(); i++, turn++) {
+      turn = turn < some.size() ? turn : 0;
+      OpenEffect effect = take.apply(some.get(turn).acknowledgements());
       if (effect != null) {
         return effect;
       }
@@ -248,10 +257,10 @@ public final class Outbox {
 
   /** Notes what a turn has left, and lets another destination go first in the next. */
   public void afterOutcomes() {
-    turn = turn + 1 < queues.length ? turn + 1 : 0;
+    turn = (turn + 1) % Math.max(1, busy.list().size());
     behind = false;
 
-    for (DestinationQueue queue : queues) {
+    for (DestinationQueue queue : busy.list()) {
       behind |= queue.acknowledgements().hasQueued();
     }
   }
@@ -264,7 +273,7 @@ public final class Outbox {
     long nowNanos = ports.nanos();
     boolean outcomesAreBehind = behind && log.hasRoom();
     long nanos = 0;
-    for (DestinationQueue queue : queues) {
+    for (DestinationQueue queue : busy.list()) {
       nanos = Math.max(nanos, queue.driver().behindNanos(outcomesAreBehind, nowNanos));
     }
     return nanos;
@@ -296,13 +305,13 @@ public final class Outbox {
   public void onProgress() {
     cancellations.advance();
     long nowNanos = ports.nanos();
-    for (DestinationQueue queue : queues) {
+    for (DestinationQueue queue : busy.list()) {
       queue.driver().onProgress(nowNanos);
     }
   }
 
   public boolean needsPromptTicks() {
-    for (DestinationQueue queue : queues) {
+    for (DestinationQueue queue : busy.list()) {
       if (queue.driver().needsPromptTicks()) {
         return true;
       }
@@ -324,9 +333,8 @@ public final class Outbox {
     ended.judgeAll();
     cancellations.advance();
     long nowNanos = ports.nanos();
-    for (DestinationQueue queue : queues) {
-      queue.driver().tick(nowNanos);
-    }
+    gate.review();
+    busy.tick(nowNanos);
 
     watermark.tick(nowNanos);
     commands.tick(nowNanos);

@@ -196,6 +196,11 @@ final class QueueDriver {
         oldest != null && oldest.permit() == Permit.EXEMPT ? nowNanos - oldest.dueNanos() : 0);
   }
 
+  /** Whether it has work even if no effect is open. Rows of the index may outlive their effects. */
+  boolean isUnfinished() {
+    return unfinished || scheduler.failedEffects() > 0;
+  }
+
   boolean needsPromptTicks() {
     return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.spooled() > 0;
   }
@@ -208,7 +213,7 @@ final class QueueDriver {
         !draining || hasRoomToDrain(nowNanos),
         nowNanos,
         ports.busyNanos());
-    permits.renewRate(ports.node(), gate.allows(), ports::claim, nowNanos);
+    permits.renewRate(ports.node(), gate.allowedLately(), ports::claim, nowNanos);
     if (!dispatcher.isIdle() || ready.size() > 0) {
       destinationState.address().wantProbe();
     }
