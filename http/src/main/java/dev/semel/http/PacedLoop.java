@@ -40,6 +40,12 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** A sleep costs about a fifth of this in processor time, so a shorter one gains nothing. */
   private static final long SHORTEST_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
+  /** The first turn after so many is on the {@link Beat}. */
+  private static final double INTERVALS_A_BEAT = 7.5;
+
+  /** With a shorter interval a loop may not sleep, and would spin on the sockets that wait. */
+  private static final long LEAST_BEATING_NANOS = 5 * SHORTEST_SLEEP_NANOS;
+
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Tasks that keep queueing others must let the sockets be read after this long. */
@@ -49,6 +55,8 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> beforeSockets = new ArrayDeque<>();
   private final Poll poll = new Poll();
+  private final Beat beat;
+
   private final long originNanos = System.nanoTime();
 
   /**
@@ -76,8 +84,10 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       IoEventLoopGroup parent,
       Executor executor,
       IoHandlerFactory handlers,
+      Beat beat,
       long longestIntervalNanos) {
-    super(parent, executor, handlers);
+    super(parent, executor, loop -> new BeatSockets(handlers.newHandler(loop), beat));
+    this.beat = beat;
     this.longestIntervalNanos = longestIntervalNanos;
   }
 
@@ -96,6 +106,11 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
    */
   public void beforeSockets(Runnable task) {
     beforeSockets.add(task);
+  }
+
+  /** The turns in which this loop makes outside calls and reads their responses. */
+  public Beat beat() {
+    return beat;
   }
 
   /** From any thread: the time that the loop has spent working, the present turn included. */
@@ -193,6 +208,9 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     long busyNanos = timeSheet;
     if (busyNanos >= 0) {
       turnStartNanos = nanos();
+      beat.beginTurn(
+          originNanos + turnStartNanos,
+          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (INTERVALS_A_BEAT * intervalNanos));
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }
   }

@@ -48,7 +48,7 @@ public final class Transport {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlers, Object... unused) {
-        return new PacedLoop(this, executor, handlers, interval.toNanos());
+        return new PacedLoop(this, executor, handlers, new Beat(), interval.toNanos());
       }
     };
   }

@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import dev.semel.http.Beat;
 import dev.semel.http.Tls;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -28,6 +29,7 @@ public final class ClientOptions implements Cloneable {
   @Nullable Duration silenceTimeout;
   Duration linger = Duration.ZERO;
   boolean sharesWrites;
+  boolean followsBeat;
   int serverLoop = -1;
 
   /** How often a name with open connections is looked up again. The JDK caches the answers. */
@@ -128,6 +130,16 @@ public final class ClientOptions implements Cloneable {
    */
   public ClientOptions sharesWrites(boolean sharesWrites) {
     this.sharesWrites = sharesWrites;
+    return this;
+  }
+
+  /**
+   * Lets HTTP/2 requests and responses wait for the {@link Beat} of a busy loop, which saves a node
+   * about a twentieth of its loops' time. It is off by default, because each then waits for up to
+   * eight turns. Turn it on where nobody waits for them. See journal/calls-on-a-beat.md.
+   */
+  public ClientOptions followsBeat(boolean followsBeat) {
+    this.followsBeat = followsBeat;
     return this;
   }
 

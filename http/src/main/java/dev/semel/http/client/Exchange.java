@@ -29,6 +29,11 @@ import org.slf4j.LoggerFactory;
 public abstract class Exchange implements ResponseHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The processor fetches the rest of a longer body by itself. */
+  private static final int TOUCHED_BYTES = 512;
+
   final String method;
   final String target;
   final byte[] requestBody;
@@ -83,6 +88,25 @@ public abstract class Exchange implements ResponseHandler {
   /** Where the response's body goes. It is called at most once, when the head has come. */
   protected Body newBody() {
     return new Body();
+  }
+
+  /**
+   * Reads what the subclass is about to need, and returns any number that depends on it. Many
+   * exchanges are touched in a row, so that their cache misses overlap.
+   */
+  protected int touch() {
+    return 0;
+  }
+
+  /** As {@link #touch}, for all that its writing needs. */
+  final int touchRequest() {
+    int sum = touch() + target.length();
+    for (int at = Math.min(requestBody.length, TOUCHED_BYTES) - 1;
+        at >= 0;
+        at -= CACHE_LINE_BYTES) {
+      sum += requestBody[at];
+    }
+    return sum;
   }
 
   final boolean hasDeadline() {

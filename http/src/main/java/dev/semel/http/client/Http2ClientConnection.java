@@ -41,6 +41,9 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
 
   private static final int FULL_WRITE_BYTES = 16 << 10;
 
+  /** A socket that has gathered this much may soon be full. */
+  private static final int LONG_READ_BYTES = 48 << 10;
+
   private final StreamSlots slots;
   private final Channel channel;
   private final Origin origin;
@@ -64,6 +67,9 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   private boolean draining;
 
   private boolean closed;
+
+  /** What the present turn has read. */
+  private int readBytes;
 
   /** Nothing reads it. It keeps the compiler from removing the reads that fill the cache. */
   @SuppressWarnings("unused")
@@ -157,12 +163,21 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   public void send(Queue<Exchange> queue) {
     if (queue.element().hasDeadline()) {
       sendInTime(queue);
-      return;
+    } else {
+      while (hasRoom() && !queue.isEmpty() && !queue.element().hasDeadline()) {
+        write(queue.remove());
+      }
+      writer.flushNow();
     }
-    while (hasRoom() && !queue.isEmpty() && !queue.element().hasDeadline()) {
-      write(queue.remove());
+    reviewBeat();
+  }
+
+  /** Input waits for the beat only while that holds nothing up, at this end or at the server. */
+  private void reviewBeat() {
+    if (options.followsBeat) {
+      boolean follows = hasRoom() && !isHeldBack() && readBytes < LONG_READ_BYTES;
+      ((PacedLoop) channel.eventLoop()).beat().setFollows(channel, follows);
     }
-    writer.flushNow();
   }
 
   /**
@@ -277,7 +292,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   @Override
   public void prefetch(int id) {
     Exchange exchange = slots.get(id);
-    prefetched = exchange == null ? 0 : exchange.status();
+    prefetched = exchange == null ? 0 : exchange.status() + exchange.touch();
   }
 
   @Override
@@ -444,12 +459,15 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
     idle.restart();
+    readBytes += ((ByteBuf) bytes).readableBytes();
     super.channelRead(context, bytes);
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
     liveness.onRead();
+    reviewBeat();
+    readBytes = 0;
     super.channelReadComplete(context);
   }
 

@@ -6,6 +6,7 @@ import dev.semel.base.Backoff;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.PacedLoop;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
 import io.netty.channel.EventLoop;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +48,9 @@ public final class HttpClient implements AutoCloseable {
 
   /** The connections that all clients of this process hold beyond their pools' sizes. */
   private static final AtomicInteger SPARE_CONNECTIONS = new AtomicInteger();
+
+  /** So many requests stay in the processor's cache until they are written. */
+  private static final int MOST_TOUCHED = 256;
 
   private final EventLoop loop;
   private final Origin origin;
@@ -80,6 +85,10 @@ public final class HttpClient implements AutoCloseable {
   private boolean dispatchComing;
   private boolean pausing;
   private boolean closed;
+
+  /** Nothing reads it. It keeps the compiler from removing the reads that fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   /** Connects on first use. Only the origin's scheme, host and port matter. */
   public HttpClient(EventLoop loop, URI origin, ClientOptions options) {
@@ -212,12 +221,17 @@ public final class HttpClient implements AutoCloseable {
       return;
     }
     dispatchComing = true;
-    long waitNanos = options.http2 && !closed ? lingerEndNanos - System.nanoTime() : 0;
+    long waitNanos = options.http2 && !closed ? lingerNanos() : 0;
     if (waitNanos > 0) {
       loop.schedule(this::dispatch, waitNanos, TimeUnit.NANOSECONDS);
     } else {
       loop.execute(this::dispatch);
     }
+  }
+
+  private long lingerNanos() {
+    long nanos = lingerEndNanos - System.nanoTime();
+    return options.followsBeat ? ((PacedLoop) loop).beat().waitNanos(nanos) : nanos;
   }
 
   private void dispatch() {
@@ -226,6 +240,7 @@ public final class HttpClient implements AutoCloseable {
       shutDown();
       return;
     }
+    touchQueued();
     while (!queue.isEmpty() && !candidates.isEmpty()) {
       ClientConnection connection = candidates.getLast();
       if (connection.hasRoom() && queue.getFirst().hasDeadline() && connection.isStale()) {
@@ -247,6 +262,13 @@ public final class HttpClient implements AutoCloseable {
     }
     excess.forEach(
         it -> it.endUnwritten(Kind.QUEUE_FULL, "too many requests wait for a connection"));
+  }
+
+  private void touchQueued() {
+    Iterator<Exchange> queued = queue.iterator();
+    for (int left = options.followsBeat ? MOST_TOUCHED : 0; left > 0 && queued.hasNext(); left--) {
+      touched += queued.next().touchRequest();
+    }
   }
 
   /** While attempts are slow, further ones are made one at a time. */

@@ -198,6 +198,9 @@ public final class FrameWriter {
 
   private void flush() {
     flushScheduled = false;
+    if (buffer == null) {
+      return; // All has been flushed, and TLS would go through the motions of another record.
+    }
     nextFlushNanos = System.nanoTime() + lingerNanos;
     writeBuffer();
     context.flush();

@@ -132,9 +132,14 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
     return flow != null && flow.next < flow.end;
   }
 
+  /** Whether flow control holds any body back. */
+  public final boolean isHeldBack() {
+    return !blocked.isEmpty();
+  }
+
   /** Whether flow control holds bodies back, and has let no byte pass since the last call. */
   public final boolean isStalled() {
-    boolean stalled = !blocked.isEmpty() && !sentBodySinceAsked;
+    boolean stalled = isHeldBack() && !sentBodySinceAsked;
     sentBodySinceAsked = false;
     return stalled;
   }

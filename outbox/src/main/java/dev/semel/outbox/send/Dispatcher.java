@@ -27,6 +27,7 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private static final long IN_ORDER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int CALLS_A_CLOCK_READING = 4;
+  private static final int MOST_PREFETCHED = 128;
 
   private final ProgressLog progress;
   private final Scheduler scheduler;
@@ -77,6 +79,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final EffectCounts counts;
 
   private final ChosenKeys chosenKeys;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
@@ -180,6 +183,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       awaitTurn(nowNanos);
       return;
     }
+    prefetchMarked();
     while (isMarking() && log.mayLeave(marking.getFirst().op()) && hasRoomForCall()) {
       send(marking.remove());
     }
@@ -190,6 +194,17 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
     }
     cutShort = false;
+  }
+
+  private void prefetchMarked() {
+    Iterator<OpenEffect> marked = marking.iterator();
+    for (int left = MOST_PREFETCHED; left > 0 && marked.hasNext(); left--) {
+      OpenEffect effect = marked.next();
+      if (!log.mayLeave(effect.op())) {
+        return;
+      }
+      prefetcher.fetch(effect);
+    }
   }
 
   private void awaitTurn(long nowNanos) {

@@ -155,11 +155,13 @@ public final class ThirdPartyProtocol implements CallProtocol {
         effect.hasTerms && effect.isCertainlyUndone() ? effect.row().intent().terms() : null;
     Deadline deadline =
         () -> {
-          effect.onCalled(ports.nanos());
-          return !isConfirmedWithin(SEND_WINDOW_MILLIS)
-              || (terms != null && terms.isOverdue(ports.wallMillis()))
+          long nowNanos = ports.nanos();
+          long nowMillis = ports.wallMillis();
+          effect.onCalled(nowNanos);
+          return !isConfirmedWithin(SEND_WINDOW_MILLIS, nowNanos, nowMillis)
+              || (terms != null && terms.isOverdue(nowMillis))
               || destination.account().getAsLong() != account
-              || millisSince(madeNanos, madeWallMillis) >= keyMillis;
+              || longerMillis(nowNanos - madeNanos, nowMillis - madeWallMillis) >= keyMillis;
         };
     Intent intent = effect.row().intent();
     return new EffectCall.ThirdParty(
@@ -316,16 +318,20 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private boolean isConfirmedWithin(long millis) {
+    return isConfirmedWithin(millis, ports.nanos(), ports.wallMillis());
+  }
+
+  private boolean isConfirmedWithin(long millis, long nowNanos, long nowMillis) {
     Round round = confirmed;
-    return round != null && millisSince(round.nanos(), round.wallMillis()) < millis;
+    return round != null
+        && longerMillis(nowNanos - round.nanos(), nowMillis - round.wallMillis()) < millis;
   }
 
   /**
-   * The time since a moment, by whichever clock has advanced more. The monotonic clock stops while
-   * a machine is suspended, so it is not enough alone.
+   * A length of time, by whichever clock has advanced more. The monotonic clock stops while a
+   * machine is suspended, so it is not enough alone.
    */
-  private long millisSince(long nanos, long wallMillis) {
-    return Math.max(
-        TimeUnit.NANOSECONDS.toMillis(ports.nanos() - nanos), ports.wallMillis() - wallMillis);
+  private static long longerMillis(long nanos, long wallMillis) {
+    return Math.max(TimeUnit.NANOSECONDS.toMillis(nanos), wallMillis);
   }
 }

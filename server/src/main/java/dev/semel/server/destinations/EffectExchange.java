@@ -73,6 +73,11 @@ class EffectExchange extends Exchange {
   }
 
   @Override
+  protected int touch() {
+    return (int) acknowledged + head.maxReplyBytes + (reply == null ? 0 : 1);
+  }
+
+  @Override
   protected Body newBody() {
     reply = head.bodies.new Arriving();
     return reply;
