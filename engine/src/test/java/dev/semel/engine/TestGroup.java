@@ -49,6 +49,9 @@ final class TestGroup {
   final List<Urgency> flushRequests = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
 
+  /** Each tick of a destination's queue reads the busy time once. */
+  int busyReadings;
+
   List<Application> applications = List.of(shop);
   Limits limits = Limits.DEFAULT;
   int number;
@@ -434,6 +437,7 @@ final class TestGroup {
 
     @Override
     public long busyNanos() {
+      busyReadings++;
       return busyNanos;
     }
 

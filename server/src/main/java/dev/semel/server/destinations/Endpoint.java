@@ -25,6 +25,9 @@ final class Endpoint {
   /** A busy connection gathers effects for this long, which saves system calls at both ends. */
   private static final Duration LINGER = Duration.ofMillis(5);
 
+  /** With fewer calls in flight, waiting for a loop's beat could lower a group's rate of calls. */
+  private static final int AMPLE_CONCURRENCY = 1024;
+
   /** Room for an outcome that is kept whole, even if compression has made it longer. */
   private static final int MAX_OUTCOME_BYTES = 2 * ServiceAnswer.MAX_BODY_BYTES;
 
@@ -73,22 +76,22 @@ final class Endpoint {
 
   /** A client for each URL, in their order. */
   List<HttpClient> effectClients(EventLoop loop) {
-    return clients(loop, maxReplyBytes(), LINGER);
+    // A crash makes an at-most-once effect unknown while its call or its reply waits.
+    boolean mayWait =
+        settings.destination.kind() != DestinationKind.AT_MOST_ONCE
+            && settings.destination.concurrency() >= AMPLE_CONCURRENCY;
+    return clients(
+        loop,
+        new ClientOptions().maxBodyBytes(maxReplyBytes()).linger(LINGER).followsBeat(mayWait));
   }
 
   /** A client for each URL, for calls that are not effects. */
   List<HttpClient> controlClients(EventLoop loop) {
-    return clients(loop, MAX_CONTROL_BYTES, Duration.ZERO);
+    return clients(loop, new ClientOptions().maxBodyBytes(MAX_CONTROL_BYTES));
   }
 
-  private List<HttpClient> clients(EventLoop loop, int maxBodyBytes, Duration linger) {
-    ClientOptions options =
-        new ClientOptions()
-            .http2(settings.http2)
-            .tls(settings.tls)
-            .linger(linger)
-            .maxBodyBytes(maxBodyBytes)
-            .truncateBodies(true);
+  private List<HttpClient> clients(EventLoop loop, ClientOptions options) {
+    options.http2(settings.http2).tls(settings.tls).truncateBodies(true);
     if (!settings.fenced()) {
       // A third party would act on a call that the kernel delivers long after its sender gave up.
       options.deliveryTimeout(settings.destination.timeout());
