@@ -277,6 +277,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>examples/tickets/src/**/*.java</include>
+              <include>examples/tutorial/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.34.1</version>

@@ -85,6 +85,29 @@ paths:
             application/json: { schema: { $ref: "#/components/schemas/OutcomeAnswer" } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/webhooks/{name}:
+    post:
+      servers:
+        - { url: "http://127.0.0.1:7201", description: A node's port for webhooks. }
+      operationId: webhook
+      tags: [Applications]
+      summary: Run a provider's event once, as the cluster file says
+      security: []
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      requestBody:
+        description: The event, signed by the webhook's scheme.
+        content:
+          application/json: { schema: {} }
+      responses:
+        "200":
+          description: It has committed, or no route takes it. After any other answer, send it again.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { result: { type: string, enum: [taken, repeated, ignored] } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/apps/{app}/{key}/{name}:
     parameters:
       - { name: app, in: path, required: true, schema: { type: string } }
@@ -790,6 +813,19 @@ components:
         transact: { $ref: "#/components/schemas/Transact" }
         destination: { type: string }
         path: { type: string }
+        method: { type: string, description: One that the destination lists in allow.methods. }
+        headers:
+          type: object
+          maxProperties: 32
+          description: By names that the destination lists in allow.headers. They are logged.
+          additionalProperties: { type: string }
+        fill:
+          type: object
+          maxProperties: 32
+          description: >-
+            Only for a named call in a then or an otherwise. For each place (path.NAME, headers.NAME,
+            form.NAME or body.FIELD), the field of the answer before it that goes there.
+          additionalProperties: { type: string }
         body: { description: Sent as JSON. }
         text: { type: string, description: "Sent as it is, in place of body." }
         idempotencyKey:

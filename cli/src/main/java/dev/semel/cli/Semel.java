@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       DestinationsCommand.class,
       TimersCommand.class,
       MessagesCommand.class,
+      WebhooksCommand.class,
       HandlersCommand.class,
       CheckReceiverCommand.class,
     })

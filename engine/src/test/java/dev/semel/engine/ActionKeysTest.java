@@ -13,6 +13,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -298,5 +299,19 @@ class ActionKeysTest {
     group.featureLevel = level;
     goBackTo(0);
     group.runSeconds(1);
+  }
+
+  @Test
+  void aLostEventsRedeliveryDrawsTheSameKeysThoughItsBytesDiffer() {
+    int copy = group.commit;
+    Set<Set<String>> keys = new HashSet<>();
+    for (int delivery = 0; delivery < 2; delivery++) {
+      byte[] body = command(tx -> tx.emit(call("/charge", "10"))).body();
+      group.ask(new GroupRequest.Command("shop", "ann", "run", "cards:1", body, 0, true));
+      group.runSeconds(1);
+      keys.add(takeCalls().keySet());
+      goBackTo(copy);
+    }
+    assertThat(keys).singleElement().satisfies(drawn -> assertThat(drawn).hasSize(1));
   }
 }

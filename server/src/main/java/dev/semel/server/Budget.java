@@ -57,6 +57,13 @@ record Budget(long heapBytes, long files) {
     return usual.memoryBytes(requestBytes(loops)).maxConnections(connections());
   }
 
+  /** The webhooks' port gets an eighth as much as the clients', beside theirs. */
+  ServerOptions fitWebhooks(ServerOptions usual) {
+    return usual
+        .memoryBytes(Math.max(scaled(REQUEST_BYTES) / 8, LEAST_REQUEST_BYTES_A_LOOP))
+        .maxConnections(Math.max(1, connections() / 8));
+  }
+
   long requestBytes(int loops) {
     return Math.max(scaled(REQUEST_BYTES), loops * LEAST_REQUEST_BYTES_A_LOOP);
   }

@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
     ClusterMap stored = node.storedMap();
     try {
       node.network.listen(peer);
-      node.serve(http, options.file().credentials());
+      node.serve(http, options);
     } catch (IOException e) {
       node.close();
       throw e;
@@ -275,8 +275,8 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private void serve(InetSocketAddress address, @Nullable Credentials credentials)
-      throws IOException {
+  private void serve(InetSocketAddress address, NodeOptions options) throws IOException {
+    Credentials credentials = options.file().credentials();
     Router router = new Router(tokens, servedNames);
     Api api = new Api(hostAccess, credentials == null ? null : credentials.clientTls());
     api.addTo(router);
@@ -295,6 +295,7 @@ public final class Node implements AutoCloseable {
             .healthPaths(AdminRoutes.HEALTH, AdminRoutes.LIVE, AdminRoutes.READY)
             .tls(credentials == null ? null : credentials.serverTls(self.id())),
         monitor.watch(router));
+    new WebhookPort(budget, threads, tokens, monitor).open(options, api);
   }
 
   private NodeStatus status() {

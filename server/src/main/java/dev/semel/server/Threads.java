@@ -45,6 +45,13 @@ final class Threads {
     return workers;
   }
 
+  /** Starts the one loop of the webhooks' port, so that a flood there can take only one core. */
+  EventLoopGroup newWebhookLoop() {
+    EventLoopGroup loop = Transport.loops("webhooks", 1);
+    all.add(loop);
+    return loop;
+  }
+
   /** Carries only heartbeats, so that load on the workers cannot delay them. */
   EventLoop control() {
     return control;

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -64,10 +65,15 @@ public final class Harness implements AutoCloseable {
         security.directory = "certs"
         settings.outbox.destinations = "sms"
         destinations.sms = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d", timeout = "3s" }
+        webhooks.sms = { scheme = "token", secret = "a secret", id = "{id}", app = "outbox", key = "{order}", input = '{"expectedVersion":1}', fill."put.attempt" = "attempt" }
         """
             .formatted(GROUPS, sms.address().getPort());
     cluster =
-        new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS).configure(settings, 3);
+        new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS).configure(settings, 0);
+    for (int id = 1; id <= 3; id++) {
+      cluster.declare(id, "");
+      cluster.declareWebhookPort();
+    }
     credentials = cluster.file().credentials();
     Authority.complete(credentials, cluster.file().nodes());
     try {
@@ -114,6 +120,16 @@ public final class Harness implements AutoCloseable {
             .join();
     OpenApi.check(request, response);
     return response;
+  }
+
+  /** Sends a request to a node's port for webhooks. */
+  public CompletableFuture<HttpResponse> deliver(int node, HttpRequest request) throws IOException {
+    String name = "webhooks " + node;
+    if (!clients.containsKey(name)) {
+      URI url = URI.create("http://" + cluster.file().webhooks().addresses().get(node));
+      clients.put(name, new HttpClient(loops.next(), url, new ClientOptions().http2(true)));
+    }
+    return clients.get(name).send(request, 60_000);
   }
 
   public Headers asClient() throws IOException {

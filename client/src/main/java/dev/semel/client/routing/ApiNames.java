@@ -11,6 +11,9 @@ public final class ApiNames {
 
   public static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
 
+  /** In place of an idempotency key: the command is a webhook's event, with this ID. */
+  public static final AsciiString EVENT = AsciiString.cached("semel-event");
+
   /** On a request: answer {@link #NOT_PRIMARY} rather than forward it. */
   public static final AsciiString DIRECT = AsciiString.cached("semel-direct");
 

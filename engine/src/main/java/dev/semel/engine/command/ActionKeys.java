@@ -15,7 +15,6 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
-import dev.semel.primary.port.Limits;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.nio.ByteBuffer;
@@ -84,7 +83,9 @@ final class ActionKeys {
    * @param followsOutcome false for the run that begins the chain
    */
   ActionKeys(
-      HandlerRun.Factory primary,
+      PendingState pending,
+      Outbox outbox,
+      TimerRoots timerRoots,
       AppKey appKey,
       Lineage chain,
       @Nullable LiveChain live,
@@ -94,12 +95,8 @@ final class ActionKeys {
     this.live = live;
     earlier = chain.earlier();
     int calls = 0;
-    pending = primary.pending();
-    Outbox outbox = primary.outbox();
-    timerRoots =
-        decision.timers().isEmpty()
-            ? TimerRoots.BY_COMMAND
-            : TimerRoots.of(primary.log(), primary.clock());
+    this.pending = pending;
+    this.timerRoots = timerRoots;
     effects = decision.effects();
     countOf = new Count[effects.size() + decision.timers().size()];
     int handlers = 0;
@@ -163,11 +160,6 @@ final class ActionKeys {
 
   @Nullable LiveChain chain() {
     return live;
-  }
-
-  /** For how long an idempotency record stays, and so the length of the periods of roots. */
-  static long periodSeconds(Limits limits, Outbox outbox) {
-    return Math.max(limits.idempotencyRetention().toSeconds(), outbox.keyMemory().toSeconds());
   }
 
   /**

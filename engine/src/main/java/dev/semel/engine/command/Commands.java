@@ -234,9 +234,9 @@ final class Commands {
                     recordRef.key,
                     fingerprint,
                     earlierCommandId,
-                    ActionKeys.periodSeconds(limits, outbox),
+                    TimerRoots.periodSeconds(limits, outbox),
                     clock.seconds());
-            keys = new ActionKeys(runs, appKey, root, new LiveChain(), false, decision);
+            keys = runs.keysOf(appKey, root, new LiveChain(), false, decision);
           }
           List<EffectId> ids = new ArrayList<>();
           writer

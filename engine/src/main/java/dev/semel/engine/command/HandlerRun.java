@@ -112,6 +112,17 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
           parent);
     }
 
+    ActionKeys keysOf(
+        AppKey appKey,
+        Lineage chain,
+        @Nullable LiveChain live,
+        boolean followsOutcome,
+        Decision<RowRef> decision) {
+      TimerRoots roots =
+          decision.timers().isEmpty() ? TimerRoots.BY_COMMAND : TimerRoots.of(log, clock);
+      return new ActionKeys(pending, outbox, roots, appKey, chain, live, followsOutcome, decision);
+    }
+
     Lineage chainOf(EffectRow effect) {
       return ActionKeys.chainOf(log.secret(), effect);
     }
@@ -244,7 +255,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
         && end instanceof Returned(Decision<RowRef> decision)
         && decision.needsKeys()) {
       Lineage chain = primary.chainOf(parent);
-      keys = new ActionKeys(primary, appKey, chain, live, true, decision);
+      keys = primary.keysOf(appKey, chain, live, true, decision);
     }
     RowRef missing = missingRow();
     if (missing != null) {

@@ -148,7 +148,7 @@ record MessageRuns(
           run,
           decision,
           commandId,
-          new ActionKeys(runs, run.appKey, root, new LiveChain(), false, decision),
+          runs.keysOf(run.appKey, root, new LiveChain(), false, decision),
           message.handling() == Notice.Handling.RUN ? null : runs.followOnsSince(partingMillis()));
     } else {
       writer.write(run, decision, CommandId.NONE, null, null);

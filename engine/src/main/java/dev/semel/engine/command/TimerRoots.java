@@ -32,9 +32,14 @@ enum TimerRoots {
    */
   static void onRaised(DecisionLog log, GroupClock clock, Limits limits, Outbox outbox) {
     if (!outbox.doubts().all().isEmpty()) {
-      long period = Math.max(1, ActionKeys.periodSeconds(limits, outbox));
+      long period = Math.max(1, periodSeconds(limits, outbox));
       long end = (clock.seconds() / period + 1) * period;
       log.setGroupFields(log.groupFields().with(GroupField.NAMED_ROOTS_END, end));
     }
+  }
+
+  /** For how long an idempotency record stays, and so the length of the periods of roots. */
+  static long periodSeconds(Limits limits, Outbox outbox) {
+    return Math.max(limits.idempotencyRetention().toSeconds(), outbox.keyMemory().toSeconds());
   }
 }

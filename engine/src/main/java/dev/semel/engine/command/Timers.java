@@ -273,7 +273,7 @@ public final class Timers {
           run,
           decision,
           clock.nextCommandId(),
-          new ActionKeys(runs, appKey, root, new LiveChain(), false, decision),
+          runs.keysOf(appKey, root, new LiveChain(), false, decision),
           twinMillis == 0 ? null : runs.followOnsSince(twinMillis));
     }
 

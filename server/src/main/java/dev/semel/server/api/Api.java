@@ -68,6 +68,10 @@ public final class Api {
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
   }
 
+  public int groupCount() {
+    return gateway.groups();
+  }
+
   /** The group that a part of a URL names. */
   public int group(String text) {
     return gateway.group(text);

@@ -29,7 +29,10 @@ final class AppRoutes {
   }
 
   private void command(RouteRequest request, Responder responder) {
-    String idempotencyKey = idempotencyKey(request.http().headers());
+    boolean isEvent = request.http().headers().contains(ApiNames.EVENT);
+    String idempotencyKey =
+        idempotencyKey(
+            request.http().headers(), isEvent ? ApiNames.EVENT : ApiNames.IDEMPOTENCY_KEY);
     if (request.http().headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
       throw Problem.MALFORMED.raise("send the body as plain JSON, with no Content-Encoding");
     }
@@ -42,7 +45,8 @@ final class AppRoutes {
             request.variable(2),
             idempotencyKey,
             request.body(),
-            settleMillis);
+            settleMillis,
+            isEvent);
     gateway.ask(Keys.groupOf(key, gateway.groups()), command, request.http(), responder);
   }
 
@@ -53,8 +57,8 @@ final class AppRoutes {
     gateway.ask(Keys.groupOf(key, gateway.groups()), query, request.http(), responder);
   }
 
-  private static String idempotencyKey(Headers headers) {
-    String key = headers.get(ApiNames.IDEMPOTENCY_KEY);
+  private static String idempotencyKey(Headers headers, AsciiString name) {
+    String key = headers.get(name);
     if (key == null) {
       throw Problem.MALFORMED.raise(
           "a command needs an Idempotency-Key header; " + Keys.IDEMPOTENCY_KEY_RULE);
@@ -64,7 +68,7 @@ final class AppRoutes {
     }
     // If a library or gateway adds a fresh key of its own, taking that one would run each repeat.
     for (int i = 0; i < headers.size(); i++) {
-      if (AsciiString.contentEqualsIgnoreCase(headers.name(i), ApiNames.IDEMPOTENCY_KEY)
+      if (AsciiString.contentEqualsIgnoreCase(headers.name(i), name)
           && !key.contentEquals(headers.value(i))) {
         throw Problem.MALFORMED.raise("the request has two different Idempotency-Key headers");
       }

@@ -54,7 +54,7 @@ final class Gateway {
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final List<CharSequence> FORWARDED =
-      List.of(HttpHeaderNames.AUTHORIZATION, ApiNames.IDEMPOTENCY_KEY, Api.CHECKED);
+      List.of(HttpHeaderNames.AUTHORIZATION, ApiNames.IDEMPOTENCY_KEY, ApiNames.EVENT, Api.CHECKED);
   private static final List<CharSequence> RETURNED =
       List.of(
           HttpHeaderNames.CONTENT_TYPE,

@@ -14,6 +14,7 @@ import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.SettingsTable;
 import dev.semel.server.settings.TextFile;
+import dev.semel.server.webhooks.Webhooks;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,6 +53,7 @@ public record ClusterFile(
     Map<String, Map<String, String>> settings,
     List<DestinationSettings> destinations,
     List<RemoteSettings> remotes,
+    Webhooks webhooks,
     @Nullable Credentials credentials,
     @Nullable BackupSettings backup,
     @Nullable String detached) {
@@ -118,18 +120,20 @@ public record ClusterFile(
 
   private static ClusterFile of(SettingsTable top, Path folder) {
     int defaultLoops = Math.clamp((3L * Runtime.getRuntime().availableProcessors() + 4) / 8, 1, 4);
+    Map<Integer, Address> webhookAddresses = new TreeMap<>();
     return new ClusterFile(
         folder,
         top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
         top.number("loops", 1, MAX_LOOPS, defaultLoops),
         limits(top),
         replicaSettings(top),
-        nodes(top),
+        nodes(top, webhookAddresses),
         top.texts("host-names"),
         top.paths("applications"),
         settings(top.table("settings")),
         DestinationSettings.readAll(top.table("destinations")),
         RemoteSettings.readAll(top.table("remote")),
+        Webhooks.read(top, webhookAddresses),
         top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
         top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null,
         top.has(DETACHED) ? detached(top) : null);
@@ -168,7 +172,7 @@ public record ClusterFile(
     return usual.withRestartWait(wait.toNanos());
   }
 
-  private static List<NodeEntry> nodes(SettingsTable top) {
+  private static List<NodeEntry> nodes(SettingsTable top, Map<Integer, Address> webhookAddresses) {
     List<NodeEntry> nodes = new ArrayList<>();
     for (SettingsTable node : top.tables("nodes")) {
       nodes.add(
@@ -178,6 +182,9 @@ public record ClusterFile(
               node.parsed("peer", Address::parse),
               zone(node.text("zone", "")),
               NodeEntry.State.ACTIVE));
+      if (node.has("webhooks")) {
+        webhookAddresses.put(nodes.getLast().id(), node.parsed("webhooks", Address::parse));
+      }
     }
     if (nodes.isEmpty()) {
       throw top.bad("nodes", "is missing; give each node a [[nodes]] table with id, http and peer");

@@ -7,6 +7,7 @@ import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
+import dev.semel.server.intake.WebhookRoutes;
 import dev.semel.server.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +42,7 @@ class OpenApiTest {
   void describesExactlyTheRoutesAndWhoMayUseThem() {
     Router router = new Router(Tokens.NONE);
     new Api(null, null).addTo(router);
+    new WebhookRoutes(List.of(), null, null, null).addTo(router);
     new DeploymentRoutes(null, null, null).addTo(router);
     new ReleaseRoutes(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);

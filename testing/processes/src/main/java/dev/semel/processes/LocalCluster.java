@@ -61,6 +61,12 @@ public final class LocalCluster implements AutoCloseable {
     Files.writeString(config(), table, StandardOpenOption.APPEND);
   }
 
+  /** Gives the node that was declared last a port for webhooks. */
+  public void declareWebhookPort() throws IOException {
+    Files.writeString(
+        config(), "webhooks = \"127.0.0.1:" + FreePorts.next() + "\"\n", StandardOpenOption.APPEND);
+  }
+
   /**
    * Starts every node in the file, founds the cluster if it is new, and waits until it is whole.
    */

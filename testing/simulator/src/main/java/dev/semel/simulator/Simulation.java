@@ -16,6 +16,7 @@ import dev.semel.simulator.check.BarsHold;
 import dev.semel.simulator.check.CallRate;
 import dev.semel.simulator.check.CommittedLogs;
 import dev.semel.simulator.check.Durability;
+import dev.semel.simulator.check.EventsTaken;
 import dev.semel.simulator.check.ExactlyOnce;
 import dev.semel.simulator.check.Expiry;
 import dev.semel.simulator.check.FeatureLevels;
@@ -144,6 +145,7 @@ public final class Simulation {
             new OldViewsRejected(world, logs),
             new NothingInvented(),
             new RestartHolds(cluster),
+            new EventsTaken(),
             new Idempotency(world, shape.limits().idempotencyRetention().toNanos()),
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),

@@ -62,11 +62,15 @@ final class Flow {
   }
 
   /** Plays the courier. */
-  void deliver(SemelClient client) throws InterruptedException {
+  void deliver(Courier courier) throws InterruptedException {
     if (courierDelay != null) {
       Thread.sleep(courierDelay);
-      send(client, "delivered");
+      report(courier);
     }
+  }
+
+  private synchronized void report(Courier courier) throws InterruptedException {
+    answers.put("delivered", courier.report(key));
   }
 
   /** Records a call, and returns whether its key is new. */
@@ -85,9 +89,13 @@ final class Flow {
   }
 
   /** Sends again what has been answered, as a client must after a restore. */
-  synchronized void repeat(SemelClient client) throws InterruptedException {
+  synchronized void repeat(SemelClient client, Courier courier) throws InterruptedException {
     for (String command : List.copyOf(answers.keySet())) {
-      send(client, command);
+      if (command.equals("delivered")) {
+        report(courier);
+      } else {
+        send(client, command);
+      }
     }
   }
 

@@ -60,6 +60,7 @@ public final class Flows implements AutoCloseable {
   private final Map<String, Flow> flows = new ConcurrentHashMap<>();
   private final Queue<Future<Work>> tasks = new ConcurrentLinkedQueue<>();
   private volatile @Nullable SemelClient client;
+  private volatile @Nullable Courier courier;
   private volatile boolean ordering = true;
 
   /** Starts the partner, and adds it and the application to a setup. */
@@ -71,6 +72,7 @@ public final class Flows implements AutoCloseable {
     setup.jars =
         (larkfield, folder) ->
             List.of(larkfield, LabJar.write(folder.resolve("grocer.jar"), Grocer.class));
+    setup.tables.add(Courier.TABLE);
     setup.tables.add(
         """
         [destinations.%s]
@@ -87,6 +89,7 @@ public final class Flows implements AutoCloseable {
   public void start(Testbed bed, int perSecond, long seed) throws IOException {
     SemelClient started = bed.newClient();
     client = started;
+    courier = new Courier(List.copyOf(bed.cluster().file().webhooks().addresses().values()));
     double[] weights =
         IntStream.rangeClosed(1, ITEMS)
             .mapToDouble(rank -> Math.pow(rank, -ZIPF_EXPONENT))
@@ -113,7 +116,7 @@ public final class Flows implements AutoCloseable {
         Patient.each(
             List.copyOf(flows.values()).stream(),
             flow -> {
-              flow.repeat(requireNonNull(client));
+              flow.repeat(requireNonNull(client), requireNonNull(courier));
               return flow;
             });
   }
@@ -148,6 +151,9 @@ public final class Flows implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     partner.stop(0);
+    if (courier != null) {
+      courier.close();
+    }
     if (client != null) {
       client.close();
     }
@@ -182,7 +188,7 @@ public final class Flows implements AutoCloseable {
       if (!flow.act(key, path)) {
         exchange.getResponseHeaders().add("Idempotent-Replayed", "true");
       } else if (path.equals("/book")) {
-        run(() -> flow.deliver(requireNonNull(client)));
+        run(() -> flow.deliver(requireNonNull(courier)));
       }
       exchange.sendResponseHeaders(flow.statusOf(path), -1);
     }

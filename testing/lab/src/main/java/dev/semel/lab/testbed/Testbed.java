@@ -170,6 +170,9 @@ public final class Testbed implements AutoCloseable {
     for (int id = 1; id <= setup.nodes; id++) {
       int port = id == 1 && setup.firstPort != 0 ? setup.firstPort : FreePorts.next();
       cluster.declare(id, port, setup.zones == 0 ? "" : "zone-" + id % setup.zones);
+      if (setup.tables.stream().anyMatch(table -> table.startsWith("[webhooks."))) {
+        cluster.declareWebhookPort();
+      }
     }
     List<String> options = new ArrayList<>(List.of("--seed=" + workload.seed));
     options.addAll(setup.serviceOptions);

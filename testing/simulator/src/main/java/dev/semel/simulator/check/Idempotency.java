@@ -31,7 +31,8 @@ public final class Idempotency implements Checker {
       tookEffect(decision);
     } else if (event instanceof Event.Answered(var attempt, GroupReply.Done done, Decision decision)
         && decision != null
-        && attempt.clientCommand() != null) {
+        && attempt.clientCommand() != null
+        && !attempt.clientCommand().isEvent()) {
       if (!(decision.cause() instanceof Decision.Command ran
           && ran.clientCommand().equals(attempt.clientCommand()))) {
         throw new Violation("P6 a key reused with another body is refused", event.toString());

@@ -32,6 +32,7 @@ public final class Clients {
 
   private final List<String> keys = new ArrayList<>();
   private final List<ClientCommand> placed = new ArrayList<>();
+  private final List<ClientCommand> events = new ArrayList<>();
 
   /** The final commands that have yet to succeed, which none could once a misuse had its key. */
   private final Set<ClientCommand> mustSucceed = new HashSet<>();
@@ -111,6 +112,9 @@ public final class Clients {
   private void request() {
     String key = prng.pick(keys);
     int roll = prng.nextInt(100);
+    if (roll % 10 == 0) {
+      deliverEvent(key, roll < 40);
+    }
     if (roll < 30) {
       read(key, TRIES, () -> {});
     } else if (roll < 85 || placed.isEmpty()) {
@@ -121,6 +125,26 @@ public final class Clients {
       ClientCommand old = prng.pick(placed);
       place(mustSucceed.contains(old) ? old : misuseOf(old), TRIES, () -> {});
     }
+  }
+
+  /** A provider's second delivery of an event has other bytes than its first. */
+  private void deliverEvent(String key, boolean isNew) {
+    ClientCommand delivery =
+        isNew || events.isEmpty()
+            ? catalogues.clientCommands().add(it -> new ClientCommand(it, key, "event-" + it))
+            : misuseOf(prng.pick(events));
+    events.add(delivery);
+    byte[] body = ChainApp.json(catalogues.clientCommands().tag(delivery.number()));
+    GroupRequest event =
+        new GroupRequest.Command(
+            ChainApp.NAME,
+            delivery.key(),
+            ChainApp.COMMAND,
+            delivery.idempotencyKey(),
+            body,
+            0,
+            true);
+    client.send(groupOf(delivery.key()), event, delivery, TRIES, _ -> {});
   }
 
   /** Another command with the same idempotency key. Whichever comes second is refused. */

@@ -1,0 +1,5 @@
+/** The port at which providers deliver their webhooks' events. */
+@NullMarked
+package dev.semel.server.intake;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,62 @@
+package dev.semel.server.webhooks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.server.destinations.Secrets;
+import dev.semel.server.settings.BadSetting;
+import java.security.MessageDigest;
+import java.util.List;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether a request comes from one webhook's provider. Thread-safe. */
+public final class Verifier {
+  private final WebhookSettings settings;
+  private final Secrets secrets;
+  private volatile List<SecretKeySpec> keys = List.of();
+
+  public Verifier(WebhookSettings settings, Secrets secrets) {
+    this.settings = settings;
+    this.secrets = secrets;
+    reload();
+  }
+
+  /** Reads the secrets again. If that throws a {@link BadSetting}, the old ones stay in use. */
+  public void reload() {
+    try {
+      keys = settings.secrets.stream().map(secrets::expand).map(this::keyOf).toList();
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting(
+          "webhooks." + settings.name() + ".secret is not valid: " + e.getMessage());
+    }
+  }
+
+  /** Why the request must not be believed, or null. */
+  public @Nullable String whyNot(HttpRequest request, long nowSeconds) {
+    if (settings.scheme != null) {
+      return settings.scheme.whyUnsigned(keys, request, nowSeconds);
+    }
+    String shown = request.headers().get(settings.tokenHeader);
+    return shown != null
+            && keys.stream()
+                .anyMatch(key -> MessageDigest.isEqual(shown.getBytes(UTF_8), key.getEncoded()))
+        ? null
+        : "the header " + settings.tokenHeader + " does not hold the secret";
+  }
+
+  /** The headers that the provider would add to this request. */
+  public Headers sign(HttpRequest request, String id, long nowSeconds) {
+    SecretKeySpec key = keys.getFirst();
+    return settings.scheme == null
+        ? Headers.of(settings.tokenHeader, new String(key.getEncoded(), UTF_8))
+        : settings.scheme.sign(key, request, id, nowSeconds);
+  }
+
+  private SecretKeySpec keyOf(String secret) {
+    return settings.scheme == null
+        ? new SecretKeySpec(secret.getBytes(UTF_8), "RAW")
+        : settings.scheme.keyOf(secret);
+  }
+}
