@@ -350,6 +350,9 @@ public final class Node implements AutoCloseable {
             new GroupReply.Failure(
                 GroupReply.Problem.NOT_FOUND, "that application's name is reserved"));
       } else {
+        if (request instanceof GroupRequest.Command command && command.settleMillis() > 0) {
+          threads.hurryCalls();
+        }
         submitOwn(group, request, then);
       }
     }

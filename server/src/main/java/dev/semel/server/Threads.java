@@ -123,6 +123,11 @@ final class Threads {
     return StreamSupport.stream(workers.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
+  /** A client waits for some calls, which any worker may have to make. */
+  void hurryCalls() {
+    workers.forEach(loop -> ((PacedLoop) loop).beat().hurry());
+  }
+
   /** Has a worker go on in a new thread. The node halts if the system gives it none. */
   void replace(Thread stuck) {
     runOrHalt(
