@@ -146,6 +146,15 @@ class DrainTest {
   }
 
   @Test
+  void aDrainDoesNotWaitForFollowOnsThatOnlyAwaitTheLoopsNextTurn() {
+    gather(40_000, 1);
+    group.callsOnlyInTicks = true;
+    resume();
+    group.runSeconds(1);
+    assertThat(callsInASecond()).isGreaterThan(3_800);
+  }
+
+  @Test
   void aDrainDoesNotWaitForAServiceThatItDoesNotFeed() {
     gather(40_000, 1);
     app.onOutcome = (_, _) -> {};

@@ -107,6 +107,24 @@ class LoggedAnswersTest {
     assertEachIsCalledAndHandledOnce(50);
   }
 
+  @Test
+  void aTakeOversAnswersSlowNewRequestsOnlyOnceTheyHaveWaitedForSeconds() {
+    start(DestinationKind.FENCED);
+    pay.delayMillis = _ -> 60_000;
+    emit(50);
+    group.heldReads = null;
+    List<Long> behindSeconds = new ArrayList<>();
+    app.onOutcome =
+        (_, _) -> {
+          behindSeconds.add(Duration.ofNanos(group.primary.behindNanos()).toSeconds());
+          group.freeze(Duration.ofMillis(100));
+        };
+    group.newView().runSeconds(1);
+
+    assertThat(behindSeconds.subList(0, 25)).containsOnly(0L);
+    assertThat(behindSeconds.get(45)).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"IDEMPOTENCY_KEY", "AT_MOST_ONCE"})
   void aHandOverWaitsUntilTheSpoolIsInTheLog(DestinationKind kind) {

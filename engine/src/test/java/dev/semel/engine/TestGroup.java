@@ -94,6 +94,11 @@ final class TestGroup {
   /** The share of each tick for which the loop counts as working. */
   double busyShare;
 
+  /** Whether a new effect waits for the next tick, as it does for its turn on a busy loop. */
+  boolean callsOnlyInTicks;
+
+  private boolean ticking;
+
   /** What the members support. */
   int featureLevel = Engine.FEATURE_LEVEL;
 
@@ -324,7 +329,9 @@ final class TestGroup {
     busyNanos += (long) (busyShare * TimeUnit.MILLISECONDS.toNanos(10));
     services.tick();
     primary.offerFeatureLevel(featureLevel);
+    ticking = true;
     primary.tick();
+    ticking = false;
   }
 
   void run(Duration duration) {
@@ -486,6 +493,11 @@ final class TestGroup {
     @Override
     public void post(int group, byte[] batch, boolean unanswered) {
       post.accept(batch, group);
+    }
+
+    @Override
+    public boolean mayCall() {
+      return ticking || !callsOnlyInTicks;
     }
 
     @Override

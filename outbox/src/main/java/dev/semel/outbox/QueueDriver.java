@@ -37,8 +37,11 @@ final class QueueDriver {
   /** A take-over with fewer effects left to check counts as over, since they may never end. */
   private static final int STRAGGLERS = 1024;
 
-  /** A third party's answer is logged once it has waited this long for its handler. */
+  /** Work that has waited this long is late. A third party's answer is then logged. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A take-over's answers wait beside new requests for this long, and then count as late. */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A node's drains wait while one destination's open calls hold this part of its memory. */
   private static final int PARTS_FOR_DRAIN = 32;
@@ -191,9 +194,13 @@ final class QueueDriver {
   long behindNanos(boolean outcomesAreBehind, long nowNanos) {
     long callNanos = dispatcher.behindNanos(nowNanos);
     OpenEffect oldest = outcomesAreBehind ? acknowledgements.oldest() : null;
-    return Math.max(
-        callNanos > 0 && maySend(nowNanos) ? callNanos : 0,
-        oldest != null && oldest.permit() == Permit.EXEMPT ? nowNanos - oldest.dueNanos() : 0);
+    long outcomeNanos = 0;
+    if (oldest != null && oldest.permit() == Permit.EXEMPT) {
+      outcomeNanos = nowNanos - oldest.dueNanos();
+    } else if (oldest != null && oldest.isRecovered()) {
+      outcomeNanos = nowNanos - oldest.dueNanos() - RECOVERY_NANOS;
+    }
+    return Math.max(callNanos > 0 && maySend(nowNanos) ? callNanos : 0, outcomeNanos);
   }
 
   /** Whether it has work even if no effect is open. Rows of the index may outlive their effects. */
@@ -242,7 +249,7 @@ final class QueueDriver {
         && fed.stream()
             .allMatch(
                 next ->
-                    !next.ready.hasFresh()
+                    next.ready.freshNanos(nowNanos) < PATIENCE_NANOS
                         && !next.dispatcher.isScarce(nowNanos)
                         && next.table.memory().activeBytes() < mostBytes);
   }
@@ -324,6 +331,7 @@ final class QueueDriver {
 
   void onRecovered(OpenEffect effect, ServiceAnswer answer) {
     counters.count(Event.EFFECT_RECOVERED);
+    effect.onRecovered(ports.nanos());
     acknowledgements.acknowledge(effect, answer);
     recovering |= acknowledgements.isBehind();
   }

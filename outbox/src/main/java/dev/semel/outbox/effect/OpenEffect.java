@@ -115,6 +115,7 @@ public final class OpenEffect {
   private boolean reloaded;
   private boolean waitedInLine;
   private boolean reserved;
+  private boolean recovered;
   private boolean retriesHandler;
   private @Nullable ServiceAnswer answer;
   private volatile long calledNanos;
@@ -282,6 +283,17 @@ public final class OpenEffect {
   public void onFoundUntaken() {
     expect(Stage.CHECKING);
     doubt = Doubt.NONE;
+  }
+
+  /** A take-over has found its answer at the receiver. */
+  public void onRecovered(long nowNanos) {
+    expect(Stage.CHECKING);
+    recovered = true;
+    dueNanos = nowNanos;
+  }
+
+  public boolean isRecovered() {
+    return recovered;
   }
 
   /** Whether no attempt that has ended can have acted, and it has no outcome yet. */
