@@ -16,6 +16,7 @@ tags:
   - name: Outbox
   - name: Applications
   - name: Routing
+  - name: Records
   - name: Effects
   - name: Node
 
@@ -69,6 +70,22 @@ paths:
           description: A linearizable read.
           content:
             application/json: { schema: { $ref: "#/components/schemas/RecordAnswer" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/apps/outbox/{key}/records:
+    get:
+      operationId: records
+      tags: [Outbox]
+      summary: A page of a key's records, by name
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - { name: prefix, in: query, description: What the names start with., schema: { type: string } }
+        - { name: after, in: query, description: The last name of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: A linearizable read. A page of large records is shorter than the limit.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/RecordsAnswer" } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/apps/outbox/{key}/outcome:
     get:
@@ -180,6 +197,74 @@ paths:
                 properties: { primary: { type: [integer, "null"] } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/keys/{app}/{key}:
+    get:
+      operationId: showKey
+      tags: [Records]
+      summary: A key's records, open effects, timers and open messages
+      description: The parameters page through its records. Each list is a linearizable read of its own.
+      security: [{ operatorToken: [] }]
+      parameters: &ofKey
+        - { name: app, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Key"
+        - { name: prefix, in: query, description: What the names start with., schema: { type: string } }
+        - { name: after, in: query, description: The last name of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: A key that nobody has used has four empty lists.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [app, key, group, records, effects, timers, messages, more]
+                properties:
+                  app: { type: string }
+                  key: { type: string }
+                  group: { type: integer }
+                  records: { type: array, items: { $ref: "#/components/schemas/ShownRecord" } }
+                  effects: { type: array, items: { $ref: "#/components/schemas/Effect" } }
+                  timers: { type: array, items: { type: object }, description: As in a group's list. }
+                  messages: { type: array, items: { type: object }, description: "Those that it has sent, as in a group's list." }
+                  more: { type: array, items: { type: string }, description: The names of the lists that may have been cut short. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/keys/{app}/{key}/records:
+    get:
+      operationId: listRecords
+      tags: [Records]
+      summary: A page of a key's records, by name
+      security: [{ operatorToken: [] }]
+      parameters: *ofKey
+      responses:
+        "200":
+          description: A linearizable read.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, more]
+                properties:
+                  records: { type: array, items: { $ref: "#/components/schemas/ShownRecord" } }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/groups/{group}/changes:
+    get:
+      operationId: readChanges
+      tags: [Records]
+      summary: The next page of a group's feed
+      description: A cursor that is too old, or from before a restore, gets 410. Start again without one.
+      security: [{ feedToken: [] }, { operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: app, in: query, description: Only this application's records. Give the same one with every page., schema: { type: string } }
+        - { name: after, in: query, description: "The cursor of the page before. Without one, the feed begins with a copy of all records.", schema: { type: string } }
+      responses:
+        "200":
+          description: Lines of JSON, as export.md describes them. The last has the next `cursor` and the reader's `state`.
+          content:
+            application/x-ndjson: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/groups/{group}/effects:
     get:
       operationId: listEffects
@@ -189,6 +274,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: destination, in: query, schema: { type: string } }
+        - { name: app, in: query, description: The application of the key., schema: { type: string } }
+        - { name: key, in: query, description: "Only this key's, with their bodies.", schema: { type: string } }
         - name: stuck
           in: query
           description: Only those that are unknown, have failed, were refused or have a pending outcome.
@@ -609,6 +696,8 @@ paths:
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"
+        - { name: app, in: query, description: The application of the key., schema: { type: string } }
+        - { name: key, in: query, description: "Only this key's.", schema: { type: string } }
         - { name: state, in: query, schema: { type: string, enum: [waiting, stuck, outcome-pending, refused, unknown], default: waiting } }
         - { name: after, in: query, description: The last ID of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
@@ -698,6 +787,7 @@ paths:
 components:
   securitySchemes:
     monitorToken: { type: http, scheme: bearer }
+    feedToken: { type: http, scheme: bearer }
     clientToken: { type: http, scheme: bearer }
     nodeToken: { type: http, scheme: bearer }
     operatorToken: { type: http, scheme: bearer }
@@ -907,6 +997,38 @@ components:
           required: [result]
           properties:
             result: { $ref: "#/components/schemas/KeyRecord" }
+    RecordsAnswer:
+      allOf:
+        - $ref: "#/components/schemas/Committed"
+        - type: object
+          required: [result]
+          properties:
+            result:
+              type: object
+              required: [version, records, more]
+              properties:
+                version: { type: integer, format: int64 }
+                records:
+                  type: array
+                  items: { type: object, required: [name, value], properties: { name: { type: string }, value: {} } }
+                more: { type: boolean }
+    Excerpt:
+      type: object
+      description: Bytes, as `text` if they are text, and otherwise as `base64`.
+      required: [cut]
+      additionalProperties: false
+      properties:
+        text: { type: string }
+        base64: { type: string }
+        cut: { type: boolean, description: Whether this is only their start. }
+    ShownRecord:
+      type: object
+      required: [name, value]
+      additionalProperties: false
+      properties:
+        name: { type: string }
+        expires: { type: string, description: The earliest time at which it may expire. Absent if it is permanent. }
+        value: { $ref: "#/components/schemas/Excerpt" }
     OutcomeAnswer:
       allOf:
         - $ref: "#/components/schemas/Committed"
@@ -947,7 +1069,7 @@ components:
         code:
           type: string
           enum:
-            [refused, malformed, unauthorized, forbidden, not-found, wrong-method, conflict, too-large,
+            [refused, malformed, unauthorized, forbidden, not-found, wrong-method, conflict, gone, too-large,
              not-primary, key-reused, overloaded, handler-failed, internal, no-majority, not-ready]
         title: { type: string }
         status: { type: integer }
@@ -979,6 +1101,14 @@ components:
         name: { type: string, description: By which it can be cancelled. Empty if it has none. }
         notAfter: { type: string, description: Its deadline in ISO 8601. Empty if it has none. }
         cancelled: { type: boolean, description: "Whether it was cancelled, or its deadline has passed." }
+        bodies:
+          type: object
+          description: Only if this effect or its key was asked for. Credentials in them are replaced by asterisks.
+          additionalProperties: false
+          properties:
+            request: { $ref: "#/components/schemas/Excerpt" }
+            status: { type: integer, description: "That of the service's last answer, if this primary has it." }
+            answer: { $ref: "#/components/schemas/Excerpt" }
     Effects:
       allOf:
         - $ref: "#/components/schemas/Position"

@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Effect;
@@ -23,11 +24,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -122,6 +125,9 @@ public abstract class WriteSet<R> implements Transaction {
 
   /** A copy of the value from before this run, or null. */
   protected abstract byte @Nullable [] read(R row);
+
+  /** At least what {@link #names} would have given before this run, in any order. */
+  protected abstract List<String> storedNames(String prefix, @Nullable String after, int limit);
 
   protected abstract boolean hasDestination(String name);
 
@@ -246,6 +252,32 @@ public abstract class WriteSet<R> implements Transaction {
       }
     }
     return Optional.of(record.value());
+  }
+
+  @Override
+  public final List<String> names(String prefix, @Nullable String after, int limit) {
+    HandlerStack.requireRoom();
+    if (limit < 1 || limit > MOST_NAMES) {
+      throw new MalformedInput("the limit of a list of names must be from 1 to " + MOST_NAMES);
+    }
+    spend(
+        utf8Length("a prefix", prefix)
+            + (after == null ? 0 : utf8Length("a record's name", after)));
+    List<Touched<R>> written =
+        records.stream().filter(it -> it.isWritten() && it.name().startsWith(prefix)).toList();
+    TreeSet<String> names =
+        new TreeSet<>(
+            Comparator.comparing((String name) -> name.getBytes(UTF_8), Arrays::compareUnsigned));
+    names.addAll(askOwner(() -> storedNames(prefix, after, limit + written.size())));
+    for (Touched<R> record : written) {
+      if (record.value() == null) {
+        names.remove(record.name());
+      } else {
+        names.add(record.name());
+      }
+    }
+    return (after == null ? names : names.tailSet(after, false))
+        .stream().filter(name -> name.startsWith(prefix)).limit(limit).toList();
   }
 
   @Override

@@ -47,6 +47,7 @@ final class EffectText {
         + line("Its idempotency key is ", effect.path("idempotencyKey"))
         + line("Its name is ", effect.path("name"))
         + line("Its deadline is ", effect.path("notAfter"))
+        + bodies(effect.path("bodies"))
         + (mayHaveActed(effect)
             ? "\nThe service MAY HAVE ACTED on it."
             : "\nThe service has not acted on it.");
@@ -93,6 +94,26 @@ final class EffectText {
 
   static boolean mayHaveActed(JsonNode effect) {
     return effect.path("mayHaveActed").asBoolean(true);
+  }
+
+  /** A body or a record's value, on one line. */
+  static String excerpt(JsonNode excerpt) {
+    String shown =
+        excerpt.has("base64")
+            ? "(base64) " + excerpt.path("base64").asText()
+            : Columns.plain(excerpt.path("text").asText());
+    return shown + (excerpt.path("cut").asBoolean() ? " (cut short)" : "");
+  }
+
+  private static String bodies(JsonNode bodies) {
+    return (bodies.has("request") ? "\nIts body is " + excerpt(bodies.path("request")) : "")
+        + (bodies.has("status")
+            ? ("\nThe last answer was HTTP "
+                    + bodies.path("status")
+                    + " "
+                    + excerpt(bodies.path("answer")))
+                .stripTrailing()
+            : "");
   }
 
   private static String line(String start, JsonNode value) {

@@ -36,6 +36,8 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       RestoreCommand.class,
       InspectCommand.class,
+      KeyCommand.class,
+      ExportCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,
       TimersCommand.class,

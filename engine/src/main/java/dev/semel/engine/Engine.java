@@ -9,7 +9,9 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.GroupMessages;
+import dev.semel.engine.operator.KeyRecords;
 import dev.semel.engine.operator.Operations;
 import dev.semel.engine.timer.TimerOperations;
 import dev.semel.engine.timer.TimerTable;
@@ -51,8 +53,11 @@ public final class Engine {
   /** One write to the store unpacks at most one part in this many of the node's memory. */
   private static final int PARTS_OF_MEMORY_A_WRITE = 32;
 
-  /** What the first {@code count} entries of a run do to the store. */
-  public record Applied(int count, GroupChanges changes) {}
+  /**
+   * What the first {@code count} entries of a run do to the store, and whether the group's feed is
+   * then in use.
+   */
+  public record Applied(int count, GroupChanges changes, boolean hasReaders) {}
 
   private final NodeApplications applications;
 
@@ -118,9 +123,9 @@ public final class Engine {
       long storedOp = applier.metadata().op();
       GroupChanges changes = applier.checkpoint(entries.subList(0, count), mostBytes);
       if (changes != null) {
-        return new Applied(count, changes);
+        return new Applied(count, changes, Feed.isRead(applier.metadata()));
       } else if (count == 1) {
-        return new Applied(0, applier.splitPages(mostBytes));
+        return new Applied(0, applier.splitPages(mostBytes), false);
       }
       count = Math.max(1, (int) (applier.metadata().op() - storedOp) / 2);
     }
@@ -250,7 +255,9 @@ public final class Engine {
             outbox,
             messages.operations(),
             runner,
-            new TimerOperations(group.group(), ports, log, pending, timers));
+            new TimerOperations(group.group(), ports, log, pending, timers),
+            new KeyRecords(ports, log, clock, pending),
+            new Feed(group, primaryLog, rows, ports, counters, log, clock));
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(
         log,

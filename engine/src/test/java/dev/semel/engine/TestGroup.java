@@ -22,6 +22,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,9 @@ final class TestGroup {
 
   long view;
   int commit;
+
+  /** The last entry that a feed can no longer be given. */
+  int forgottenOp;
 
   private long nanos = Long.MAX_VALUE - TimeUnit.SECONDS.toNanos(3); // A monotonic clock may wrap.
   private long ticks;
@@ -380,6 +384,21 @@ final class TestGroup {
     @Override
     public long commit() {
       return commit;
+    }
+
+    @Override
+    public long baseOp() {
+      return forgottenOp;
+    }
+
+    @Override
+    public long hashAt(long op) {
+      return op == 0 ? 0 : Arrays.hashCode(log.get((int) op - 1).body());
+    }
+
+    @Override
+    public List<Entry> committedAfter(long op, int maxBytes) {
+      return List.copyOf(log.subList((int) op, commit));
     }
 
     @Override

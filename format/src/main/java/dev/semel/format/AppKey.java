@@ -19,6 +19,7 @@ public record AppKey(String app, String key, byte[] prefix) {
   private static final byte IDEMPOTENCY_RECORD = 'i';
   private static final byte PIN = 'p';
   private static final int CALL_COUNT = 0xFF;
+  private static final byte[] MAP_PREFIX = prefixOf(MAP_APP);
 
   public static AppKey of(String app, String key) {
     ByteWriter prefix = new ByteWriter().int8(RowKey.APP_KEY).text(app).text(key);
@@ -31,12 +32,42 @@ public record AppKey(String app, String key, byte[] prefix) {
     return new AppKey(in.text(), in.text(), prefix);
   }
 
+  public boolean isSameAs(AppKey other) {
+    return Arrays.equals(prefix, other.prefix);
+  }
+
   public byte[] record(String name) {
     return row(RECORD, name);
   }
 
   public byte[] firstRecordKey() {
     return record("");
+  }
+
+  /** The least key above those of the records whose names have this prefix. */
+  public byte[] afterRecords(String namePrefix) {
+    byte[] first = record(namePrefix);
+    return new ByteWriter().raw(first, 0, first.length).int8(CALL_COUNT).toArray();
+  }
+
+  /** What the keys of all of an application's rows start with. */
+  public static byte[] prefixOf(String app) {
+    return new ByteWriter().int8(RowKey.APP_KEY).text(app).toArray();
+  }
+
+  /** Whether a row is a record that a handler has named, and that is not the cluster's own. */
+  public static boolean isUsersRecord(byte[] rowKey) {
+    if (rowKey[0] != RowKey.APP_KEY || Arrays.mismatch(rowKey, MAP_PREFIX) == MAP_PREFIX.length) {
+      return false;
+    }
+    int kind = prefixLength(rowKey);
+    return rowKey[kind] == RECORD
+        && (kind + 1 == rowKey.length || rowKey[kind + 1] != (byte) CALL_COUNT);
+  }
+
+  public static String nameOf(byte[] record) {
+    int start = prefixLength(record) + 1;
+    return new String(record, start, record.length - start, UTF_8);
   }
 
   /** A record that no handler can name, since UTF-8 has no byte 255. It counts a chain's calls. */
@@ -62,13 +93,15 @@ public record AppKey(String app, String key, byte[] prefix) {
   }
 
   public static boolean isIdempotencyRecord(byte[] rowKey) {
+    return rowKey[0] == RowKey.APP_KEY && rowKey[prefixLength(rowKey)] == IDEMPOTENCY_RECORD;
+  }
+
+  private static int prefixLength(byte[] rowKey) {
     ByteReader in = new ByteReader(rowKey);
-    if (in.int8() != RowKey.APP_KEY) {
-      return false;
-    }
+    in.skip(1);
     in.skip(in.varint32());
     in.skip(in.varint32());
-    return in.int8() == IDEMPOTENCY_RECORD;
+    return in.position();
   }
 
   private byte[] row(byte kind, String name) {

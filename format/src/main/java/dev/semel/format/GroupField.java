@@ -45,6 +45,9 @@ public enum GroupField implements Fields.Field {
    * seconds until which it still draws timers' roots from their names.
    */
   NAMED_ROOTS_END(26),
+
+  /** The group time in seconds until which members keep a part of their logs for its feed. */
+  FEED_END(28),
   ;
 
   private final int tag;

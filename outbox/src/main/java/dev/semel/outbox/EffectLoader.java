@@ -380,8 +380,10 @@ final class EffectLoader {
       return;
     }
     effect.addDoubt(Doubt.ofStored(kind, found));
-    if (effect.keepsFailing()) {
-      effect.explain("it failed under an earlier primary");
+    if (effect.isAnswered()) {
+      effect.explain("an earlier primary logged its answer, and its handler has yet to run here");
+    } else if (effect.keepsFailing()) {
+      effect.explain("an earlier primary called for it, and got no final answer");
     }
     marks.update(effect);
     switch (effect.row().progress()) {

@@ -1,5 +1,7 @@
 package dev.semel.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.format.CommandId;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
@@ -17,11 +19,14 @@ import dev.semel.outbox.send.UnansweredCalls;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.Bodies;
 import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.report.Excerpt;
 import dev.semel.primary.state.GroupClock;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -36,6 +41,8 @@ final class EffectReports {
    */
   private record Status(
       State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
+
+  private static final int SHOWN_BYTES = 8 << 10;
 
   /** Why an effect cannot be repeated or resolved yet. */
   private static final String MAY_BE_RUNNING =
@@ -76,6 +83,10 @@ final class EffectReports {
   }
 
   EffectReport describe(OpenEffect effect, String whyWaiting) {
+    return describe(effect, whyWaiting, false);
+  }
+
+  EffectReport describe(OpenEffect effect, String whyWaiting, boolean withBodies) {
     State state =
         switch (effect.stage()) {
           case IN_FLIGHT, MARKING, HANDLING -> State.IN_FLIGHT;
@@ -98,7 +109,12 @@ final class EffectReports {
             effect.row(),
             unanswered.mayBeRunning(effect.sequence, ports.nanos()),
             formerPrimaries.nodes().apply(effect.sequence));
-    return report(destinationState.channel(), effect.sequence, row, status, clock.seconds());
+    Bodies bodies =
+        withBodies
+            ? bodiesOf(row, destinationState.lastReplies().copy().get(effect.sequence))
+            : null;
+    return report(
+        destinationState.channel(), effect.sequence, row, status, bodies, clock.seconds());
   }
 
   /**
@@ -144,7 +160,12 @@ final class EffectReports {
   }
 
   Supplier<List<EffectReport>> describing(
-      Supplier<List<StoredEffect>> read, boolean mayBeTried, State state, String why) {
+      Supplier<List<StoredEffect>> read,
+      boolean mayBeTried,
+      State state,
+      String why,
+      boolean withBodies) {
+    Map<Long, ServiceAnswer> replies = destinationState.lastReplies().copy();
     DestinationChannel channel = destinationState.channel();
     long restoredThrough = destinationState.record().restore().through();
     long earlierCallsThrough = earlierCallsThrough();
@@ -167,13 +188,19 @@ final class EffectReports {
                           stored.row(),
                           running.contains(stored.sequence()),
                           silent.apply(stored.sequence()));
-                  return report(channel, stored.sequence(), row, status, nowSeconds);
+                  Bodies bodies = withBodies ? bodiesOf(row, replies.get(stored.sequence())) : null;
+                  return report(channel, stored.sequence(), row, status, bodies, nowSeconds);
                 })
             .toList();
   }
 
   private static EffectReport report(
-      DestinationChannel channel, long sequence, EffectRow row, Status known, long nowSeconds) {
+      DestinationChannel channel,
+      long sequence,
+      EffectRow row,
+      Status known,
+      @Nullable Bodies bodies,
+      long nowSeconds) {
     Status status =
         known.state() == State.CLOSED
             ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), false, "")
@@ -196,7 +223,23 @@ final class EffectReports {
         status.detail(),
         terms.name(),
         terms.hasDeadline() ? Instant.ofEpochMilli(terms.notAfterMillis()).toString() : "",
-        row.isCancelled());
+        row.isCancelled(),
+        bodies);
+  }
+
+  private static Bodies bodiesOf(EffectRow row, @Nullable ServiceAnswer lastReply) {
+    ServiceAnswer answer =
+        row.progress() instanceof EffectProgress.Answered(ServiceAnswer logged)
+            ? logged
+            : lastReply;
+    if (row.isKeptRefusal()) {
+      return new Bodies(null, requireNonNull(answer).status(), null);
+    }
+    Excerpt request = Excerpt.of(row.intent().body(), SHOWN_BYTES, false);
+    return answer == null || answer.isWithdrawn()
+        ? new Bodies(request, null, null)
+        : new Bodies(
+            request, answer.status(), Excerpt.of(answer.body(), SHOWN_BYTES, answer.truncated()));
   }
 
   private static Status withLogged(EffectRow row, Status known) {

@@ -27,6 +27,7 @@ import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.state.GroupClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,37 +78,44 @@ public final class QueueStatus {
    * Looks at memory now, and returns the background task that adds what is only in the store. The
    * first {@code limit} effects above a sequence are among its results.
    */
-  public Supplier<List<EffectReport>> search(long above, boolean stuckOnly, int limit) {
-    boolean all = !stuckOnly || undeclared;
+  public Supplier<List<EffectReport>> search(long above, EffectFilter filter, int limit) {
+    boolean all = !filter.stuckOnly() || undeclared;
+    boolean bodies = filter.withBodies();
     String why = whyWaiting();
     List<EffectReport> found = new ArrayList<>();
     table
         .effects()
-        .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
+        .filter(it -> it.sequence > above && filter.admits(it.row()) && (all || isStuck(it)))
         .limit(limit)
-        .forEach(effect -> found.add(reports.describe(effect, why)));
+        .forEach(effect -> found.add(reports.describe(effect, why, bodies)));
     List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
     for (Place place : List.of(Place.SET_ASIDE, Place.REFUSED, Place.INDEXED_EARLIER)) {
-      Supplier<List<StoredEffect>> stuck = summaries(stored.above(place, above, limit));
-      reads.add(reports.describing(stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
+      Supplier<List<StoredEffect>> stuck = read(place, above, filter, limit);
+      reads.add(reports.describing(stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED, bodies));
     }
     if (all) {
-      reads.add(
-          reports.describing(
-              summaries(stored.above(Place.BACKLOG, above, limit)), false, State.WAITING, why));
+      Supplier<List<StoredEffect>> backlog = read(Place.BACKLOG, above, filter, limit);
+      reads.add(reports.describing(backlog, false, State.WAITING, why, bodies));
     }
     Selection selection =
-        (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
-    reads.add(
-        reports.describing(stored.unreadAbove(above, limit, selection), true, State.WAITING, why));
+        (sequence, row) -> all || isStuck(row) ? filter.select(sequence, row) : null;
+    Supplier<List<StoredEffect>> unread = stored.unreadAbove(above, limit, selection);
+    reads.add(reports.describing(unread, true, State.WAITING, why, bodies));
     return () -> {
       reads.forEach(read -> found.addAll(read.get()));
       return found;
     };
   }
 
-  private Supplier<List<StoredEffect>> summaries(long[] sequences) {
-    Supplier<EffectReader.Found> read = reader.get(sequences, Long.MAX_VALUE, Selection.SUMMARY);
+  /** Nothing indexes effects by key, so a search for one key's reads them all. */
+  private Supplier<List<StoredEffect>> read(
+      Place place, long above, EffectFilter filter, int limit) {
+    long[] sequences = stored.above(place, above, filter.key() == null ? limit : Integer.MAX_VALUE);
+    AtomicInteger left = new AtomicInteger(limit);
+    Selection first =
+        (sequence, row) ->
+            filter.admits(row) && left.getAndDecrement() > 0 ? filter.select(sequence, row) : null;
+    Supplier<EffectReader.Found> read = reader.get(sequences, Long.MAX_VALUE, first);
     return () -> read.get().effects();
   }
 

@@ -40,6 +40,11 @@ final class Run extends WriteSet<Store.Name> {
   }
 
   @Override
+  protected List<String> storedNames(String prefix, @Nullable String after, int limit) {
+    return store.namesOf(key());
+  }
+
+  @Override
   protected Store.Name findTimer(String name) {
     return find(name);
   }

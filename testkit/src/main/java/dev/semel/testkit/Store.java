@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,10 @@ final class Store {
   byte @Nullable [] get(Name name) {
     Value value = values.get(name);
     return value == null ? null : value.bytes;
+  }
+
+  List<String> namesOf(String key) {
+    return values.keySet().stream().filter(it -> it.key.equals(key)).map(Name::record).toList();
   }
 
   /** Null {@code bytes} delete the record. */

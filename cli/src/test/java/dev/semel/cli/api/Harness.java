@@ -41,7 +41,8 @@ import javax.net.ssl.SSLContext;
 
 /**
  * Three node processes with TLS and tokens, and one outside service, {@code sms}, which is called
- * at most once. It takes {@code /ok}, puts off {@code /busy}, and leaves anything else unknown.
+ * at most once. It takes {@code /ok}, puts off {@code /busy}, and leaves anything else unknown,
+ * with an error that echoes its credential.
  */
 public final class Harness implements AutoCloseable {
   public static final int GROUPS = 4;
@@ -64,8 +65,8 @@ public final class Harness implements AutoCloseable {
         loops = 1
         security.directory = "certs"
         settings.outbox.destinations = "sms"
-        destinations.sms = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d", timeout = "3s" }
         webhooks.sms = { scheme = "token", secret = "a secret", id = "{id}", app = "outbox", key = "{order}", input = '{"expectedVersion":1}', fill."put.attempt" = "attempt" }
+        destinations.sms = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d", timeout = "3s", headers.authorization = "Bearer sk_harness_4711" }
         """
             .formatted(GROUPS, sms.address().getPort());
     cluster =
@@ -89,7 +90,11 @@ public final class Harness implements AutoCloseable {
       calls.add(request.path());
     }
     int status = Map.of("/ok", 200, "/busy", 429).getOrDefault(request.path(), 500);
-    responder.respond(HttpResponse.json(status, "{}".getBytes(UTF_8)));
+    String body =
+        status == 500
+            ? "{\"error\":\"<b>no</b> luck with " + request.headers().get("authorization") + "\"}"
+            : "{}";
+    responder.respond(HttpResponse.json(status, body.getBytes(UTF_8)));
   }
 
   public URI url(int node) throws IOException {

@@ -45,7 +45,7 @@ final class OpenApi {
     String type = response.headers().get("content-type").replaceFirst(";.*", "");
     JsonNode schema = described.path("content").path(type).path("schema");
     assertThat(schema.isObject()).as("%s is described for %s", type, request.path()).isTrue();
-    if (type.endsWith("json")) {
+    if (type.matches(".*[/+]json")) {
       ObjectNode rooted = schema.<ObjectNode>deepCopy().set("components", SPEC.get("components"));
       assertThat(SCHEMAS.getSchema(rooted).validate(Harness.json(response)))
           .as(response.bodyText())

@@ -31,6 +31,7 @@ import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowListings;
 import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
 import java.util.ArrayList;
@@ -177,7 +178,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   private int rowsReadInPlace;
   private boolean wasAbandoned;
   private boolean lackedTime;
-  private List<RowRef> timerRows = List.of();
+
+  /** Those of its timers, and those that stand for its lists of names. */
+  private List<RowRef> otherRows = List.of();
 
   /** Whether the run has ended after it was left behind. */
   private volatile boolean hasWoken;
@@ -351,7 +354,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   List<RowRef> rowsWith(List<RowRef> others) {
     List<RowRef> rows = new ArrayList<>(others);
     records().forEach(record -> rows.add(record.row()));
-    rows.addAll(timerRows);
+    rows.addAll(otherRows);
     if (pins != null) {
       pins.addRowsTo(rows);
     }
@@ -369,9 +372,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
         missing.add(record.row());
       }
     }
-    for (int i = 0; i < timerRows.size(); i++) {
-      if (!timerRows.get(i).isLoaded()) {
-        missing.add(timerRows.get(i));
+    for (int i = 0; i < otherRows.size(); i++) {
+      if (!otherRows.get(i).isLoaded()) {
+        missing.add(otherRows.get(i));
       }
     }
     if (keys != null) {
@@ -490,14 +493,27 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   @Override
   protected RowRef findTimer(String name) {
-    timerRows = timerRows.isEmpty() ? new ArrayList<>(2) : timerRows;
-    timerRows.add(findRow(TimerTable.rowKey(appKey, name)));
-    return timerRows.getLast();
+    otherRows = otherRows.isEmpty() ? new ArrayList<>(2) : otherRows;
+    otherRows.add(findRow(TimerTable.rowKey(appKey, name)));
+    return otherRows.getLast();
   }
 
   @Override
   protected RowRef find(String name) {
     return findRow(appKey.record(name));
+  }
+
+  @Override
+  protected List<String> storedNames(String prefix, @Nullable String after, int limit) {
+    RowListings.Listed listed =
+        fromStore(() -> primary.pending.listings().records(appKey, prefix, after, limit));
+    otherRows = otherRows.isEmpty() ? new ArrayList<>(2) : otherRows;
+    otherRows.addAll(listed.sources());
+    if (!listed.isComplete()) {
+      wasAbandoned = true;
+      throw new Abandoned();
+    }
+    return listed.keys().stream().map(AppKey::nameOf).toList();
   }
 
   private RowRef findRow(byte[] key) {

@@ -3,6 +3,7 @@ package dev.semel.engine.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectProgress;
@@ -31,6 +32,7 @@ import java.util.function.Supplier;
  */
 public final class MessageOperations {
   private static final int SHOWN_BYTES = 1024;
+  private static final int ROWS_PER_SEARCH = 1024;
 
   private final PrimaryPorts ports;
   private final DecisionLog log;
@@ -67,7 +69,8 @@ public final class MessageOperations {
     listFrom(
         after == null ? prefix : RowKey.after(after.rowKey(request.state())),
         RowKey.afterAll(prefix),
-        request.limit(),
+        request,
+        new ArrayList<>(),
         then);
   }
 
@@ -148,17 +151,27 @@ public final class MessageOperations {
   }
 
   /** A page may be short, and only an empty one is the last. */
-  private void listFrom(byte[] from, byte[] until, int limit, Consumer<GroupReply> then) {
+  private void listFrom(
+      byte[] from,
+      byte[] until,
+      GroupRequest.ListMessages request,
+      List<MessageRow> found,
+      Consumer<GroupReply> then) {
+    AppKey sender = request.sender();
     table.scan(
         from,
         until,
-        limit,
+        sender == null ? request.limit() : ROWS_PER_SEARCH,
         page -> {
+          page.rows().stream()
+              .filter(row -> sender == null || sender.isSameAs(row.effect().appKey()))
+              .limit(request.limit() - found.size())
+              .forEach(found::add);
           byte[] next = page.next();
-          if (page.rows().isEmpty() && next != null) {
-            listFrom(next, until, limit, then);
+          if (next != null && (sender == null ? found.isEmpty() : found.size() < request.limit())) {
+            listFrom(next, until, request, found, then);
           } else if (reading.remove(then)) {
-            log.await(Waiter.ofRead(describe(page.rows()), then));
+            log.await(Waiter.ofRead(describe(found), then));
           }
         });
   }

@@ -1,11 +1,13 @@
 package dev.semel.engine.operator;
 
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.MessageOperations;
 import dev.semel.engine.timer.TimerOperations;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
+import dev.semel.outbox.EffectFilter;
 import dev.semel.outbox.OperatorControls.Ruling;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.GroupId;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,8 @@ public final class Operations {
   private final MessageOperations messages;
   private final HandlerRunner runner;
   private final TimerOperations timers;
+  private final KeyRecords records;
+  private final Feed feed;
 
   /** The callbacks of operations that wait for a read of the store. */
   private final List<Consumer<GroupReply>> reading = new ArrayList<>();
@@ -60,7 +65,9 @@ public final class Operations {
       Outbox outbox,
       MessageOperations messages,
       HandlerRunner runner,
-      TimerOperations timers) {
+      TimerOperations timers,
+      KeyRecords records,
+      Feed feed) {
     this.group = group;
     this.primaryLog = primaryLog;
     this.ports = ports;
@@ -70,6 +77,8 @@ public final class Operations {
     this.messages = messages;
     this.runner = runner;
     this.timers = timers;
+    this.records = records;
+    this.feed = feed;
   }
 
   public void serve(GroupRequest.Operation operation, Consumer<GroupReply> caller) {
@@ -85,6 +94,8 @@ public final class Operations {
         decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
       }
       case GroupRequest.ListEffects list -> list(list, then);
+      case GroupRequest.ListRecords list -> records.list(list, caller);
+      case GroupRequest.ReadChanges read -> feed.read(read, onceRead(caller));
       case GroupRequest.TimerOperation onTimers -> timers.serve(onTimers, then);
       case GroupRequest.ListMessages list -> messages.list(list, then);
       case GroupRequest.ChangeMessage change -> messages.change(change, then);
@@ -121,7 +132,13 @@ public final class Operations {
     } else {
       EffectId after = request.after() == null ? new EffectId(0, 0, 0, 0) : request.after();
       answerFromStore(
-          search(queues, after, request.stuckOnly(), request.limit()), this::effects, then);
+          search(
+              queues,
+              after,
+              new EffectFilter(request.key(), request.stuckOnly(), request.key() != null),
+              request.limit()),
+          this::effects,
+          then);
     }
   }
 
@@ -129,7 +146,11 @@ public final class Operations {
     DestinationQueue queue = outbox.destinations().queueOf(id);
     EffectId before = new EffectId(id.cluster(), id.group(), id.destination(), id.sequence() - 1);
     answerFromStore(
-        search(queue == null ? List.of() : List.of(queue), before, false, 1),
+        search(
+            queue == null ? List.of() : List.of(queue),
+            before,
+            new EffectFilter(null, false, true),
+            1),
         found ->
             found.isEmpty() || !found.getFirst().id().equals(id) ? notOpen(id) : effects(found),
         then);
@@ -173,12 +194,12 @@ public final class Operations {
   }
 
   private static Supplier<List<EffectReport>> search(
-      List<DestinationQueue> queues, EffectId after, boolean stuckOnly, int limit) {
+      List<DestinationQueue> queues, EffectId after, EffectFilter filter, int limit) {
     List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
     for (DestinationQueue queue : queues) {
       if (queue.number() >= after.destination()) {
         long above = queue.number() == after.destination() ? after.sequence() : 0;
-        reads.add(queue.status().search(above, stuckOnly, limit));
+        reads.add(queue.status().search(above, filter, limit));
       }
     }
     return () ->
@@ -260,14 +281,25 @@ public final class Operations {
       Supplier<List<EffectReport>> search,
       Function<List<EffectReport>, GroupReply> toReply,
       Consumer<GroupReply> then) {
-    reading.add(then);
+    Consumer<GroupReply> answer = onceRead(then);
+    UnaryOperator<byte[]> mask = ports.sender().secretMask();
     ports.background(
-        search,
+        () -> search.get().stream().map(it -> it.masked(mask)).toList(),
         found -> {
-          if (reading.remove(then)) {
-            log.await(Waiter.ofRead(toReply.apply(found), then));
+          if (!log.isStopped()) {
+            answer.accept(toReply.apply(found));
           }
         });
+  }
+
+  /** Takes the result of a read of the store, and passes it on once the view is confirmed. */
+  private Consumer<GroupReply> onceRead(Consumer<GroupReply> then) {
+    reading.add(then);
+    return reply -> {
+      if (reading.remove(then)) {
+        log.await(Waiter.ofRead(reply, then));
+      }
+    };
   }
 
   private GroupReply effects(List<EffectReport> effects) {

@@ -306,12 +306,8 @@ public final class Applier {
     int level = FeatureLevel.read(in, "an entry");
     if (level == 1) {
       return 0;
-    } else if (level >= FeatureLevel.TAGGED_FIELDS) {
-      EntryTime.readFrom(in);
     }
-    in.varint(); // The clock.
-    in.varint(); // The expiry watermark.
-    in.varint(); // The rise of the last command ID.
+    EntryFormat.skipHeader(in, level);
     if (in.varint32() > 0) {
       return 0;
     }
@@ -416,7 +412,7 @@ public final class Applier {
     return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0);
   }
 
-  private static byte[] nextKey(byte[] last, int shared, ByteReader in, byte[] steps) {
+  static byte[] nextKey(byte[] last, int shared, ByteReader in, byte[] steps) {
     int rest = in.varint32();
     int start = in.skip(rest);
     if (shared > last.length) {

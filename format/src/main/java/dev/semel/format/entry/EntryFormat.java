@@ -1,5 +1,8 @@
 package dev.semel.format.entry;
 
+import dev.semel.base.ByteReader;
+import dev.semel.format.EntryTime;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.destination.Sequences;
 
@@ -53,4 +56,14 @@ final class EntryFormat {
   }
 
   private EntryFormat() {}
+
+  /** Passes over what follows an entry's level, up to its steps. */
+  static void skipHeader(ByteReader in, int level) {
+    if (level >= FeatureLevel.TAGGED_FIELDS) {
+      EntryTime.readFrom(in);
+    }
+    in.varint(); // The clock.
+    in.varint(); // The expiry watermark.
+    in.varint(); // The rise of the last command ID.
+  }
 }

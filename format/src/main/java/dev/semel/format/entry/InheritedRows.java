@@ -1,5 +1,6 @@
 package dev.semel.format.entry;
 
+import dev.semel.format.RowKey;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,23 @@ public final class InheritedRows {
    */
   public void forEachPermanent(byte[] prefix, Consumer<Change> action) {
     permanent.forEach(prefix, action);
+  }
+
+  /**
+   * Shows the keys of one family's changed rows, in no order and with repeats. Any thread may call
+   * it.
+   */
+  public void forEachKey(byte[] family, Consumer<byte[]> action) {
+    permanent.forEach(family, change -> action.accept(change.key()));
+    for (Block block : blocks) {
+      long hash = block.rowHash().of(family);
+      if (IntStream.range(0, block.keyCount())
+          .anyMatch(i -> ((block.hash(i) ^ hash) & RowHash.FAMILY_BITS) == 0)) {
+        List<RowKey> keys = new ArrayList<>();
+        BlockReader.ofThread().open(block).forEach((key, _) -> keys.add(new RowKey(key)));
+        keys.stream().filter(key -> key.startsWith(family)).map(RowKey::bytes).forEach(action);
+      }
+    }
   }
 
   /** The memory of the permanent rows. The blocks are those that the log holds anyway. */

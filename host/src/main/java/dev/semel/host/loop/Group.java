@@ -384,16 +384,22 @@ public final class Group
     return checkpoints.begin(
         replica.replica,
         replacingStore ? 0 : replica.archive.checkpointLimit(),
-        reached -> onCheckpoint(replica, reached));
+        (reached, hasReaders) -> onCheckpoint(replica, reached, hasReaders));
   }
 
-  private void onCheckpoint(HostedReplica replica, Checkpoint reached) {
+  private void onCheckpoint(HostedReplica replica, Checkpoint reached, boolean hasReaders) {
     if (replica.equals(held)) {
+      long feedOp = hasReaders ? checkpointOp() : LogRetention.NO_READERS;
       replica.archive.onCheckpoint(reached.op());
       replica.onCheckpoint(reached);
       long snapshotOp = snapshotSource.oldestOp(replica.replica.log().baseOp());
       retention.trim(
-          number, replica.replica, snapshotOp, replica.archive.neededOp(), cluster.health());
+          number,
+          replica.replica,
+          snapshotOp,
+          replica.archive.neededOp(),
+          feedOp,
+          cluster.health());
     }
   }
 

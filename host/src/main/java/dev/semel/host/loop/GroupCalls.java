@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,5 +127,10 @@ final class GroupCalls implements Sender {
   @Override
   public SpoolFile newSpoolFile() {
     return executor.sender().newSpoolFile();
+  }
+
+  @Override
+  public UnaryOperator<byte[]> secretMask() {
+    return executor.sender().secretMask();
   }
 }

@@ -12,8 +12,9 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Moves one group's committed entries from the log to the store. */
 record GroupCheckpoints(
@@ -25,9 +26,11 @@ record GroupCheckpoints(
     LongAdder carriedOverBytes) {
   /**
    * Writes the committed entries through {@code limitOp} to the store, and appends the others to
-   * the log again. The result calls {@code onStored} if there is a new checkpoint.
+   * the log again. The result calls {@code onStored} if there is a new checkpoint, and tells it
+   * whether the group's feed is in use.
    */
-  CompletableFuture<Runnable> begin(Replica replica, long limitOp, Consumer<Checkpoint> onStored) {
+  CompletableFuture<Runnable> begin(
+      Replica replica, long limitOp, BiConsumer<Checkpoint, Boolean> onStored) {
     ReplicaLog log = replica.log();
     Checkpoint from = log.checkpoint();
     long cut = Math.clamp(limitOp, from.op(), Math.min(log.commit(), log.durableOp()));
@@ -44,9 +47,10 @@ record GroupCheckpoints(
     List<Entry> entries = log.between(from.op(), cut);
     Checkpoint reached = log.checkpointAt(cut);
     CompletableFuture<Runnable> written = new CompletableFuture<>();
+    AtomicBoolean hasReaders = new AtomicBoolean();
     storeQueue.add(
-        () -> writeToStore(from, reached, entries),
-        () -> written.complete(() -> onStored.accept(reached)));
+        () -> hasReaders.set(writeToStore(from, reached, entries)),
+        () -> written.complete(() -> onStored.accept(reached, hasReaders.get())));
     return written;
   }
 
@@ -55,7 +59,8 @@ record GroupCheckpoints(
    * several writes if they unpack to much, so that memory is bounded however well they were
    * compressed.
    */
-  private void writeToStore(Checkpoint from, Checkpoint to, List<Entry> entries) {
+  private boolean writeToStore(Checkpoint from, Checkpoint to, List<Entry> entries) {
+    boolean hasReaders = false;
     Checkpoint reached = from;
     for (List<Entry> left = entries; !left.isEmpty(); ) {
       Engine.Applied applied = engine.applySome(store.rows(number), left);
@@ -63,6 +68,8 @@ record GroupCheckpoints(
           applied.count() == left.size() ? to : reached.after(left.subList(0, applied.count()));
       store.write(number, reached, applied.changes());
       left = left.subList(applied.count(), left.size());
+      hasReaders = applied.hasReaders();
     }
+    return hasReaders;
   }
 }

@@ -12,6 +12,8 @@ import dev.semel.vsr.state.ReplicaLog;
  * all that it lacks, so a group keeps either all of those entries or none. Thread-safe.
  */
 public final class LogRetention {
+  public static final long NO_READERS = Long.MAX_VALUE;
+
   private final long budgetBytes;
   private final long[] bytesByGroup;
   private long usedBytes;
@@ -27,9 +29,16 @@ public final class LogRetention {
    *
    * @param snapshotOp the op of the oldest snapshot that the replica is sending
    * @param archiveOp the op after which the archive may need entries
+   * @param feedOp the checkpoint before this one, where a reader that copies the group may be. What
+   *     is kept for readers never depends on how far they really are.
    */
   public void trim(
-      int group, Replica replica, long snapshotOp, long archiveOp, ClusterHealth clusterHealth) {
+      int group,
+      Replica replica,
+      long snapshotOp,
+      long archiveOp,
+      long feedOp,
+      ClusterHealth clusterHealth) {
     ReplicaLog log = replica.log();
     Primary primary = replica.primaryRole();
     long awaitedOp = snapshotOp;
@@ -38,6 +47,7 @@ public final class LogRetention {
       awaitedOp = Math.min(snapshotOp, primary.oldestNeededOp(/* silentToo= */ false));
       wantedOp = Math.min(snapshotOp, primary.oldestNeededOp(/* silentToo= */ true));
     }
+    long copiedOp = Math.min(archiveOp, feedOp);
     long op = log.checkpoint().op();
     // A backup may have to take over, and cannot tell how much a member that is unwell lacks.
     boolean mayBeNeeded =
@@ -49,9 +59,9 @@ public final class LogRetention {
     // The rest is kept for members that are catching up.
     if (mayBeNeeded && tryHold(group, log.spareBytesAfter(log.baseOp()), budgetBytes / 2)) {
       op = log.baseOp();
-    } else if (archiveOp < wantedOp
-        && tryHold(group, log.spareBytesAfter(archiveOp), budgetBytes / 2)) {
-      op = archiveOp;
+    } else if (copiedOp < wantedOp
+        && tryHold(group, log.spareBytesAfter(copiedOp), budgetBytes / 2)) {
+      op = copiedOp;
     } else if (tryHold(group, log.spareBytesAfter(wantedOp), budgetBytes / 4 * 3)) {
       op = wantedOp;
     } else if (tryHold(group, log.spareBytesAfter(awaitedOp), budgetBytes)) {
@@ -59,8 +69,8 @@ public final class LogRetention {
     } else {
       release(group);
     }
-    // Beside the budget, each backup keeps the last few entries.
-    if (mayBeNeeded) {
+    // Beside the budget, the last few entries are kept.
+    if (mayBeNeeded || feedOp != NO_READERS) {
       op = Math.min(op, oldestOpWithin(log, budgetBytes / 4 / clusterHealth.heldGroups()));
     }
     log.forgetThrough(op);

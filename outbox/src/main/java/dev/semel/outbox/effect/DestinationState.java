@@ -34,6 +34,7 @@ public final class DestinationState {
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final AddressState address;
+  private final LastReplies lastReplies = new LastReplies();
   private DestinationRecord record;
   private long recordOp;
   private long stuckOp;
@@ -69,6 +70,10 @@ public final class DestinationState {
 
   public DestinationRecord record() {
     return record;
+  }
+
+  public LastReplies lastReplies() {
+    return lastReplies;
   }
 
   public Holds holds() {

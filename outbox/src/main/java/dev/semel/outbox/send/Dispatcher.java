@@ -424,6 +424,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         acknowledgements.acknowledge(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {
+        destinationState.lastReplies().add(effect.sequence, result);
         if (again.failed()) {
           countFailure(effect, result, again.retryAfterMillis() == 0, nowNanos);
         } else if (!(result instanceof Result.Reserved)) {
@@ -439,6 +440,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         }
       }
       case CallProtocol.Unknown(String why) -> {
+        destinationState.lastReplies().add(effect.sequence, result);
         if (result instanceof Result.Unclaimed) {
           permits.release(permitOf(effect));
         } else {

@@ -3,6 +3,7 @@ package dev.semel.primary.port;
 import dev.semel.format.Range;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,4 +39,12 @@ public interface Sender {
 
   /** An empty file, for an answer that finds no memory. */
   SpoolFile newSpoolFile();
+
+  /**
+   * Hides the credentials that calls carry, in a body that is to be shown. Any thread may use the
+   * result.
+   */
+  default UnaryOperator<byte[]> secretMask() {
+    return UnaryOperator.identity();
+  }
 }

@@ -33,6 +33,10 @@ public final class Counters {
     TIMER_FIRED,
     /** A timer's command refused, which used the timer up. */
     TIMER_REFUSED,
+    /** A record or a change was given to a reader of a feed. */
+    FEED_RECORD,
+    /** A reader was told to start again. */
+    FEED_CURSOR_GONE,
     ENTRY_BYTES
   }
 

@@ -1,12 +1,15 @@
 package dev.semel.primary.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.format.effect.EffectId;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An open effect, a pending outcome or a kept refusal. It leaves out the body, which may be
- * personal. Its components are the fields of the HTTP API's JSON.
+ * An open effect, a pending outcome or a kept refusal. Its components are the fields of the HTTP
+ * API's JSON.
  *
  * @param idempotencyKey as it is sent, by which the service can look the effect up; empty unless
  *     the destination takes keys
@@ -17,6 +20,7 @@ import java.util.Locale;
  * @param name by which it can be cancelled, or empty
  * @param notAfter its deadline in ISO 8601, or empty
  * @param cancelled whether it was cancelled, or its deadline has passed
+ * @param bodies null unless this one effect or its key was asked for, since they may be personal
  */
 public record EffectReport(
     EffectId id,
@@ -33,12 +37,36 @@ public record EffectReport(
     String detail,
     String name,
     String notAfter,
-    boolean cancelled) {
+    boolean cancelled,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bodies bodies) {
+  /**
+   * What is sent, and the service's last answer. Each is null if there is none, or it was not kept.
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Bodies(
+      @Nullable Excerpt request, @Nullable Integer status, @Nullable Excerpt answer) {}
+
   /** The detail for as long as an earlier primary's call may still change the service's records. */
   public static final String UNDER_WAY =
       "an earlier primary's call may still be under way, so do not go by the service's records yet";
 
   public EffectReport withMayHaveActed(boolean may) {
+    return with(may, bodies);
+  }
+
+  /** Passes both bodies through a function that hides secrets. */
+  public EffectReport masked(UnaryOperator<byte[]> mask) {
+    return bodies == null
+        ? this
+        : with(
+            mayHaveActed,
+            new Bodies(
+                bodies.request == null ? null : bodies.request.map(mask),
+                bodies.status,
+                bodies.answer == null ? null : bodies.answer.map(mask)));
+  }
+
+  private EffectReport with(boolean may, @Nullable Bodies shown) {
     return new EffectReport(
         id,
         destination,
@@ -54,7 +82,8 @@ public record EffectReport(
         detail,
         name,
         notAfter,
-        cancelled);
+        cancelled,
+        shown);
   }
 
   /** Where an effect stands. */

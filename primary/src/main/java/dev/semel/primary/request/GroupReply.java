@@ -5,6 +5,7 @@ import dev.semel.primary.report.BarReport;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.report.MessageReport;
+import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.report.TimerReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,39 @@ public sealed interface GroupReply {
       int group, boolean paused, long pending, List<TimerReport> timers, @Nullable String next)
       implements GroupReply {}
 
+  /** Some of a key's records, by name, and whether others follow. */
+  record RecordList(List<RecordReport> records, boolean more) implements GroupReply {}
+
+  /**
+   * A page of a group's feed.
+   *
+   * @param node the primary's
+   * @param resets whether it is the first, so that its reader must forget what it had of the group
+   * @param op the reader now has every change through this entry
+   * @param cursor empty if the feed has yet to begin
+   */
+  record Changes(
+      int group,
+      int node,
+      boolean resets,
+      List<RecordReport> records,
+      long op,
+      String cursor,
+      State state)
+      implements GroupReply {
+    /** Where the reader stands after the page. */
+    public enum State {
+      /** It lacks records that have not changed since it began. */
+      COPYING,
+      /** The same, and it can go on only after the primary's next checkpoint. */
+      WAITING,
+      /** It has every record, but more changes have been committed. */
+      BEHIND,
+      /** It has all that was committed before it asked. */
+      CURRENT
+    }
+  }
+
   /** The bars that an operation listed or changed. */
   record BarList(List<BarReport> bars) implements GroupReply {}
 
@@ -125,6 +159,8 @@ public sealed interface GroupReply {
     NOT_FOUND,
     /** An operation does not fit the effect's state. */
     CONFLICT,
+    /** A feed's cursor can no longer be followed. */
+    GONE,
     TOO_LARGE,
     KEY_REUSED,
     OVERLOADED,

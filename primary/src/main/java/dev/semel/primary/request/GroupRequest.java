@@ -96,13 +96,38 @@ public sealed interface GroupRequest {
    * Open effects and pending outcomes, in order of destination number and sequence.
    *
    * @param destination null for all
+   * @param key if given, only this key's, with their bodies
    * @param stuckOnly only those that are unknown, have failed, were refused or have a pending
    *     outcome
    * @param after the last ID of the page before, or null
    */
   record ListEffects(
-      @Nullable String destination, boolean stuckOnly, @Nullable EffectId after, int limit)
+      @Nullable String destination,
+      @Nullable AppKey key,
+      boolean stuckOnly,
+      @Nullable EffectId after,
+      int limit)
+      implements Operation {
+    public ListEffects(
+        @Nullable String destination, boolean stuckOnly, @Nullable EffectId after, int limit) {
+      this(destination, null, stuckOnly, after, limit);
+    }
+  }
+
+  /**
+   * One key's records, as {@code Records.names} finds them. Answered by {@link
+   * GroupReply.RecordList}.
+   */
+  record ListRecords(AppKey key, String prefix, @Nullable String after, int limit)
       implements Operation {}
+
+  /**
+   * The next page of the group's feed. Answered by {@link GroupReply.Changes}.
+   *
+   * @param app empty for all
+   * @param cursor from the page before, or empty
+   */
+  record ReadChanges(String app, String cursor) implements Operation {}
 
   record ShowEffect(EffectId id) implements Operation {}
 
@@ -201,8 +226,13 @@ public sealed interface GroupRequest {
    *
    * @param after the last ID of the page before, or null
    */
-  record ListMessages(MessageState state, @Nullable MessageId after, int limit)
-      implements Operation {}
+  record ListMessages(
+      MessageState state, @Nullable AppKey sender, @Nullable MessageId after, int limit)
+      implements Operation {
+    public ListMessages(MessageState state, @Nullable MessageId after, int limit) {
+      this(state, null, after, limit);
+    }
+  }
 
   /**
    * A ruling on one message. Answered by a {@link GroupReply.MessageList} of it as it was.

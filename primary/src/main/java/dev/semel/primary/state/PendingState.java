@@ -47,6 +47,7 @@ public final class PendingState {
   private final MemoryBudget budget;
   private final RowIndex index;
   private final RowFetcher fetcher;
+  private final RowListings listings;
 
   /** Keeps clients from choosing keys that collide. It has no effect on any result. */
   private final long salt;
@@ -85,6 +86,9 @@ public final class PendingState {
     salt = ports.random().nextLong();
     index = new RowIndex(memory, startNanos);
     fetcher = new RowFetcher(this::source, ports, counters, memory, log, index, turn);
+    listings =
+        new RowListings(
+            rows, ports, memory, log, clock, index, fetcher, this::refOf, () -> this.inherited);
     inheritedMemory = new MemoryAccount(memory);
     inheritedMemory.add(inherited.heapBytes());
     budget = memory;
@@ -109,6 +113,10 @@ public final class PendingState {
   /** The first half of {@link #find}. If it returns false, {@link #load} must follow. */
   public boolean findInIndex(RowRef ref) {
     return index.find(ref);
+  }
+
+  public RowListings listings() {
+    return listings;
   }
 
   public RowRef refOf(byte[] key) {
@@ -189,6 +197,7 @@ public final class PendingState {
   /** Decides a row's next value; null deletes it. */
   public void write(RowRef ref, byte @Nullable [] value, long bucket) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
+    listings.onWritten(ref.key, value == null ? Change.NOTHING : bucket);
     if (value != null) {
       if (bucket == Row.PERMANENT && ref.bucket == Change.NOTHING && ref.key[0] == RowKey.SYSTEM) {
         log.entry().insert(ref.key, value);
@@ -212,6 +221,7 @@ public final class PendingState {
     } else {
       log.entry().put(key, value, Row.PERMANENT, Row.PERMANENT);
     }
+    listings.onWritten(key, value == null ? Change.NOTHING : Row.PERMANENT);
     index.put(ref, value, Row.PERMANENT, log.tipOp());
     fetcher.onLoaded(ref);
   }
@@ -289,6 +299,7 @@ public final class PendingState {
   public void stop() {
     index.close();
     fetcher.close();
+    listings.close();
     inheritedMemory.close();
     budget.addPrimaries(-1);
   }
@@ -307,6 +318,7 @@ public final class PendingState {
     // While the inherited rows are kept, dropping a later write would uncover one of them.
     long storedOp = inherited == null ? checkpointOp : Math.min(checkpointOp, inheritedOp);
 
+    listings.evict(now, storedOp);
     index.evict(now, storedOp, share / 5, keepNanos, share / 5 * 4);
   }
 
@@ -331,7 +343,7 @@ public final class PendingState {
     return key -> find(key, logged, rows::get);
   }
 
-  private static @Nullable Row find(
+  static @Nullable Row find(
       byte[] key, @Nullable InheritedRows inherited, RowFetcher.Source store) {
     Change logged = inherited == null ? null : inherited.find(key);
     if (logged == null) {

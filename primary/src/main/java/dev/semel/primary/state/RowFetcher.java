@@ -120,6 +120,12 @@ final class RowFetcher {
     }
   }
 
+  /** Lets work wait for something that the caller loads, and then passes to {@link #onLoaded}. */
+  void expect(RowRef ref) {
+    ref.loaded = false;
+    fetchOf(ref).started = true;
+  }
+
   /** A row is in the index. Any fetch of it ends, since the row may be written from now on. */
   void onLoaded(RowRef ref) {
     Fetch fetch = fetching.remove(ref);

@@ -170,6 +170,22 @@ final class RowIndex {
     return pin;
   }
 
+  /**
+   * Keeps the pages that a later op than this has written to, so that any thread may read their
+   * keys.
+   */
+  List<RowPage.Keys> pinWrittenAfter(long op, Pin pin) {
+    List<RowPage.Keys> written = new ArrayList<>();
+    for (RowPage page : pages) {
+      if (page != null && page.lastOp > op) {
+        page.pins++;
+        pin.pages.add(page);
+        written.add(page.keys());
+      }
+    }
+    return written;
+  }
+
   void extend(Pin pin, RowRef ref) {
     if (ref.pageId != RowRef.NO_PAGE
         && (pin.pages.isEmpty() || pin.pages.getLast().id != ref.pageId)) {

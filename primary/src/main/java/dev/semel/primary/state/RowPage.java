@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,21 @@ final class RowPage {
   private static final int VALUE_LENGTH = 4;
   private static final int BUCKET = 8;
   private static final int KEY = 16;
+
+  /** The keys that a page had at one moment. They never change while it is pinned. */
+  record Keys(byte[] page, int length) {
+    void forEach(byte[] prefix, Consumer<byte[]> action) {
+      for (int row = 0; row < length; ) {
+        int start = row + KEY;
+        int end = start + (int) INT.get(page, row);
+        if (Arrays.equals(
+            page, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length)) {
+          action.accept(Arrays.copyOfRange(page, start, end));
+        }
+        row = (end + Math.max(0, valueLength(page, row)) + UNIT - 1) & -UNIT;
+      }
+    }
+  }
 
   /** What the index's cells call it. An ID is used again once its page has been dropped. */
   final int id;
@@ -81,6 +97,10 @@ final class RowPage {
 
   static long bucket(byte[] page, int row) {
     return (long) LONG.get(page, row + BUCKET);
+  }
+
+  Keys keys() {
+    return new Keys(bytes, used);
   }
 
   boolean isEmpty() {

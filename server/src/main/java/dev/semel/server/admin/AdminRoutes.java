@@ -114,6 +114,8 @@ public final class AdminRoutes {
           GroupReply.OfClaim _,
           GroupReply.MessageList _,
           GroupReply.BarList _,
+          GroupReply.RecordList _,
+          GroupReply.Changes _,
           GroupReply.TimerList _ ->
           Problem.NOT_PRIMARY.response("this node does not lead the map's group; try again");
     };

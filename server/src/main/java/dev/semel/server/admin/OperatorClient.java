@@ -16,6 +16,7 @@ import dev.semel.server.security.Credentials;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -127,6 +128,11 @@ public final class OperatorClient {
     return exchange(node, new HttpRequest(method, target, authorization(), body), CHANGE_MILLIS);
   }
 
+  /** The same for a read, within a time limit. */
+  public CompletableFuture<HttpResponse> get(NodeEntry node, String target, Duration timeout) {
+    return exchange(node, HttpRequest.get(target, authorization()), timeout.toMillis());
+  }
+
   /** Closes every connection. A later call makes a new one. */
   public void closeConnections() {
     for (Address address : List.copyOf(clients.keySet())) {
@@ -173,7 +179,7 @@ public final class OperatorClient {
   }
 
   /** Why a node did not do what it was asked. */
-  static String detail(HttpResponse refusal) {
+  public static String detail(HttpResponse refusal) {
     return "application/problem+json".equals(refusal.headers().get("content-type"))
         ? String.valueOf(StatusJson.read(refusal.body(), ProblemDocument.class).detail())
         : "is this a Semel node?";

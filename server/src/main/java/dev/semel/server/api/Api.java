@@ -64,6 +64,8 @@ public final class Api {
     new BarRoutes(gateway).addTo(router);
     new MessageRoutes(gateway).addTo(router);
     new TimerRoutes(gateway).addTo(router);
+    new KeyRoutes(this, gateway).addTo(router);
+    new FeedRoutes(cluster, gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
   }

@@ -30,12 +30,14 @@ record MessageRoutes(Gateway gateway) {
   }
 
   private void list(RouteRequest request, Responder responder) {
-    Map<String, String> parameters = request.parametersAmong(List.of("state", "after", "limit"));
+    Map<String, String> parameters =
+        request.parametersAmong(List.of("state", "app", "key", "after", "limit"));
     String after = parameters.get("after");
     GroupRequest list =
         new GroupRequest.ListMessages(
             RouteRequest.parsed(
                 () -> MessageState.parse(parameters.getOrDefault("state", "waiting"))),
+            TimerRoutes.keyIn(request, gateway),
             after == null ? null : RouteRequest.parsed(() -> MessageId.parse(after)),
             RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));
     gateway.ask(gateway.group(request.variable(0)), list, request.http(), responder);

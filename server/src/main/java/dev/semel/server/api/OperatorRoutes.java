@@ -74,11 +74,12 @@ final class OperatorRoutes {
 
   private void list(RouteRequest request, Responder responder) {
     Map<String, String> parameters =
-        request.parametersAmong(List.of("destination", "stuck", "after", "limit"));
+        request.parametersAmong(List.of("destination", "app", "key", "stuck", "after", "limit"));
     String after = parameters.get("after");
     GroupRequest list =
         new GroupRequest.ListEffects(
             parameters.get("destination"),
+            TimerRoutes.keyIn(request, gateway),
             RouteRequest.flag(parameters, "stuck"),
             after == null ? null : effectId(after),
             RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));

@@ -21,6 +21,7 @@ public enum Problem {
   NOT_FOUND(404, "There is no such thing"),
   WRONG_METHOD(405, "The path does not take this method"),
   CONFLICT(409, "The present state does not allow this"),
+  GONE(410, "It is no longer kept"),
   TOO_LARGE(413, "The request is too large"),
   NOT_PRIMARY(ApiNames.NOT_PRIMARY, "This node does not lead the group"),
   KEY_REUSED(422, "The idempotency key was used for another request"),
@@ -45,6 +46,7 @@ public enum Problem {
       case MALFORMED -> MALFORMED;
       case NOT_FOUND -> NOT_FOUND;
       case CONFLICT -> CONFLICT;
+      case GONE -> GONE;
       case TOO_LARGE -> TOO_LARGE;
       case KEY_REUSED -> KEY_REUSED;
       case OVERLOADED -> OVERLOADED;

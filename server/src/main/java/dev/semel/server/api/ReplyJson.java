@@ -48,6 +48,8 @@ final class ReplyJson {
       case GroupReply.BarList bars -> ok(bars);
       case GroupReply.MessageList messages -> ok(messages);
       case GroupReply.TimerList timers -> ok(timers);
+      case GroupReply.RecordList records -> RecordJson.list(records);
+      case GroupReply.Changes page -> RecordJson.lines(page);
       case GroupReply.OfClaim _ -> throw new IllegalStateException("no route makes a claim");
       case GroupReply.Failure failure -> prepared(failure);
       case GroupReply.NotPrimary _ ->

@@ -97,7 +97,7 @@ public final class Router implements HttpHandler {
               + "; add that name to host-names in the cluster file");
     }
     Access granted = tokens.grant(request.headers().get(HttpHeaderNames.AUTHORIZATION));
-    if (granted.compareTo(route.access) < 0) {
+    if (!granted.includes(route.access)) {
       throw granted == Access.OPEN
           ? Problem.UNAUTHORIZED.raise("send a valid token as 'Authorization: Bearer TOKEN'")
           : Problem.FORBIDDEN.raise(

@@ -31,7 +31,7 @@ record TimerRoutes(Gateway gateway) {
 
   private GroupRequest unschedule(RouteRequest request) {
     Map<String, String> parameters = request.parametersAmong(List.of("app", "key", "name"));
-    AppKey key = keyIn(request);
+    AppKey key = keyIn(request, gateway);
     String name = parameters.get("name");
     if (key == null || name == null) {
       throw Problem.MALFORMED.raise("give the timer's app, key and name");
@@ -39,7 +39,8 @@ record TimerRoutes(Gateway gateway) {
     return new GroupRequest.UnscheduleTimer(key, name);
   }
 
-  private @Nullable AppKey keyIn(RouteRequest request) {
+  /** The key that a request to a group names, if any. */
+  static @Nullable AppKey keyIn(RouteRequest request, Gateway gateway) {
     String app = request.parameters().get("app");
     String key = request.parameters().get("key");
     if (app == null && key == null) {
@@ -74,7 +75,7 @@ record TimerRoutes(Gateway gateway) {
       throw Problem.MALFORMED.raise("cursor must be the `next` of an earlier page");
     }
     return new GroupRequest.ListTimers(
-        keyIn(request),
+        keyIn(request, gateway),
         Boolean.parseBoolean(stuck),
         cursor == null ? null : HexFormat.of().parseHex(cursor),
         RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));

@@ -97,7 +97,7 @@ public final class Tokens {
     }
   }
 
-  private record Kinds(Kind client, Kind monitor, Kind node, Kind forPeers) {}
+  private record Kinds(Kind client, Kind monitor, Kind feed, Kind node, Kind forPeers) {}
 
   private final @Nullable Kinds kinds;
 
@@ -111,6 +111,7 @@ public final class Tokens {
         new Kinds(
             new Kind(files::clientTokens),
             new Kind(files::monitorTokens),
+            new Kind(files::feedTokens),
             new Kind(digests::read),
             new Kind(() -> digests.unlessWithdrawn(List.of(files.tokenToShow()))));
   }
@@ -121,7 +122,7 @@ public final class Tokens {
       return;
     }
     boolean changed = false;
-    for (Kind kind : List.of(kinds.client, kinds.monitor, kinds.node, kinds.forPeers)) {
+    for (Kind kind : List.of(kinds.client, kinds.monitor, kinds.feed, kinds.node, kinds.forPeers)) {
       changed |= kind.reload();
     }
     if (changed) {
@@ -150,6 +151,8 @@ public final class Tokens {
       return Access.NODE;
     } else if (kinds.node.has(Credentials.nodeTokenOf(shown))) {
       return Access.OPERATOR;
+    } else if (kinds.feed.has(shown)) {
+      return Access.FEED;
     }
     return kinds.monitor.has(shown) ? Access.MONITOR : Access.OPEN;
   }

@@ -71,12 +71,14 @@ final class AccessTokens {
 
   private final OAuthSettings settings;
   private final Secrets secrets;
+  private final SecretMask mask;
   private final ClientOptions options;
   private volatile @Nullable Token token;
   private volatile String lastFailure = "";
 
   /** Throws an {@link IllegalArgumentException} if a secret or a certificate cannot be read. */
-  AccessTokens(OAuthSettings settings, Secrets secrets) {
+  AccessTokens(OAuthSettings settings, Secrets secrets, SecretMask mask) {
+    this.mask = mask;
     this.settings = settings.withClientRead(secrets);
     this.secrets = secrets;
     options = new ClientOptions().http2(false).tls(settings.tls()).loadTls();
@@ -128,6 +130,7 @@ final class AccessTokens {
       }
       JsonDocument answer = new JsonDocument(response.body());
       AsciiString bearer = HeaderSettings.value("Bearer " + answer.text("access_token"));
+      mask.add(bearer.toString());
       token = new Token(bearer, nanos, wallMillis, lifeMillis(answer));
       lastFailure = "";
       return token;

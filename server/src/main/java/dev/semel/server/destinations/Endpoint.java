@@ -39,6 +39,7 @@ final class Endpoint {
 
   final DestinationSettings settings;
   final @Nullable AccessTokens tokens;
+  final SecretMask mask = new SecretMask();
 
   private final Secrets secrets;
   private volatile Headers headers;
@@ -55,7 +56,7 @@ final class Endpoint {
     this.secrets = secrets;
     certificate = readCertificate();
     try {
-      tokens = settings.oauth == null ? null : new AccessTokens(settings.oauth, secrets);
+      tokens = settings.oauth == null ? null : new AccessTokens(settings.oauth, secrets, mask);
     } catch (IllegalArgumentException e) {
       throw bad("oauth", e);
     }
@@ -145,6 +146,7 @@ final class Endpoint {
             resolved.add(name, value);
             if (KeyScope.isCredential(name, template)) {
               credentials.add(name + ": " + value);
+              mask.add(value.toString());
             }
           } catch (IllegalArgumentException e) {
             throw bad("headers." + name, e);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,5 +146,10 @@ final class HttpSender implements Sender {
   @Override
   public SpoolFile newSpoolFile() {
     return spool.newFile();
+  }
+
+  @Override
+  public UnaryOperator<byte[]> secretMask() {
+    return SecretMask.of(routes.values().stream().map(it -> it.endpoint.mask).toList());
   }
 }

@@ -82,6 +82,7 @@ public final class Authority {
     }
     authority.makeTokenIfMissing(files.clientTokenFile());
     authority.makeTokenIfMissing(files.monitorTokenFile());
+    authority.makeTokenIfMissing(files.feedTokenFile());
     // In a node's own folder, a new operator's token would set that node apart from the others.
     if (!files.hasOnlyNodeTokens() || Files.exists(files.authorityKey())) {
       authority.makeTokenIfMissing(files.operatorTokenFile());

@@ -89,6 +89,17 @@ public record Credentials(Path folder) {
     return Files.exists(monitorTokenFile()) ? tokens(monitorTokenFile()) : List.of();
   }
 
+  /** Empty if the folder has no such file. */
+  public List<String> feedTokens() throws IOException {
+    return Files.exists(feedTokenFile()) ? tokens(feedTokenFile()) : List.of();
+  }
+
+  /** The operator's token if it is here, since nodes may not have been given the feed's. */
+  public String tokenForFeeds() throws IOException {
+    return tokens(Files.exists(operatorTokenFile()) ? operatorTokenFile() : feedTokenFile())
+        .getFirst();
+  }
+
   Path authority() {
     return folder.resolve("ca.pem");
   }
@@ -115,6 +126,10 @@ public record Credentials(Path folder) {
 
   Path nodeTokenFile() {
     return folder.resolve("node.token");
+  }
+
+  Path feedTokenFile() {
+    return folder.resolve("feed.token");
   }
 
   Path monitorTokenFile() {

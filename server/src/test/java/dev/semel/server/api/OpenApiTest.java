@@ -95,6 +95,9 @@ class OpenApiTest {
     if (security.path(0).has("monitorToken")) {
       return Access.MONITOR;
     }
+    if (security.path(0).has("feedToken")) {
+      return Access.FEED;
+    }
     if (security.path(1).has("nodeToken")) {
       return Access.NODE;
     }

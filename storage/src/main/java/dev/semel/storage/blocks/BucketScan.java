@@ -22,6 +22,8 @@ import java.util.function.Predicate;
  * once.
  */
 final class BucketScan {
+  private static final int ROW_OVERHEAD_BYTES = 64;
+
   private final FileBytes files;
   private final Predicate<byte[]> wanted;
   private final BlockSearch search;
@@ -51,7 +53,7 @@ final class BucketScan {
         // A file that has been repacked since has another ID, and is read from its start.
         for (int offset = each.file().id() == firstId ? firstOffset : 0;
             offset < each.file().length(); ) {
-          if (seenBytes >= Rows.PAGE_BYTES) {
+          if (seenBytes >= Rows.PAGE_BYTES / 2) {
             ByteWriter next = new ByteWriter().varint(place).varint(each.file().id());
             return new BucketPage(rows, bucket.seconds(), next.varint(offset).toArray());
           }
@@ -72,7 +74,7 @@ final class BucketScan {
         .open(bucket.files().get(place), offset)
         .forEach(
             (key, value) -> {
-              seenBytes += key.length + (value == null ? 0 : value.length);
+              seenBytes += ROW_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
               if (wanted.test(key)) {
                 values.compute(key, (_, _) -> value);
               }

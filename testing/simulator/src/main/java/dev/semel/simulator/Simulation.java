@@ -38,6 +38,7 @@ import dev.semel.simulator.check.RestartHolds;
 import dev.semel.simulator.check.RestoreNoticed;
 import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TimersFire;
+import dev.semel.simulator.check.TrueFeed;
 import dev.semel.simulator.check.TrueOutcomes;
 import dev.semel.simulator.check.TrueVerdicts;
 import dev.semel.simulator.check.TrueWithdrawals;
@@ -58,6 +59,7 @@ import dev.semel.simulator.workload.Clients;
 import dev.semel.simulator.workload.FakeClient;
 import dev.semel.simulator.workload.FakeOperator;
 import dev.semel.simulator.workload.FakeWorker;
+import dev.semel.simulator.workload.FeedReader;
 import dev.semel.simulator.workload.JavaClient;
 import dev.semel.simulator.workload.StatusWatcher;
 import dev.semel.simulator.world.FakeArchive;
@@ -163,6 +165,10 @@ public final class Simulation {
             new OneMap(cluster))
         .forEach(history::add);
     shape.destinations().forEach(each -> history.add(CallRate.declared(world, shape, each)));
+    if (world.prng().nextBoolean()) {
+      history.add(new TrueFeed(world, logs));
+      world.after(POLL_NANOS, new FeedReader(world, client)::start);
+    }
     if (archives) {
       addArchive(logs, client);
     }

@@ -128,6 +128,21 @@ public final class Primary implements Role, PrimaryLog {
   }
 
   @Override
+  public long baseOp() {
+    return state.log.baseOp();
+  }
+
+  @Override
+  public long hashAt(long op) {
+    return state.log.hashAt(op);
+  }
+
+  @Override
+  public List<Entry> committedAfter(long op, int maxBytes) {
+    return state.log.batch(op, commit(), maxBytes);
+  }
+
+  @Override
   public long append(byte[] body) {
     check(isServing(), "decisions are appended only by a serving primary");
     needsFlush = true;

@@ -1,6 +1,8 @@
 package dev.semel.vsr.port;
 
+import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
+import java.util.List;
 
 /**
  * A primary's access to its group's log during one view. The host gets it once the view-start entry
@@ -14,6 +16,15 @@ public interface PrimaryLog {
 
   /** The highest op that is durable on a majority. */
   long commit();
+
+  /** The entries after this op are in memory. */
+  long baseOp();
+
+  /** That of the entry at {@link #baseOp}, or of a later one. */
+  long hashAt(long op);
+
+  /** The committed entries after an op, up to about this size. Any thread may read the list. */
+  List<Entry> committedAfter(long op, int maxBytes);
 
   /** Adds an entry of decisions and starts to replicate it. Returns its op. */
   long append(byte[] body);

@@ -12,7 +12,11 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.app.json.Verbatim;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Changes a key's records and emits effects in one step. Each key has a version, which every {@code
@@ -25,9 +29,18 @@ public final class OutboxApplication implements Application {
   private static final String VERSION = "v";
   private static final String RECORD_PREFIX = "r";
 
+  /**
+   * A page ends with the record that brings it to this size, which keeps it within a reply's limit.
+   */
+  private static final int PAGE_BYTES = 256 << 10;
+
   record Version(long version) {}
 
   record Value(long version, Verbatim value) {}
+
+  record Named(String name, Verbatim value) {}
+
+  record Page(long version, List<Named> records, boolean more) {}
 
   @Override
   public String name() {
@@ -50,6 +63,7 @@ public final class OutboxApplication implements Application {
     registry.outcome(Chains.HANDLER, chains::answered);
     registry.query("version", (records, parameters) -> new Version(version(records)));
     registry.query("record", (records, parameters) -> read(records, nameIn(parameters)));
+    registry.query("records", OutboxApplication::list);
     registry.query("outcome", (records, parameters) -> Chains.read(records, nameIn(parameters)));
   }
 
@@ -110,6 +124,31 @@ public final class OutboxApplication implements Application {
             .get(RECORD_PREFIX + name, byte[].class)
             .orElseThrow(() -> Refusal.notFound("this key has no record " + name));
     return new Value(version(records), new Verbatim(new String(json, StandardCharsets.UTF_8)));
+  }
+
+  private static Page list(Records records, Map<String, String> parameters) {
+    String asked = parameters.getOrDefault("limit", "100");
+    int limit = asked.matches("[0-9]{1,4}") ? Integer.parseInt(asked) : 0;
+    if (limit < 1 || limit > Records.MOST_NAMES) {
+      throw Refusal.invalid("limit must be a number from 1 to " + Records.MOST_NAMES);
+    } else if (!Set.of("prefix", "after", "limit").containsAll(parameters.keySet())) {
+      throw Refusal.invalid("the parameters are prefix, after and limit");
+    }
+    String prefix = RECORD_PREFIX + parameters.getOrDefault("prefix", "");
+    String last = RECORD_PREFIX + parameters.getOrDefault("after", "");
+    List<Named> page = new ArrayList<>();
+    long bytes = 0;
+    for (Iterator<String> names = records.names(prefix, last, limit).iterator();
+        names.hasNext() && bytes < PAGE_BYTES; ) {
+      last = names.next();
+      byte[] json = records.get(last, byte[].class).orElseThrow();
+      page.add(
+          new Named(
+              last.substring(RECORD_PREFIX.length()),
+              new Verbatim(new String(json, StandardCharsets.UTF_8))));
+      bytes += json.length + (records.key() + last).getBytes(StandardCharsets.UTF_8).length;
+    }
+    return new Page(version(records), page, !records.names(prefix, last, 1).isEmpty());
   }
 
   private static long version(Records records) {

@@ -27,6 +27,7 @@ import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.server.apps.Applications;
+import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
 import java.io.IOException;
@@ -298,6 +299,21 @@ final class PrimaryCost {
     @Override
     public long commit() {
       return commit;
+    }
+
+    @Override
+    public long baseOp() {
+      return commit();
+    }
+
+    @Override
+    public long hashAt(long op) {
+      return 0;
+    }
+
+    @Override
+    public List<Entry> committedAfter(long op, int maxBytes) {
+      return List.of();
     }
 
     @Override

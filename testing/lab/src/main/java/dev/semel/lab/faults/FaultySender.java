@@ -18,6 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's calls to outside services: unrouted, lost, late or costly. */
@@ -127,5 +128,10 @@ final class FaultySender implements Sender {
   @Override
   public SpoolFile newSpoolFile() {
     return real.newSpoolFile();
+  }
+
+  @Override
+  public UnaryOperator<byte[]> secretMask() {
+    return real.secretMask();
   }
 }

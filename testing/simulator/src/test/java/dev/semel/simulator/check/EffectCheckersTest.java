@@ -202,7 +202,8 @@ class EffectCheckersTest {
             "",
             "",
             "",
-            false);
+            false,
+            null);
     return new Event.Answered(
         new Attempt(1, 1, 0, request, null),
         new GroupReply.Effects(0, 5, 1, List.of(report)),

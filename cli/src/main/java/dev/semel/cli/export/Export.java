@@ -1,0 +1,177 @@
+package dev.semel.cli.export;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.http.HttpResponse;
+import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.api.RouteRequest;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.StatusJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One run of an export, with a thread for each group. A group's next page is asked for only once
+ * its last has been written, so a slow consumer costs no memory.
+ *
+ * @param app empty for all
+ */
+public record Export(
+    OperatorClient client,
+    List<NodeEntry> nodes,
+    String app,
+    boolean follows,
+    Sink sink,
+    Consumer<String> warnings) {
+  /** With the time that a page takes, this bounds how far a reader lags. */
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  /** How long a group may fail before the export gives up, or warns if it follows. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A cursor grows old even while no record changes, so it is written this often all the same. */
+  private static final Duration CURSOR_INTERVAL = Duration.ofSeconds(30);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int MOST_RESTARTS = 5;
+  private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404);
+
+  /** Takes whole pages, one at a time. */
+  public interface Sink {
+    void write(byte[] page) throws IOException;
+  }
+
+  /** Returns once every group has been current, which is never if it follows. */
+  public void run(Cursors from) throws IOException, InterruptedException {
+    int groups = groupCount();
+    if (from.byGroup().keySet().stream().anyMatch(group -> group >= groups)) {
+      throw new IllegalArgumentException(
+          "the cursors are of a cluster with more groups than this one's " + groups);
+    }
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      var ended = new ExecutorCompletionService<Integer>(threads);
+      IntStream.range(0, groups)
+          .forEach(
+              group ->
+                  ended.submit(
+                      () -> {
+                        read(group, from.byGroup().getOrDefault(group, ""));
+                        return group;
+                      }));
+      for (int i = 0; i < groups; i++) {
+        ended.take().get();
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException refused) {
+        throw refused;
+      }
+      throw new IOException(OperatorClient.reason(requireNonNull(e.getCause())), e);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private int groupCount() throws IOException, InterruptedException {
+    byte[] status = ask("the cluster", "/v1/status", nodes.getFirst().id()).body();
+    int groups = StatusJson.read(status, JsonNode.class).path("groupCount").asInt();
+    if (groups == 0) {
+      throw new IOException("the node that answered is in no cluster yet; see `semel status`");
+    }
+    return groups;
+  }
+
+  private void read(int group, String first) throws IOException, InterruptedException {
+    String target = "/v1/groups/" + group + "/changes?app=" + RouteRequest.encode(app) + "&after=";
+    String cursor = first;
+    int node = nodes.get(group % nodes.size()).id();
+    String writtenState = "";
+    long writtenNanos = 0;
+    for (int restarts = 0; follows || !writtenState.equals("current"); ) {
+      HttpResponse page = ask("group " + group, target + RouteRequest.encode(cursor), node);
+      if (page.status() == 410) {
+        if (!follows && ++restarts > MOST_RESTARTS) {
+          throw new IOException("group " + group + " changes faster than this export is written");
+        }
+        warnings.accept(
+            "Copying group "
+                + group
+                + " afresh: "
+                + OperatorClient.detail(page).replaceFirst(";.*", "."));
+        cursor = "";
+        continue;
+      }
+      int lastLine = lastLineOf(page.body());
+      JsonNode mark =
+          StatusJson.read(
+              Arrays.copyOfRange(page.body(), lastLine, page.body().length), JsonNode.class);
+      String state = mark.path("state").asText();
+      cursor = mark.path("cursor").asText();
+      node = mark.path("node").asInt();
+      boolean isDue =
+          !state.equals(writtenState)
+              || System.nanoTime() - writtenNanos > CURSOR_INTERVAL.toNanos();
+      if (lastLine > 0 || (isDue && state.equals("current"))) {
+        write(page.body());
+        writtenState = state;
+        writtenNanos = System.nanoTime();
+      }
+      if (state.equals("waiting") || (follows && state.equals("current"))) {
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  private synchronized void write(byte[] page) throws IOException {
+    sink.write(page);
+  }
+
+  private static int lastLineOf(byte[] page) {
+    int start = Math.max(0, page.length - 1);
+    while (start > 0 && page[start - 1] != '\n') {
+      start--;
+    }
+    return start;
+  }
+
+  /** Tries one node and then the others in turn, until one answers with 200 or 410. */
+  private HttpResponse ask(String whom, String target, int node)
+      throws IOException, InterruptedException {
+    long sinceNanos = System.nanoTime();
+    for (int turn = Math.max(0, nodes.stream().map(NodeEntry::id).toList().indexOf(node));
+        ;
+        turn++) {
+      String trouble;
+      try {
+        HttpResponse response = client.get(nodes.get(turn % nodes.size()), target, TIMEOUT).get();
+        if (response.status() == 200 || response.status() == 410) {
+          return response;
+        }
+        trouble = OperatorClient.detail(response);
+        if (REFUSALS.contains(response.status())) {
+          throw new IllegalArgumentException(trouble);
+        }
+      } catch (ExecutionException e) {
+        trouble = OperatorClient.reason(requireNonNull(e.getCause()));
+      }
+      if (System.nanoTime() - sinceNanos > PATIENCE.toNanos()) {
+        if (!follows) {
+          throw new IOException(whom + " does not answer: " + trouble);
+        }
+        warnings.accept("Still waiting for " + whom + ": " + trouble);
+        sinceNanos = System.nanoTime();
+      }
+      Thread.sleep(POLL);
+    }
+  }
+}

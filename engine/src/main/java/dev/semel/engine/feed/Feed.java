@@ -1,0 +1,108 @@
+package dev.semel.engine.feed;
+
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupField;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.ViewFailures;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Serves the readers of one group's feed, from its committed log and its store. */
+public record Feed(
+    GroupId group,
+    PrimaryLog primaryLog,
+    Rows store,
+    PrimaryPorts ports,
+    Counters counters,
+    DecisionLog log,
+    GroupClock clock) {
+  /**
+   * Members keep a part of their logs for this long after the last read. A daily export is within
+   * it.
+   */
+  private static final long KEPT_SECONDS = TimeUnit.HOURS.toSeconds(36);
+
+  private static final long RENEWAL_SECONDS = TimeUnit.HOURS.toSeconds(1);
+
+  /** How much of the compressed log one page may pass over. */
+  private static final int LOG_BYTES = 512 << 10;
+
+  /** Whether a member that has come this far should keep checkpointed entries for readers. */
+  public static boolean isRead(GroupMetadata metadata) {
+    return metadata.fields().number(GroupField.FEED_END) > metadata.clockMillis() / 1000;
+  }
+
+  /**
+   * Calls {@code then} once, perhaps after the primary has stopped. The caller confirms the view.
+   */
+  public void read(GroupRequest.ReadChanges request, Consumer<GroupReply> then) {
+    if (log.featureLevel() < FeatureLevel.CALL_SHAPES) {
+      then.accept(
+          new GroupReply.Failure(
+              GroupReply.Problem.OVERLOADED,
+              "the feed starts once all of the group's nodes have been upgraded"));
+      return;
+    }
+    long endSeconds = clock.seconds() + KEPT_SECONDS;
+    if (log.groupFields().number(GroupField.FEED_END) < endSeconds - RENEWAL_SECONDS) {
+      log.setGroupFields(log.groupFields().with(GroupField.FEED_END, endSeconds));
+    }
+    FeedCursor.Codec codec = new FeedCursor.Codec(group, log.secret(), primaryLog, request.app());
+    FeedPage page = new FeedPage(store, request.app(), ports.wallMillis() - clock.millis());
+    if (request.cursor().isEmpty()) {
+      ports.background(page::begin, _ -> then.accept(reply(page, true, codec)));
+      return;
+    }
+    try {
+      FeedCursor from = codec.read(request.cursor());
+      if (from == null) {
+        then.accept(
+            new GroupReply.Failure(
+                GroupReply.Problem.MALFORMED,
+                "that is no cursor of this group's feed with this choice of app"));
+        return;
+      }
+      List<Entry> entries = primaryLog.committedAfter(from.op(), LOG_BYTES);
+      long commit = primaryLog.commit();
+      ports.background(
+          () -> page.read(from, entries, commit), _ -> then.accept(reply(page, false, codec)));
+    } catch (FeedCursor.Gone gone) {
+      counters.count(Counters.Event.FEED_CURSOR_GONE);
+      then.accept(
+          new GroupReply.Failure(GroupReply.Problem.GONE, String.valueOf(gone.getMessage())));
+    }
+  }
+
+  private GroupReply reply(FeedPage page, boolean isFirst, FeedCursor.Codec codec) {
+    FeedCursor next = page.next;
+    if (log.isStopped()) {
+      return ViewFailures.NOT_PRIMARY;
+    } else if (next == null) {
+      return new GroupReply.Changes(
+          group.group(), ports.node(), false, List.of(), 0, "", page.state);
+    } else if (next.op() < primaryLog.baseOp()) {
+      return new GroupReply.Failure(
+          GroupReply.Problem.OVERLOADED, "the log moved on while the page was read");
+    }
+    counters.add(Counters.Event.FEED_RECORD, page.records.size());
+    return new GroupReply.Changes(
+        group.group(),
+        ports.node(),
+        isFirst,
+        page.records,
+        next.op(),
+        codec.write(next),
+        page.state);
+  }
+}

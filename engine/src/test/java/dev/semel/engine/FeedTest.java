@@ -1,0 +1,135 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.format.AppKey;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Changes.State;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FeedTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final Map<String, String> copy = new HashMap<>();
+  private String cursor = "";
+
+  FeedTest() {
+    group.newView();
+    assertThat(readPage().state()).isEqualTo(State.WAITING);
+    group.checkpoint();
+  }
+
+  @Test
+  void aRecordThatMovesBetweenBucketsInOneEntryEndsAsItWasLeft() {
+    readAll();
+    for (int hours : new int[] {1, 100, 1}) {
+      group.submit(
+          app.command(
+              tx -> {
+                tx.put("moved", hours, Duration.ofHours(hours));
+                tx.put("gone", hours, Duration.ofHours(hours));
+                return 0;
+              }));
+    }
+    app.run(tx -> tx.delete("gone"));
+
+    assertThat(readPage().records()).hasSize(2);
+    assertThat(copy).isEqualTo(Map.of("moved", "1"));
+  }
+
+  @Test
+  void aLargeEntryComesInSeveralPagesWithEachChangeOnce() {
+    readAll();
+    app.run(tx -> IntStream.range(0, 20_000).forEach(i -> tx.put("n" + i, i)));
+
+    List<Integer> sizes = readAll();
+
+    assertThat(sizes).hasSizeGreaterThan(3);
+    assertThat(sizes.stream().mapToInt(it -> it).sum()).isEqualTo(20_000).isEqualTo(copy.size());
+  }
+
+  @Test
+  void rowsThatACheckpointOvertakesAreNotGivenUnderTheOldOp() {
+    app.run(tx -> tx.put("late", 1));
+    group.rows.beforeScan =
+        _ -> {
+          group.rows.beforeScan = _ -> {};
+          group.checkpoint();
+        };
+
+    assertThat(readPage().records()).isEmpty();
+    readAll();
+    assertThat(copy).containsEntry("late", "1");
+  }
+
+  @Test
+  void aCursorIsGoneOnceTheLogLacksWhatFollowsIt() {
+    readAll();
+    app.run(tx -> tx.put("a", 1));
+    group.forgottenOp = group.commit;
+    assertThat(problemOf("shop", cursor)).isEqualTo(Problem.GONE);
+  }
+
+  @Test
+  void aCursorIsGoneAfterEveryDiskWasPutBack() {
+    int before = group.commit;
+    app.run(tx -> tx.put("lost", 1));
+    readAll();
+    group.restartAll(before);
+    app.run(tx -> tx.put("other", 1));
+    assertThat(problemOf("shop", cursor)).isEqualTo(Problem.GONE);
+  }
+
+  @Test
+  void aCursorIsGoneAfterARestore() {
+    readAll();
+    group.restore(group.commit);
+    assertThat(problemOf("shop", cursor)).isEqualTo(Problem.GONE);
+  }
+
+  @Test
+  void aCursorThatWasChangedOrIsAnotherApplicationsIsRefused() {
+    readAll();
+    assertThat(problemOf("", cursor)).isEqualTo(Problem.MALFORMED);
+    assertThat(problemOf("shop", cursor.substring(0, cursor.length() - 2)))
+        .isEqualTo(Problem.MALFORMED);
+    assertThat(problemOf("shop", "12 x")).isEqualTo(Problem.MALFORMED);
+  }
+
+  private Problem problemOf(String application, String after) {
+    return ((GroupReply.Failure) group.ask(new GroupRequest.ReadChanges(application, after)))
+        .problem();
+  }
+
+  private List<Integer> readAll() {
+    List<Integer> sizes = new ArrayList<>();
+    for (State state = null; state != State.CURRENT; ) {
+      GroupReply.Changes page = readPage();
+      state = page.state();
+      sizes.add(page.records().size());
+      assertThat(sizes).hasSizeLessThan(100);
+    }
+    return sizes;
+  }
+
+  private GroupReply.Changes readPage() {
+    var page = (GroupReply.Changes) group.ask(new GroupRequest.ReadChanges("shop", cursor));
+    cursor = page.cursor();
+    page.records()
+        .forEach(
+            it ->
+                copy.compute(
+                    AppKey.nameOf(it.rowKey()),
+                    (_, _) -> it.value() == null ? null : new String(it.value(), UTF_8)));
+    return page;
+  }
+}
