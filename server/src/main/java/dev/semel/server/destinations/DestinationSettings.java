@@ -114,7 +114,7 @@ public final class DestinationSettings {
         declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table, provider) : null;
     account = keyHeader != null && table.has("account") ? table.scalar("account").strip() : "";
     headers = headers(table.table("headers"), keyHeader);
-    oauth = !fenced && table.has("oauth") ? OAuthSettings.read(table.table("oauth")) : null;
+    oauth = !fenced && table.has("oauth") ? oauth(table.table("oauth")) : null;
     SettingsTable sign = !fenced && table.has("sign") ? table.table("sign") : null;
     signing = sign == null ? null : HmacScheme.read(sign);
     signingSecret = sign == null ? "" : sign.text("secret");
@@ -186,6 +186,11 @@ public final class DestinationSettings {
       }
     }
     return null;
+  }
+
+  private static OAuthSettings oauth(SettingsTable table) {
+    URI url = table.parsed("token-url", DestinationSettings::url);
+    return OAuthSettings.read(table, url, tls(table, List.of(url)));
   }
 
   /** The names of the headers that the destination gives every call, each by one setting. */

@@ -11,7 +11,6 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.util.Base64;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,8 +24,7 @@ record OAuthSettings(
     boolean inBody,
     Map<String, String> parameters,
     Tls tls) {
-  static OAuthSettings read(SettingsTable table) {
-    URI url = table.parsed("token-url", DestinationSettings::url);
+  static OAuthSettings read(SettingsTable table, URI url, Tls tls) {
     String place = table.text("credentials-in", "header");
     if (!place.equals("header") && !place.equals("body")) {
       throw table.bad("credentials-in", "must be \"header\" or \"body\"");
@@ -44,7 +42,7 @@ record OAuthSettings(
         table.text("client-secret"),
         place.equals("body"),
         parameters,
-        DestinationSettings.tls(table, List.of(url)));
+        tls);
   }
 
   /** These settings with every reference read but the secret's. */

@@ -3,7 +3,6 @@ package dev.semel.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
-import dev.semel.api.Effect;
 import dev.semel.api.Outcome;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
@@ -48,8 +47,7 @@ final class Shop implements Application {
     EmittedEffect charge =
         catalogues.intents().add(number -> new EmittedEffect(number, 0, Provider.PAYMENT, true));
     byte[] body = ('"' + catalogues.intents().tag(charge.number()) + '"').getBytes(UTF_8);
-    transaction.emit(
-        Effect.call(Provider.PAYMENT.destination(), charge.path(), body).then("charged", ""));
+    transaction.emit(charge.call(Provider.PAYMENT.destination(), body).then("charged", ""));
     return true;
   }
 
