@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import dev.semel.base.Invariant;
 import dev.semel.engine.RequestQueue.Waiting;
+import dev.semel.engine.TurnBudget.Share;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.Operations;
@@ -33,7 +34,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +49,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupEngine {
   /**
-   * Outcomes get this long in a turn, and so do requests. The rest wait for the next turn, so that
-   * the loop's sockets and its other groups are not kept waiting.
+   * Messages get this long in a turn. The rest wait for the next turn, so that the loop's sockets
+   * and its other groups are not kept waiting.
    */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -95,9 +95,11 @@ public final class GroupEngine {
   private List<WorkSource> sources = List.of();
   private long checkpointOp;
   private boolean opened;
-  private long openedNanos;
   private boolean stopped;
   private boolean closed;
+
+  /** However little time a loop has, its turn runs one request. */
+  private boolean mustRunOne;
 
   /** The last tick that found work, or found that there had been some. */
   private long busyNanos;
@@ -166,12 +168,6 @@ public final class GroupEngine {
     }
   }
 
-  /** How long the oldest request has waited for its turn in the open view, or 0 if none does. */
-  public long queueingNanos() {
-    Waiting oldest = opened ? requests.waiting.peek() : null;
-    return oldest == null ? 0 : ports.nanos() - Math.max(openedNanos, oldest.sinceNanos());
-  }
-
   /** See {@link Outbox#behindNanos}. */
   public long behindNanos() {
     return parts == null || stopped ? 0 : parts.outbox.behindNanos();
@@ -185,27 +181,41 @@ public final class GroupEngine {
   }
 
   /**
-   * Runs the outcomes and then the requests that wait, appends their decisions to the log, and asks
-   * for a confirmation round if one is needed.
+   * Runs the outcomes and then the requests that wait, as far as the budget allows, appends their
+   * decisions to the log, and asks for a confirmation round if one is needed.
    */
-  public void flush() {
+  public void flush(TurnBudget budget) {
     if (parts == null || closed) {
       return;
     }
     if (!stopped) {
-      takeTurn(parts);
+      takeTurn(parts, budget);
     }
     parts.log.flush();
     onProgress(); // A group of one confirms a round at once.
   }
 
-  private void takeTurn(Parts parts) {
-    parts.turn.take(() -> work(parts, _ -> SLICE_NANOS));
+  /** The same, for a primary that shares its thread with no other. */
+  public void flush() {
+    flush(new TurnBudget(SLICE_NANOS, SLICE_NANOS, Long.MAX_VALUE));
+  }
+
+  private void takeTurn(Parts parts, TurnBudget budget) {
+    int before = requests.size();
+    mustRunOne = budget.ran() == 0;
+    parts.turn.take(() -> work(parts, source -> source.share().apply(budget)));
+    budget.onRun(before - requests.size());
+    if (hasRequests()) {
+      long nowNanos = ports.nanos();
+      requests.refuseOverdue(budget.patienceNanos, nowNanos);
+      budget.onLeftOver(
+          requests.takeRefused(), requests.size(), requests.longestWaitNanos(nowNanos));
+    }
   }
 
   /** The next primary gets the outcomes that are left from their services, or from the log. */
   private void takeLastTurn(Parts parts) {
-    parts.turn.take(() -> work(parts, WorkSource::handOverNanos));
+    parts.turn.take(() -> work(parts, source -> new Share(source.handOverNanos())));
     // An outcome that is not logged now may be lost, so those whose rows have come still run.
     parts.pending.abandonRetries();
     parts.turn.take(() -> parts.pending.resume(() -> true));
@@ -217,17 +227,42 @@ public final class GroupEngine {
   private List<WorkSource> sourcesOf(Parts parts) {
     return List.of(
         new WorkSource(
-            parts.runner::hasOverdueOutcomes, parts.runner::runOutcomes, LAST_OUTCOMES_NANOS),
-        new WorkSource(parts.messages::hasWork, parts.runner::runMessages, SLICE_NANOS),
-        new WorkSource(parts.pending::hasWorkToResume, parts.pending::resume, HAND_OVER_NANOS),
-        new WorkSource(this::hasRequests, hasTime -> runRequests(parts, hasTime), HAND_OVER_NANOS),
-        new WorkSource(() -> hasDueTimers(parts), hasTime -> fireTimers(parts, hasTime), 0));
+            parts.runner::hasOverdueOutcomes,
+            parts.runner::runOutcomes,
+            it -> it.outcomes,
+            LAST_OUTCOMES_NANOS),
+        new WorkSource(
+            parts.messages::hasWork,
+            parts.runner::runMessages,
+            _ -> new Share(SLICE_NANOS),
+            SLICE_NANOS),
+        new WorkSource(
+            parts.pending::hasWorkToResume,
+            parts.pending::resume,
+            it -> it.requests,
+            HAND_OVER_NANOS),
+        new WorkSource(
+            this::hasRequests,
+            hasTime -> runRequests(parts, hasTime),
+            it -> it.requests,
+            HAND_OVER_NANOS),
+        new WorkSource(
+            () -> hasDueTimers(parts),
+            hasTime -> fireTimers(parts, hasTime),
+            _ -> new Share(TIMERS_NANOS),
+            0));
   }
 
-  private void work(Parts parts, ToLongFunction<WorkSource> sliceNanos) {
+  private void work(Parts parts, Function<WorkSource, Share> shares) {
     openIfReady(parts);
+    long startNanos = ports.nanos();
     for (WorkSource source : sources) {
-      source.run().accept(slice(sliceNanos.applyAsLong(source)));
+      Share share = shares.apply(source);
+      long endNanos = startNanos + share.leftNanos();
+      source.run().accept(() -> ports.nanos() - endNanos < 0);
+      long spentNanos = ports.nanos() - startNanos;
+      share.spend(spentNanos);
+      startNanos += spentNanos;
     }
   }
 
@@ -238,7 +273,7 @@ public final class GroupEngine {
   /** A request that has arrived may unschedule a timer, so they come after the requests. */
   private void fireTimers(Parts parts, BooleanSupplier hasTime) {
     if (hasDueTimers(parts) && hasTime.getAsBoolean()) {
-      parts.runner.timers().fire(slice(TIMERS_NANOS));
+      parts.runner.timers().fire(hasTime);
     }
   }
 
@@ -247,15 +282,10 @@ public final class GroupEngine {
   }
 
   private void runRequests(Parts parts, BooleanSupplier hasTime) {
-    while (hasRequests() && hasTime.getAsBoolean()) {
-      run(parts, requests.waiting.remove());
+    while (hasRequests() && (mustRunOne || hasTime.getAsBoolean())) {
+      mustRunOne = false;
+      run(parts, requests.remove());
     }
-  }
-
-  /** Tells whether less than this time has passed since now. */
-  private BooleanSupplier slice(long nanos) {
-    long startNanos = ports.nanos();
-    return () -> ports.nanos() - startNanos < nanos;
   }
 
   private void run(Parts parts, Waiting next) {
@@ -459,7 +489,6 @@ public final class GroupEngine {
   private void openIfReady(Parts parts) {
     if (!opened && parts.outbox.isOpened()) {
       opened = true;
-      openedNanos = ports.nanos();
       parts.log.requestFlush();
     }
   }

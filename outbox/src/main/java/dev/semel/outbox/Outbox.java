@@ -72,6 +72,8 @@ public final class Outbox {
   /** Whether the last turn left outcomes waiting. */
   private boolean behind;
 
+  private int firstToCall;
+
   private Duration keyMemory = Duration.ZERO;
 
   public Outbox(
@@ -305,8 +307,11 @@ public final class Outbox {
   public void onProgress() {
     cancellations.advance();
     long nowNanos = ports.nanos();
-    for (DestinationQueue queue : busy.list()) {
-      queue.driver().onProgress(nowNanos);
+    // The time for calls may end before the last destination has had any.
+    firstToCall += ports.mayCall() ? 1 : 0;
+    List<DestinationQueue> callers = busy.list();
+    for (int i = 0; i < callers.size(); i++) {
+      callers.get(Math.floorMod(firstToCall + i, callers.size())).driver().onProgress(nowNanos);
     }
   }
 

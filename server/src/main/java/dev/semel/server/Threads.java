@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +176,11 @@ final class Threads {
     @Override
     public long busyNanos() {
       return loop.busyNanos();
+    }
+
+    @Override
+    public long processorNanos() {
+      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

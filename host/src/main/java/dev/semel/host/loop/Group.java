@@ -1,6 +1,7 @@
 package dev.semel.host.loop;
 
 import dev.semel.engine.Engine;
+import dev.semel.engine.TurnBudget;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Left;
 import dev.semel.host.disk.LogRecord.Trust;
@@ -213,7 +214,15 @@ public final class Group
     return held == null ? 0 : held.replica.log().checkpoint().op();
   }
 
-  void submit(GroupRequest request, Consumer<GroupReply> then) {
+  /** Takes a request that came from outside the host. */
+  void offer(GroupRequest request, Consumer<GroupReply> then) {
+    if (!(request instanceof GroupRequest.Operation) && cluster.leadsHere(number)) {
+      demand.onOffered();
+    }
+    submit(request, then);
+  }
+
+  private void submit(GroupRequest request, Consumer<GroupReply> then) {
     if (held != null) {
       held.submit(request, then);
     } else if (servingNode() != GroupReply.NotPrimary.UNKNOWN) {
@@ -454,8 +463,12 @@ public final class Group
   }
 
   @Override
-  public void seal() {
-    ifHeld(HostedReplica::seal);
+  public void seal(TurnBudget budget) {
+    if (held != null) {
+      int refused = budget.refused();
+      held.seal(budget);
+      demand.onRefused(budget.refused() - refused);
+    }
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.semel.host.loop;
 
 import dev.semel.host.policy.Policy.Balancing;
-import java.util.random.RandomGenerator;
 
 /**
  * The requests that one group's primary is offered. It is used on the group's loop, and moves with
@@ -18,7 +17,6 @@ final class GroupDemand {
   /** The time that the rate covers. It grows from 0, so that a new primary soon knows its rate. */
   private long coveredNanos;
 
-  private double offeredPerSecond;
   private volatile double wantedPerSecond;
 
   GroupDemand(long nowNanos) {
@@ -29,16 +27,8 @@ final class GroupDemand {
     offered++;
   }
 
-  void onRefused() {
-    refused++;
-  }
-
-  /**
-   * Draws a request's {@linkplain Admission.Request#rank rank}. Busy groups then get about equal
-   * rates in an overload, and one that is ten times as quiet as the others goes before them all.
-   */
-  double drawRank(RandomGenerator random) {
-    return (1 + offeredPerSecond) * random.nextDouble(1, 10);
+  void onRefused(int count) {
+    refused += count;
   }
 
   /** Updates the figures that other threads read. */
@@ -46,7 +36,6 @@ final class GroupDemand {
     long periodNanos = nowNanos - measuredNanos;
     if (periodNanos > 0) {
       coveredNanos = Math.min(coveredNanos, Balancing.OFFERED_MEMORY_NANOS) + periodNanos;
-      offeredPerSecond = averaged(offeredPerSecond, offered, periodNanos);
       double wantedBefore = wantedPerSecond;
       wantedPerSecond = averaged(wantedBefore, offered - refused + refused / ATTEMPTS, periodNanos);
       coveredNanos = leading ? coveredNanos : 0;

@@ -2,6 +2,7 @@ package dev.semel.host.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.engine.TurnBudget;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.primary.port.Urgency;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ final class Resident {
       return 0;
     }
 
-    /** How long work that the group has taken on has waited for the loop. */
+    /** How long the group's calls and outcomes have waited for the loop. */
     long behindNanos();
 
     /** Called after each of the group's tasks, to ask for the seal that it may have made due. */
@@ -57,9 +58,10 @@ final class Resident {
     void makeCalls();
 
     /** Appends and sends the open batch, if there is one. */
-    void seal();
+    void seal(TurnBudget budget);
   }
 
+  final Precedence precedence = new Precedence();
   private final Work work;
   private long tickDueNanos;
   private long reportDueNanos;
@@ -147,15 +149,15 @@ final class Resident {
   }
 
   /** The group may ask for its next seal meanwhile. */
-  void seal() {
+  void seal(TurnBudget budget) {
     sealWanted = null;
     sealDueNanos = Long.MAX_VALUE;
-    work.seal();
+    work.seal(budget);
   }
 
   /** Goes on with a seal in which a handler stuck. */
-  void finishSeal() {
-    work.seal();
+  void finishSeal(TurnBudget budget) {
+    work.seal(budget);
   }
 
   static long nextMultiple(long periodNanos, long nowNanos) {

@@ -20,6 +20,11 @@ public interface WorkerLoop extends Loop {
   /** From any thread: the time that the loop has spent working, the present turn included. */
   long busyNanos();
 
+  /** The processor time of the loop's present thread. It must be called on the loop. */
+  default long processorNanos() {
+    return busyNanos();
+  }
+
   /** The share of its time that the loop has lately spent working. Call it on the loop. */
   double busyShare();
 

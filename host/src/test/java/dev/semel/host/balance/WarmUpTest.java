@@ -83,6 +83,7 @@ class WarmUpTest implements Jit {
     canLead = false;
     lead(0, 2_000);
     assertThat(warmUp.isWarm()).isFalse();
+    assertThat(hasBegunRehearsal).isFalse();
     canLead = true;
     lead(0, 200);
     assertThat(warmUp.isWarm()).isTrue();

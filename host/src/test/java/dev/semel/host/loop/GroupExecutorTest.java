@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.TurnBudget;
 import dev.semel.format.Range;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.host.runtime.Lifecycle;
@@ -178,7 +179,7 @@ class GroupExecutorTest implements Resident.Work {
   public void afterTask() {}
 
   @Override
-  public void seal() {}
+  public void seal(TurnBudget budget) {}
 
   private void note(String task) {
     ran.add(task + " on " + running.groups.index);

@@ -16,7 +16,9 @@ class LoopPlacementTest {
   /** The share of its time that a loop in use spends on its turns, whatever they hold. */
   private static final double OVERHEAD = 0.25;
 
-  private final LoopPlacement placement = new LoopPlacement(3, GROUPS);
+  private int loops = 3;
+  private double processorShare = 1;
+  private LoopPlacement placement = new LoopPlacement(loops, GROUPS);
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** The share of a loop's time that each group asks for. */
@@ -30,12 +32,12 @@ class LoopPlacementTest {
     Arrays.fill(demand, 0.01);
     demand[3] = 0.9;
     runSeconds(10);
-    assertThat(IntStream.range(0, GROUPS).filter(group -> placement.needsHelp(group, false)))
+    assertThat(IntStream.range(0, GROUPS).filter(group -> placement.helperOf(group) >= 0))
         .containsExactly(3);
 
     Arrays.fill(demand, 0, 3, 0.9);
     runSeconds(10);
-    assertThat(placement.needsHelp(3, true)).isFalse();
+    assertThat(placement.helperOf(3)).isNegative();
   }
 
   @Test
@@ -43,7 +45,7 @@ class LoopPlacementTest {
     Arrays.fill(demand, 0.09);
     Arrays.fill(loopOf, 9, GROUPS, LoopPlacement.NOT_LED);
     runSeconds(20);
-    assertThat(placement.loopsInUse()).isEqualTo(2);
+    assertThat(loopsInUse()).isEqualTo(2);
 
     Arrays.fill(loopOf, 9, GROUPS, 0);
     runPeriods(1);
@@ -66,7 +68,7 @@ class LoopPlacementTest {
     long[] tasks = new long[GROUPS];
     Arrays.fill(tasks, 1);
     for (int period = 0; period < 100; period++) {
-      loopOf = placement.review(PERIOD_NANOS, 0, tasks, loopOf);
+      loopOf = placement.review(PERIOD_NANOS, 0, 1, tasks, loopOf);
     }
 
     assertThat(loopOf).containsOnly(0);
@@ -144,8 +146,52 @@ class LoopPlacementTest {
     assertThat(Arrays.copyOfRange(loopOf, 1, GROUPS)).containsOnly(0);
   }
 
+  @Test
+  void aNodeTakesManyLoopsOnlyWhileThereAreProcessorsForThem() {
+    allowLoops(8);
+    Arrays.fill(demand, 0.24);
+    runSeconds(10);
+    assertThat(loopsInUse()).isGreaterThan(5);
+
+    processorShare = 0.6;
+    runSeconds(20);
+    assertThat(loopsInUse()).isEqualTo(4);
+  }
+
+  @Test
+  void twoGroupsThatOverfillALoopArePartedThoughTheOtherLoopsHaveTime() {
+    allowLoops(8);
+    Arrays.fill(loopOf, 6, GROUPS, LoopPlacement.NOT_LED);
+    long[] tasks = new long[GROUPS];
+    Arrays.fill(tasks, 1_000);
+    for (int period = 0; period < 200; period++) {
+      loopOf = placement.review(PERIOD_NANOS, 3 * PERIOD_NANOS, 1, tasks, loopOf);
+    }
+    assertThat(Arrays.copyOf(loopOf, 6)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void noOtherGroupSharesAHotGroupsLoopOrItsHelper() {
+    allowLoops(6);
+    Arrays.fill(demand, 0.08);
+    demand[4] = 0.9;
+    runSeconds(10);
+    assertThat(loads()[loopOf[4]]).isEqualTo(0.9);
+    assertThat(loads()[placement.helperOf(4)]).isZero();
+  }
+
+  private void allowLoops(int count) {
+    loops = count;
+    placement = new LoopPlacement(count, GROUPS);
+  }
+
+  private long loopsInUse() {
+    return IntStream.range(0, loops).filter(placement::isInUse).count();
+  }
+
   private Double[] loads() {
-    Double[] loads = {0.0, 0.0, 0.0};
+    Double[] loads = new Double[loops];
+    Arrays.fill(loads, 0.0);
     for (int group = 0; group < GROUPS; group++) {
       if (loopOf[group] != LoopPlacement.NOT_LED) {
         loads[loopOf[group]] += demand[group];
@@ -171,7 +217,9 @@ class LoopPlacementTest {
           busy += done * random.nextDouble(0.8, 1.2);
         }
       }
-      int[] wanted = placement.review(PERIOD_NANOS, (long) (busy * PERIOD_NANOS), tasks, loopOf);
+      int[] wanted =
+          placement.review(
+              PERIOD_NANOS, (long) (busy * PERIOD_NANOS), processorShare, tasks, loopOf);
       moves += Arrays.equals(wanted, loopOf) ? 0 : 1;
       loopOf = wanted;
     }

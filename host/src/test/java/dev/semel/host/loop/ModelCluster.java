@@ -1,11 +1,12 @@
 package dev.semel.host.loop;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.host.policy.Policy.Overload;
+import dev.semel.engine.TurnBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,41 +101,17 @@ final class ModelCluster {
     events.add(new Event(nanos, order++, action));
   }
 
-  private final class Command implements Admission.Request {
-    private final ModelLoop loop;
-    private final int group;
-    private final long sentNanos;
-    private final double rank;
-
-    Command(ModelLoop loop, int group, long sentNanos, double rank) {
-      this.loop = loop;
-      this.group = group;
-      this.sentNanos = sentNanos;
-      this.rank = rank;
-    }
-
-    @Override
-    public double rank() {
-      return rank;
-    }
-
-    @Override
-    public void start() {
-      loop.work(DECISION_COST_NANOS);
-      loop.batch.add(sentNanos);
-    }
-
-    @Override
-    public void refuse() {
-      tally.refused++;
-      tally.quietRefused += group == 0 ? 1 : 0;
-    }
+  private static final class ModelGroup {
+    final ArrayDeque<Request> requests = new ArrayDeque<>();
+    final Precedence precedence = new Precedence();
   }
 
+  private record Request(long sentNanos, long readNanos) {}
+
   private final class ModelLoop {
-    private final Admission<Command> admission = new Admission<>(0, 0);
-    private final List<GroupDemand> groups =
-        Stream.generate(() -> new GroupDemand(0)).limit(GROUPS_A_LOOP).toList();
+    private final Admission admission = new Admission(0);
+    private final List<ModelGroup> groups =
+        Stream.generate(ModelGroup::new).limit(GROUPS_A_LOOP).toList();
     private final List<Runnable> endOfTurn = new ArrayList<>();
     private final ArrayDeque<Long> calls = new ArrayDeque<>();
     private final ArrayDeque<Long> outcomes = new ArrayDeque<>();
@@ -143,7 +120,8 @@ final class ModelCluster {
     private boolean inTurn;
     private long turnStartNanos;
     private long busyNanos;
-    private long calledBusyNanos;
+    private long lostNanos;
+    private double processorShare = 1;
 
     /** This loop's time, as its turn goes on. */
     private long nanos;
@@ -168,38 +146,61 @@ final class ModelCluster {
     }
 
     void submit(int index, long sentNanos) {
-      GroupDemand group = groups.get(index);
       work(READ_COST_NANOS);
-      group.onOffered();
-      Command command = new Command(this, index, sentNanos, group.drawRank(random));
-      if (admission.tryStart()) {
-        command.start();
-      } else {
-        admission.add(command);
-      }
+      groups.get(index).requests.add(new Request(sentNanos, nanos));
     }
 
     private void endRound() {
-      long otherNanos = busySoFarNanos() - calledBusyNanos;
-      long endNanos = nanos + Math.clamp(otherNanos, Overload.CALLS_NANOS, Overload.ROUND_NANOS);
+      long behindNanos = Math.max(ageNanos(calls), ageNanos(outcomes));
+      mostBehindNanos = Math.max(mostBehindNanos, behindNanos);
+      long endNanos = nanos + admission.takeCallNanos(behindNanos);
       while (nanos < endNanos && calls.poll() != null) {
         call();
       }
-      calledBusyNanos = busySoFarNanos();
-      for (int left = outcomesATurn; left > 0 && outcomes.poll() != null; left--) {
-        work(OUTCOME_COST_NANOS);
+      TurnBudget budget = admission.beforeHandlers(behindNanos);
+      for (int left = outcomesATurn;
+          left > 0 && budget.outcomes.leftNanos() > 0 && outcomes.poll() != null;
+          left--) {
+        spend(budget.outcomes, OUTCOME_COST_NANOS);
         tally.settled++;
       }
-      long behindNanos = Math.max(ageNanos(calls), ageNanos(outcomes));
-      mostBehindNanos = Math.max(mostBehindNanos, behindNanos);
-      admission.nextRound(behindNanos, busySoFarNanos(), nanos);
-      if (admission.hasWaiting() || !outcomes.isEmpty() || !calls.isEmpty()) {
+      for (ModelGroup group :
+          groups.stream()
+              .sorted(comparingDouble(it -> it.precedence.rank(budget, 0, now)))
+              .toList()) {
+        group.precedence.before(budget);
+        runRequests(group, budget);
+        group.precedence.after(budget, now);
+      }
+      admission.afterHandlers(behindNanos, processorShare, nanos);
+      if (budget.waiting() > 0 || !outcomes.isEmpty() || !calls.isEmpty()) {
         inbox.add(() -> {});
       }
     }
 
-    private long busySoFarNanos() {
-      return busyNanos + nanos - turnStartNanos;
+    private void runRequests(ModelGroup group, TurnBudget budget) {
+      ArrayDeque<Request> queue = group.requests;
+      while (!queue.isEmpty() && budget.requests.leftNanos() > 0) {
+        spend(budget.requests, DECISION_COST_NANOS);
+        budget.onRun(1);
+        batch.add(queue.remove().sentNanos());
+      }
+      int refused = 0;
+      for (; waitNanos(queue) > budget.patienceNanos; refused++) {
+        queue.remove();
+      }
+      budget.onLeftOver(refused, queue.size(), waitNanos(queue));
+      tally.refused += refused;
+      tally.quietRefused += group.equals(groups.getFirst()) ? refused : 0;
+    }
+
+    private long waitNanos(ArrayDeque<Request> queue) {
+      return queue.isEmpty() ? 0 : nanos - queue.element().readNanos();
+    }
+
+    private void spend(TurnBudget.Share share, long costNanos) {
+      work(costNanos);
+      share.spend(slowness * costNanos);
     }
 
     private long ageNanos(ArrayDeque<Long> owed) {
@@ -230,7 +231,6 @@ final class ModelCluster {
     }
 
     private void commit(long sentNanos) {
-      admission.onCommit();
       endOfTurn.add(() -> tally.waitMillis.add((nanos - sentNanos) / 1_000_000));
       calls.add(nanos);
     }
@@ -241,8 +241,16 @@ final class ModelCluster {
       post(nanos + MILLISECONDS.toNanos((long) serviceMillis), () -> outcomes.add(nanos));
     }
 
+    private long loseProcessor() {
+      long lost = (long) (noiseNanos * random.nextExponential());
+      lostNanos += lost;
+      return lost;
+    }
+
     private void measure() {
-      groups.forEach(group -> group.measure(nanos, true));
+      processorShare = 1 - lostNanos / (busyNanos + 1.0);
+      busyNanos = 0;
+      lostNanos = 0;
       post(nanos + MEASURE_NANOS, this::measure);
     }
 
@@ -254,7 +262,7 @@ final class ModelCluster {
         turnStartNanos = now;
         nanos = now;
         tasks.forEach(Runnable::run);
-        nanos += random.nextInt(4) == 0 ? (long) (noiseNanos * random.nextExponential()) : 0;
+        nanos += random.nextInt(4) == 0 ? loseProcessor() : 0;
         endRound();
         if (!batch.isEmpty()) {
           seal();

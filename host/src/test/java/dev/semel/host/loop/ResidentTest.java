@@ -3,6 +3,7 @@ package dev.semel.host.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.TurnBudget;
 import dev.semel.primary.port.Urgency;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ class ResidentTest implements Resident.Work {
     assertThat(resident.wantSeal(Urgency.PROMPT, 0)).isTrue();
     assertThat(resident.wantSeal(Urgency.LAZY, 0)).isFalse();
     assertThat(resident.wantSeal(Urgency.PROMPT, 0)).isFalse();
-    resident.seal();
+    resident.seal(new TurnBudget(1, 1, 1));
 
     assertThat(resident.isSealOverdue(MILLISECONDS.toNanos(500))).isFalse();
     assertThat(resident.wantSeal(Urgency.PROMPT, 0)).isTrue();
@@ -83,7 +84,7 @@ class ResidentTest implements Resident.Work {
   public void afterTask() {}
 
   @Override
-  public void seal() {}
+  public void seal(TurnBudget budget) {}
 
   private void runUntil(int endMillis) {
     for (; millis < endMillis; millis += 10) {

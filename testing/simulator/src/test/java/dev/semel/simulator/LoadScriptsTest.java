@@ -7,7 +7,7 @@ import static dev.semel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.host.loop.GroupLoops;
+import dev.semel.engine.RequestQueue;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.HostStatus;
 import dev.semel.primary.request.GroupReply;
@@ -159,7 +159,7 @@ class LoadScriptsTest {
 
     long done = replies.stream().filter(GroupReply.Done.class::isInstance).count();
     assertThat(replies).hasSize(OVERLOAD_COMMANDS);
-    assertThat(replies.contains(GroupLoops.BUSY)).isTrue();
+    assertThat(replies.contains(RequestQueue.BUSY)).isTrue();
     assertThat(semel.count(0)).isEqualTo(done + 1);
   }
 
@@ -176,7 +176,7 @@ class LoadScriptsTest {
     load.run(10 * SECOND);
 
     long done = replies.stream().filter(GroupReply.Done.class::isInstance).count();
-    long refused = replies.stream().filter(GroupLoops.BUSY::equals).count();
+    long refused = replies.stream().filter(RequestQueue.BUSY::equals).count();
     assertThat(replies.size()).isEqualTo(OVERLOAD_COMMANDS);
     assertThat(refused).isPositive();
     assertThat(semel.count(0) - 1).isBetween(done, OVERLOAD_COMMANDS - refused);
@@ -184,6 +184,7 @@ class LoadScriptsTest {
 
   private List<GroupReply> overload(Machine primary) {
     requireNonNull(primary.process()).slowDown(400 * MICRO, 8 * SECOND);
+    semel.onCount = requireNonNull(primary.process())::chargeRun;
     List<GroupReply> replies = new ArrayList<>();
     for (int sent = 0; sent < OVERLOAD_COMMANDS; sent++) {
       GroupRequest command =

@@ -45,7 +45,7 @@ final class ScriptedCluster {
   private static final long TIMEOUT_NANOS = 60 * World.SECOND;
 
   /** Its commands store bytes that do not compress, for good or briefly, and count up. */
-  private static final class Ballast implements Application {
+  private final class Ballast implements Application {
     private final Random random = new Random(1);
 
     @Override
@@ -84,6 +84,7 @@ final class ScriptedCluster {
           Integer.class,
           Set.of(),
           (transaction, step) -> {
+            onCount.run();
             long count = transaction.get("count", Long.class).orElse(0L) + step;
             transaction.put("count", count);
             return count;
@@ -112,6 +113,9 @@ final class ScriptedCluster {
 
   /** When each replica last announced a higher view, which is how a primary hands over. */
   private final Map<Replica, Long> announcedNanos = new HashMap<>();
+
+  /** Runs inside each handler that counts. */
+  Runnable onCount = () -> {};
 
   private int commands;
   private boolean mayLose;

@@ -33,6 +33,10 @@ public final class FakeProcess {
   private long slowTaskNanos;
   private long slowUntilNanos;
   private long cpuNanos;
+
+  /** How far {@link #chargeRun} has moved the clock on. */
+  private long chargedUntilNanos;
+
   private @Nullable FakeThread running;
 
   public FakeProcess(World world, Consumer<RuntimeException> onUncaught) {
@@ -62,7 +66,16 @@ public final class FakeProcess {
   }
 
   public long nanos() {
-    return clockOriginNanos + world.now();
+    return clockOriginNanos + Math.max(world.now(), chargedUntilNanos);
+  }
+
+  /** While this process is slow and runs a task, a handler's run in it takes as long as a task. */
+  public void chargeRun() {
+    if (running != null && world.now() < slowUntilNanos) {
+      chargedUntilNanos = Math.max(world.now(), chargedUntilNanos) + slowTaskNanos;
+      running.freeAtNanos += slowTaskNanos;
+      running.busyNanos += slowTaskNanos;
+    }
   }
 
   /** What its tasks have cost in all. */

@@ -1,0 +1,93 @@
+package dev.semel.engine;
+
+/**
+ * The time that one loop's primaries share in one turn, and what became of their requests in it. It
+ * is used on that loop.
+ */
+public final class TurnBudget {
+  /** The time for one kind of work. */
+  public static final class Share {
+    private final long nanos;
+    private long spentNanos;
+
+    Share(long nanos) {
+      this.nanos = nanos;
+    }
+
+    public long leftNanos() {
+      return nanos - spentNanos;
+    }
+
+    public long spentNanos() {
+      return spentNanos;
+    }
+
+    public void spend(long moreNanos) {
+      spentNanos += moreNanos;
+    }
+  }
+
+  public final Share outcomes;
+  public final Share requests;
+
+  /** A request that is left over is refused if it has waited longer than this. */
+  public final long patienceNanos;
+
+  private int ran;
+  private int refused;
+  private int waiting;
+  private long longestWaitNanos;
+  private long totalWaitNanos;
+
+  public TurnBudget(long outcomeNanos, long requestNanos, long patienceNanos) {
+    outcomes = new Share(outcomeNanos);
+    requests = new Share(requestNanos);
+    this.patienceNanos = patienceNanos;
+  }
+
+  public void onRun(int count) {
+    ran += count;
+  }
+
+  /** Notes what one primary's part of the turn has left over. */
+  public void onLeftOver(int moreRefused, int moreWaiting, long waitNanos) {
+    refused += moreRefused;
+    waiting += moreWaiting;
+    totalWaitNanos += waitNanos;
+    longestWaitNanos = Math.max(longestWaitNanos, waitNanos);
+  }
+
+  /** Whether some work may have been left for want of time. */
+  public boolean ranOut() {
+    return outcomes.leftNanos() <= 0 || requests.leftNanos() <= 0;
+  }
+
+  public long spentNanos() {
+    return outcomes.spentNanos + requests.spentNanos;
+  }
+
+  public int ran() {
+    return ran;
+  }
+
+  public int refused() {
+    return refused;
+  }
+
+  public int waiting() {
+    return waiting;
+  }
+
+  /** The sum of each primary's longest wait. */
+  public long totalWaitNanos() {
+    return totalWaitNanos;
+  }
+
+  public boolean refuses() {
+    return patienceNanos < Long.MAX_VALUE;
+  }
+
+  public long longestWaitNanos() {
+    return longestWaitNanos;
+  }
+}
