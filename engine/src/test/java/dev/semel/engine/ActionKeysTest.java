@@ -307,7 +307,7 @@ class ActionKeysTest {
     Set<Set<String>> keys = new HashSet<>();
     for (int delivery = 0; delivery < 2; delivery++) {
       byte[] body = command(tx -> tx.emit(call("/charge", "10"))).body();
-      group.ask(new GroupRequest.Command("shop", "ann", "run", "cards:1", body, 0, true));
+      group.ask(new GroupRequest.Command("shop", "ann", "run", "cards:1", body, 0).asEvent());
       group.runSeconds(1);
       keys.add(takeCalls().keySet());
       goBackTo(copy);

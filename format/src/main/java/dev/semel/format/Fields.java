@@ -66,7 +66,8 @@ public final class Fields<F extends Fields.Field> {
   }
 
   public String text(F field) {
-    return new String(bytes(field), UTF_8);
+    byte[] value = bytes(field);
+    return value.length == 0 ? "" : new String(value, UTF_8);
   }
 
   public long number(F field) {

@@ -38,6 +38,7 @@ import dev.semel.server.peer.PeerNetwork;
 import dev.semel.server.peer.PeerTls;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
+import dev.semel.server.tracing.Tracing;
 import dev.semel.storage.DamagedDisk;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -279,6 +280,11 @@ public final class Node implements AutoCloseable {
     Credentials credentials = options.file().credentials();
     Router router = new Router(tokens, servedNames);
     Api api = new Api(hostAccess, credentials == null ? null : credentials.clientTls());
+    Tracing tracing = options.startTracing();
+    if (tracing != null) {
+      api.traceWith(tracing);
+      engineFactory.destinations().traceWith(tracing);
+    }
     api.addTo(router);
     OperatorClient peers = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     ClusterSurvey survey =

@@ -1,9 +1,12 @@
 package dev.semel.server;
 
 import dev.semel.server.config.ClusterFile;
+import dev.semel.server.destinations.Secrets;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.settings.BadSetting;
+import dev.semel.server.tracing.Tracing;
+import dev.semel.server.tracing.TracingSettings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +47,18 @@ public record NodeOptions(
   void checkExposures(List<String> exposures) {
     if (!exposures.isEmpty() && !insecure) {
       throw new BadSetting(String.join("; ", exposures) + ". Fix that, or pass --insecure");
+    }
+  }
+
+  /** Null unless the cluster file turns tracing on. */
+  @Nullable Tracing startTracing() {
+    TracingSettings settings = file.tracing();
+    try {
+      return settings == null
+          ? null
+          : new Tracing(settings, id, new Secrets(file.folder(), System.getenv())::expand);
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting("tracing is not valid: " + e.getMessage());
     }
   }
 }

@@ -31,8 +31,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -53,12 +55,21 @@ public final class Harness implements AutoCloseable {
   /** The paths of the calls that the service got. */
   public final List<String> calls = new CopyOnWriteArrayList<>();
 
+  /** Those of the calls that had one. */
+  public final List<String> traceparents = new CopyOnWriteArrayList<>();
+
+  /** All that the nodes have sent to their collector of spans. */
+  public final StringBuffer exportedHex = new StringBuffer();
+
   private final EventLoopGroup loops = Transport.loops("harness", 1);
   private final Map<String, HttpClient> clients = new HashMap<>();
 
   public Harness(Path folder) throws Exception {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpServer sms = HttpServer.start(loops, anyPort, new ServerOptions(), this::serve);
+    String tracing =
+        "tracing = { endpoint = 'http://127.0.0.1:%s', sample = 0 }\n"
+            .formatted(sms.address().getPort());
     String settings =
         """
         groups = %d
@@ -70,7 +81,8 @@ public final class Harness implements AutoCloseable {
         """
             .formatted(GROUPS, sms.address().getPort());
     cluster =
-        new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS).configure(settings, 0);
+        new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)
+            .configure(tracing + settings, 0);
     for (int id = 1; id <= 3; id++) {
       cluster.declare(id, "");
       cluster.declareWebhookPort();
@@ -86,7 +98,12 @@ public final class Harness implements AutoCloseable {
   }
 
   private void serve(HttpRequest request, Responder responder) {
-    if (request.method().equals("POST")) {
+    if (request.path().equals("/v1/traces")) {
+      exportedHex.append(HexFormat.of().formatHex(request.body()));
+      responder.respond(HttpResponse.of(200, "application/x-protobuf", new byte[0]));
+      return;
+    } else if (request.method().equals("POST")) {
+      Optional.ofNullable(request.headers().get("traceparent")).ifPresent(traceparents::add);
       calls.add(request.path());
     }
     int status = Map.of("/ok", 200, "/busy", 429).getOrDefault(request.path(), 500);

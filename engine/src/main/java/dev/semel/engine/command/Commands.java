@@ -197,6 +197,7 @@ final class Commands {
       Fingerprint fingerprint =
           request.isEvent() ? Fingerprint.OF_EVENT : Fingerprint.of(request.name(), body);
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
+      run.continuesTrace(request.trace());
       if (request.isEvent()) {
         run.handlesEvent(request.idempotencyKey());
       }

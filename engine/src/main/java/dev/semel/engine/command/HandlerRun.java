@@ -168,6 +168,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   private boolean beganByTimer;
 
+  /** See {@link EffectField#TRACE}; or empty. */
+  private String trace = "";
+
   /** See {@link EffectField#RESTART_MILLIS}; or 0. */
   private long restartMillis;
 
@@ -280,10 +283,18 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
   void follows(EffectRow effect, @Nullable LiveChain chain) {
     parent = effect;
+    trace = effect.fields().text(EffectField.TRACE);
     live = chain;
     hops = (int) effect.fields().number(EffectField.HOPS);
     beganByTimer = effect.fields().number(EffectField.TIMED) != 0;
     restartMillis = timers.restart().earliestMillis(effect);
+  }
+
+  /** A trace is no reason to refuse a command, so it is dropped until the group can log it. */
+  void continuesTrace(String traceparent) {
+    if (!traceparent.isEmpty() && primary.log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+      trace = traceparent;
+    }
   }
 
   /** Makes this the run of a message's command. */
@@ -302,6 +313,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   Fields<EffectField> withOrigin(Fields<EffectField> own) {
     Fields<EffectField> fields =
         restartMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, restartMillis);
+    fields = trace.isEmpty() ? fields : fields.with(EffectField.TRACE, trace);
     if (beganByTimer) {
       return fields.with(EffectField.TIMED, 1);
     }

@@ -114,6 +114,7 @@ record MessageRuns(
             ValueJson.normalize(message.input()),
             declared.destinations(),
             restarts);
+    run.continuesTrace(message.trace());
     run.receives(message.hops(), message.predatesRestart());
     switch (run.run("command", message.command(), declared::run, fail)) {
       case HandlerRun.NeedsRow(RowRef ref) ->

@@ -32,6 +32,7 @@ public sealed interface Notice {
    * @param predatesRestart whether a history that was lost when every member restarted may have
    *     sent it
    * @param cancelled whether an operator wants it refused, unless it has run
+   * @param trace the traceparent of the command that led to it, or empty
    */
   record Message(
       Ticket ticket,
@@ -43,7 +44,8 @@ public sealed interface Notice {
       int hops,
       Handling handling,
       boolean predatesRestart,
-      boolean cancelled)
+      boolean cancelled,
+      String trace)
       implements Notice {}
 
   /** To the sender: the command's reply or refusal, which is final. */

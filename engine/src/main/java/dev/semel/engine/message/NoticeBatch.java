@@ -19,6 +19,12 @@ import java.util.List;
 record NoticeBatch(long op, long hybrid, List<Notice> notices) {
   private static final Notice.Handling[] HANDLINGS = Notice.Handling.values();
 
+  /**
+   * A failure with this ticket holds the trace of the message after it. No message has it, so level
+   * 6 ignores that notice, and a sender need not know its target's level.
+   */
+  private static final Ticket OF_TRACE = new Ticket(0, 0, 0);
+
   /** {@code notices} are what {@link #write} has made. */
   static byte[] encode(long op, long hybrid, ByteWriter notices) {
     ByteWriter out = new ByteWriter(notices.size() + 20).varint(op).int64(hybrid);
@@ -29,12 +35,15 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
     ByteReader in = new ByteReader(batch);
     NoticeBatch decoded = new NoticeBatch(in.varint(), in.int64(), new ArrayList<>(4));
     while (in.hasMore()) {
-      decoded.notices.add(read(in));
+      decoded.notices.add(read(in, ""));
     }
     return decoded;
   }
 
   static void write(Notice notice, ByteWriter out) {
+    if (notice instanceof Notice.Message message && !message.trace().isEmpty()) {
+      write(new Notice.Failure(OF_TRACE, message.trace(), false), out);
+    }
     Ticket ticket = notice.ticket();
     out.varint(ticket.group()).varint(ticket.sequence()).int64(ticket.call());
     switch (notice) {
@@ -61,7 +70,7 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
     return ServiceAnswer.ofStatus(in.varint32(), in.bytes(), in.bool());
   }
 
-  private static Notice read(ByteReader in) {
+  private static Notice read(ByteReader in, String trace) {
     Ticket ticket = new Ticket(in.varint32(), in.varint(), in.int64());
     int tag = in.int8();
     return switch (tag) {
@@ -76,9 +85,13 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
               in.varint32(),
               in.oneOf(HANDLINGS),
               in.bool(),
-              in.bool());
+              in.bool(),
+              trace);
       case 1 -> new Notice.Answer(ticket, readAnswer(in));
-      case 2 -> new Notice.Failure(ticket, in.text(), in.bool());
+      case 2 -> {
+        Notice.Failure failure = new Notice.Failure(ticket, in.text(), in.bool());
+        yield ticket.equals(OF_TRACE) ? read(in, failure.why()) : failure;
+      }
       case 3 -> new Notice.Closed(ticket);
       case 4 -> new Notice.Reminder(ticket);
       default -> throw new ByteReader.Malformed("unknown notice of a message: " + tag);

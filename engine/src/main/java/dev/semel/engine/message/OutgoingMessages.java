@@ -329,7 +329,8 @@ public final class OutgoingMessages {
         1 + (int) effect.fields().number(EffectField.HOPS),
         handlingOf(row),
         restart.earliestMillis(effect) != 0,
-        row.ruling() == MessageRow.Ruling.CANCELLED);
+        row.ruling() == MessageRow.Ruling.CANCELLED,
+        effect.fields().text(EffectField.TRACE));
   }
 
   private Notice.Handling handlingOf(MessageRow row) {

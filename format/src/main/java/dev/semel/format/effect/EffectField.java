@@ -21,6 +21,8 @@ public enum EffectField implements Fields.Field {
   HOPS(16),
   /** 1 if a timer's command began this chain. */
   TIMED(17),
+  /** The W3C traceparent of the sampled command that led to it. */
+  TRACE(26),
   /** As {@link #TWIN_MILLIS}, for a history that was lost when every member restarted. */
   RESTART_MILLIS(18),
   /**

@@ -2,6 +2,10 @@ package dev.semel.format.effect;
 
 import dev.semel.format.AppKey;
 import dev.semel.format.Fields;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An effect from its emission until its outcome has been handled, which deletes the row.
@@ -43,6 +47,18 @@ public record EffectRow(
     return lineage == null || lineage.call() == Lineage.NO_CALL
         ? Nonce.idempotencyKey(id, nonce)
         : lineage.idempotencyKey();
+  }
+
+  /** Its own method and headers, with its trace among those. */
+  public @Nullable Shape shapeAsSent() {
+    byte[] trace = fields.bytes(EffectField.TRACE);
+    Shape own = intent.shape();
+    if (trace.length == 0) {
+      return own;
+    }
+    Map<String, String> headers = new HashMap<>(own == null ? Map.of() : own.headers());
+    headers.put(Shape.TRACEPARENT, new String(trace, StandardCharsets.US_ASCII));
+    return new Shape(own == null ? "" : own.method(), headers);
   }
 
   /** Whether its key is sure to be the same in every history, whatever its body is there. */

@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * @param headers by lower-case name, in order. No name or value has a line break.
  */
 public record Shape(String method, Map<String, String> headers) {
+  public static final String TRACEPARENT = "traceparent";
   public static final String VALUE_RULE =
       "must be one line of printable ASCII, with no space at either end";
 

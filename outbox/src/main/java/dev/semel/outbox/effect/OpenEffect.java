@@ -139,7 +139,7 @@ public final class OpenEffect {
     hasTerms = row.intent().terms() != null;
     path = row.intent().path();
     body = row.intent().body();
-    shape = row.intent().shape();
+    shape = row.shapeAsSent();
     if (row.progress() instanceof EffectProgress.Marked mark) {
       firstRefusalMillis = mark.firstRefusalMillis();
     }

@@ -14,7 +14,7 @@ public record AllowedShapes(Set<String> methods, Set<String> headers) {
       return lacks(destination, "methods", shape.method());
     }
     for (String name : shape.headers().keySet()) {
-      if (!headers.contains(name)) {
+      if (!headers.contains(name) && !name.equals(Shape.TRACEPARENT)) {
         return lacks(destination, "headers", name);
       }
     }

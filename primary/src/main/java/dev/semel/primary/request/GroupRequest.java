@@ -22,6 +22,7 @@ public sealed interface GroupRequest {
    * @param settleMillis how long to wait for the command's effects and those that follow, or 0
    * @param isEvent whether {@code idempotencyKey} is the ID of a webhook's event. That alone then
    *     tells a repeat, and a refusal is not remembered.
+   * @param trace the traceparent that its effects are to carry, or empty
    */
   record Command(
       String app,
@@ -30,7 +31,8 @@ public sealed interface GroupRequest {
       String idempotencyKey,
       byte[] body,
       long settleMillis,
-      boolean isEvent)
+      boolean isEvent,
+      String trace)
       implements GroupRequest {
     public Command(
         String app,
@@ -39,7 +41,15 @@ public sealed interface GroupRequest {
         String idempotencyKey,
         byte[] body,
         long settleMillis) {
-      this(app, key, name, idempotencyKey, body, settleMillis, false);
+      this(app, key, name, idempotencyKey, body, settleMillis, false, "");
+    }
+
+    public Command asEvent() {
+      return new Command(app, key, name, idempotencyKey, body, settleMillis, true, trace);
+    }
+
+    public Command traced(String traceparent) {
+      return new Command(app, key, name, idempotencyKey, body, settleMillis, isEvent, traceparent);
     }
   }
 

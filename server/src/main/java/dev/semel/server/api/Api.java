@@ -13,6 +13,7 @@ import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.tracing.Tracing;
 import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +69,11 @@ public final class Api {
     new FeedRoutes(cluster, gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
+  }
+
+  /** Call it before the routes serve. */
+  public void traceWith(Tracing tracing) {
+    gateway.tracing = tracing;
   }
 
   public int groupCount() {

@@ -46,7 +46,8 @@ final class AppRoutes {
             idempotencyKey,
             request.body(),
             settleMillis,
-            isEvent);
+            isEvent,
+            "");
     gateway.ask(Keys.groupOf(key, gateway.groups()), command, request.http(), responder);
   }
 

@@ -6,6 +6,7 @@ import dev.semel.client.routing.Delivery;
 import dev.semel.client.routing.RequestRouter;
 import dev.semel.client.routing.Routing;
 import dev.semel.client.routing.SettleWait;
+import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
@@ -13,6 +14,7 @@ import dev.semel.http.server.Responder;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.tracing.Tracing;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.net.URI;
@@ -54,7 +56,12 @@ final class Gateway {
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final List<CharSequence> FORWARDED =
-      List.of(HttpHeaderNames.AUTHORIZATION, ApiNames.IDEMPOTENCY_KEY, ApiNames.EVENT, Api.CHECKED);
+      List.of(
+          HttpHeaderNames.AUTHORIZATION,
+          ApiNames.IDEMPOTENCY_KEY,
+          ApiNames.EVENT,
+          Shape.TRACEPARENT,
+          Api.CHECKED);
   private static final List<CharSequence> RETURNED =
       List.of(
           HttpHeaderNames.CONTENT_TYPE,
@@ -69,6 +76,9 @@ final class Gateway {
   private final Map<EventLoop, RequestRouter> routers = new ConcurrentHashMap<>();
 
   private volatile @Nullable Routing routing;
+
+  /** Set before the first request, if the node traces. */
+  @Nullable Tracing tracing;
 
   Gateway(ClusterAccess cluster, String scheme, Function<EventLoop, ClientLoop> clientLoops) {
     this.cluster = cluster;
@@ -115,6 +125,37 @@ final class Gateway {
 
   /** Called on the responder's loop. {@code http} is the same request, as another node takes it. */
   void ask(int group, GroupRequest request, HttpRequest http, Responder responder) {
+    if (tracing == null || !(request instanceof GroupRequest.Command command)) {
+      route(group, request, http, responder);
+      return;
+    }
+    Tracing.OpenSpan span =
+        tracing.startCommand(
+            command.app(), command.name(), group, http.headers().get(Shape.TRACEPARENT));
+    String own = span.traceparent();
+    // Only the first header of a name is forwarded.
+    Headers headers = Headers.of(Shape.TRACEPARENT, own).addAll(http.headers());
+    route(
+        group,
+        span.isSampled() ? command.traced(own) : command,
+        new HttpRequest(http.method(), http.target(), headers, http.body()),
+        new Traced(span, responder));
+  }
+
+  private record Traced(Tracing.OpenSpan span, Responder responder) implements Responder {
+    @Override
+    public void respond(HttpResponse response) {
+      span.end(response);
+      responder.respond(response);
+    }
+
+    @Override
+    public EventLoop loop() {
+      return responder.loop();
+    }
+  }
+
+  private void route(int group, GroupRequest request, HttpRequest http, Responder responder) {
     boolean direct = http.headers().contains(ApiNames.DIRECT);
     if (!direct) {
       int primary = cluster.primary(group);

@@ -14,6 +14,7 @@ import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.SettingsTable;
 import dev.semel.server.settings.TextFile;
+import dev.semel.server.tracing.TracingSettings;
 import dev.semel.server.webhooks.Webhooks;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public record ClusterFile(
     List<DestinationSettings> destinations,
     List<RemoteSettings> remotes,
     Webhooks webhooks,
+    @Nullable TracingSettings tracing,
     @Nullable Credentials credentials,
     @Nullable BackupSettings backup,
     @Nullable String detached) {
@@ -134,6 +136,7 @@ public record ClusterFile(
         DestinationSettings.readAll(top.table("destinations")),
         RemoteSettings.readAll(top.table("remote")),
         Webhooks.read(top, webhookAddresses),
+        top.has("tracing") ? TracingSettings.read(top.table("tracing")) : null,
         top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
         top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null,
         top.has(DETACHED) ? detached(top) : null);

@@ -4,6 +4,7 @@ import dev.semel.base.LogLimiter;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.Sender;
+import dev.semel.server.tracing.Tracing;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,10 @@ public final class Destinations implements AutoCloseable {
       List<DestinationSettings> settings, Path folder, Map<String, String> environment) {
     Secrets secrets = new Secrets(folder, environment);
     endpoints = settings.stream().map(each -> new Endpoint(each, secrets)).toList();
+  }
+
+  public void traceWith(Tracing tracing) {
+    endpoints.forEach(endpoint -> endpoint.tracing = tracing);
   }
 
   /** What the engine needs to know of them. */

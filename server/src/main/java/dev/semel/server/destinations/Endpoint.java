@@ -11,6 +11,7 @@ import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.Destination;
 import dev.semel.server.settings.BadSetting;
+import dev.semel.server.tracing.Tracing;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
 import java.nio.file.Path;
@@ -39,6 +40,7 @@ final class Endpoint {
 
   final DestinationSettings settings;
   final @Nullable AccessTokens tokens;
+  volatile @Nullable Tracing tracing;
   final SecretMask mask = new SecretMask();
 
   private final Secrets secrets;

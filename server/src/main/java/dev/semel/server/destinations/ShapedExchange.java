@@ -11,16 +11,23 @@ import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.server.destinations.AccessTokens.Token;
+import dev.semel.server.tracing.Tracing;
 import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A call that has a method or headers of its own, a signature or an OAuth token. */
+/** A call that has a method or headers of its own, a trace, a signature or an OAuth token. */
 final class ShapedExchange extends EffectExchange {
   private final Attempt attempt;
   private final String target;
+  private final @Nullable String traceparent;
 
-  private ShapedExchange(Head head, String target, Attempt attempt, CallListener listener) {
+  private ShapedExchange(
+      Head head,
+      String target,
+      Attempt attempt,
+      @Nullable String traceparent,
+      CallListener listener) {
     super(
         head,
         attempt.method(),
@@ -32,12 +39,31 @@ final class ShapedExchange extends EffectExchange {
         (sequence, result) -> listener.accept(sequence, attempt.review(result)));
     this.attempt = attempt;
     this.target = target;
+    this.traceparent = traceparent;
   }
 
   static ShapedExchange of(
       Endpoint endpoint, Head head, String target, EffectCall call, CallListener listener) {
     Token token = endpoint.tokens == null ? null : endpoint.tokens.latest();
-    return new ShapedExchange(head, target, new Attempt(endpoint, call, token), listener);
+    Attempt attempt = new Attempt(endpoint, call, token);
+    Shape shape = call.shape();
+    String parent = shape == null ? null : shape.headers().get(Shape.TRACEPARENT);
+    Tracing tracing = endpoint.tracing;
+    if (parent == null || tracing == null) {
+      return new ShapedExchange(head, target, attempt, parent, listener);
+    }
+    String effect = head.idPrefix().toString() + call.sequence();
+    Tracing.OpenSpan span =
+        tracing.startCall(endpoint.settings.name(), attempt.method(), effect, parent);
+    return new ShapedExchange(
+        head,
+        target,
+        attempt,
+        span.traceparent(),
+        (sequence, result) -> {
+          span.end(result);
+          listener.accept(sequence, result);
+        });
   }
 
   @Override
@@ -45,7 +71,13 @@ final class ShapedExchange extends EffectExchange {
     super.writeFields(out);
     Shape shape = attempt.call.shape();
     if (shape != null) {
-      shape.headers().forEach(out::field);
+      shape
+          .headers()
+          .forEach(
+              (name, value) ->
+                  out.field(
+                      name,
+                      name.equals(Shape.TRACEPARENT) && traceparent != null ? traceparent : value));
     }
     if (attempt.token != null) {
       out.field(AUTHORIZATION, attempt.token.authorization);

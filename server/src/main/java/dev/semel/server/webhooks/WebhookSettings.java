@@ -85,7 +85,8 @@ public final class WebhookSettings {
       if (route.takes(event)) {
         String key = Placeholders.fill(route.key(), event::text);
         return new GroupRequest.Command(
-            route.app(), key, route.command(), idOf(event), route.inputFor(event), 0, true);
+                route.app(), key, route.command(), idOf(event), route.inputFor(event), 0)
+            .asEvent();
       }
     }
     // An event that cannot be read may be one that a route would take.

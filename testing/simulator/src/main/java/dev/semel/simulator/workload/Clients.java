@@ -137,13 +137,8 @@ public final class Clients {
     byte[] body = ChainApp.json(catalogues.clientCommands().tag(delivery.number()));
     GroupRequest event =
         new GroupRequest.Command(
-            ChainApp.NAME,
-            delivery.key(),
-            ChainApp.COMMAND,
-            delivery.idempotencyKey(),
-            body,
-            0,
-            true);
+                ChainApp.NAME, delivery.key(), ChainApp.COMMAND, delivery.idempotencyKey(), body, 0)
+            .asEvent();
     client.send(groupOf(delivery.key()), event, delivery, TRIES, _ -> {});
   }
 
