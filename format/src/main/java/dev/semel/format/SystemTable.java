@@ -3,6 +3,7 @@ package dev.semel.format;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.entry.Applier;
+import dev.semel.rows.Erasure;
 
 /**
  * The tables of rows that belong to no application. Entries put and delete their rows as they do
@@ -31,6 +32,11 @@ public enum SystemTable {
   EFFECT_NAMES(10, Access.IN_ORDER),
   /** The cancellations whose effects have yet to be found. */
   CANCELLATIONS(11, Access.WHOLE),
+
+  /** The purges of keys that may have rows or effects left. */
+  PURGES(37, Access.WHOLE),
+  /** Each {@link Erasure}. A primary only writes them. */
+  ERASURES(Erasure.TABLE, Access.IN_ORDER),
   ;
 
   private static final SystemTable[] ALL = values();

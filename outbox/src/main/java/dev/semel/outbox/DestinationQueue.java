@@ -56,6 +56,7 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -461,6 +462,10 @@ public final class DestinationQueue {
     return Math.min(
         table.oldestWithHandlerSeconds(),
         stored.oldestWithHandlerSeconds(sequences.lastWithHandler()));
+  }
+
+  Stream<OpenEffect> inMemory() {
+    return table.effects();
   }
 
   /** Logs an effect's answer after its handler has failed, and schedules another run. */

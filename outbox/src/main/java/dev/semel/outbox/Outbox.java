@@ -104,6 +104,11 @@ public final class Outbox {
     Cancellations.Queues all =
         new Cancellations.Queues() {
           @Override
+          public Stream<OpenEffect> inMemory() {
+            return destinations.all().stream().flatMap(DestinationQueue::inMemory);
+          }
+
+          @Override
           public boolean anyStored() {
             return destinations.anyStored();
           }
@@ -410,7 +415,7 @@ public final class Outbox {
     return Stream.of(queues).mapToLong(DestinationQueue::mostOpenWithHandler).sum();
   }
 
-  private long watermarkLimitSeconds() {
+  public long watermarkLimitSeconds() {
     return Stream.of(queues)
         .mapToLong(DestinationQueue::watermarkLimitSeconds)
         .min()

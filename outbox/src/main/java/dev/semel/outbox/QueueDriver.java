@@ -306,7 +306,7 @@ final class QueueDriver {
         sequence,
         () -> {
           OpenEffect effect = table.get(sequence);
-          if (effect != null && effect.hasTerms && !effect.row().isCancelled()) {
+          if (effect != null && !effect.row().isCancelled()) {
             scheduler.cancel(effect);
             unfinished = true;
           }

@@ -28,6 +28,14 @@ public interface OrderedStore extends AutoCloseable {
 
   void sync();
 
+  /**
+   * Rids the files of the deleted and replaced values in a range. It returns false if it was cut
+   * short, as for want of room. A store that keeps no such values has nothing to do.
+   */
+  default boolean compact(byte[] from, byte[] until) {
+    return true;
+  }
+
   /** Checks that together cover every stored byte. */
   List<FileCheck> checks();
 

@@ -99,6 +99,11 @@ public final class GroupMessages {
     return incoming;
   }
 
+  /** No open message's command ran before this group time. */
+  public long oldestSeconds() {
+    return table.oldestSeconds();
+  }
+
   public MessageOperations operations() {
     return operations;
   }

@@ -30,6 +30,8 @@ public enum EffectField implements Fields.Field {
    * earliest wall time at which it can have.
    */
   TWIN_MILLIS(9),
+  /** The ID of its key's purge, if that still had a row when this was emitted. */
+  AFTER_PURGE(37),
   ;
 
   private final int tag;

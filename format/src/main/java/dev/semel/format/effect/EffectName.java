@@ -20,6 +20,19 @@ public record EffectName(String app, String key, String name) {
     return new EffectName(appKey.app(), appKey.key(), name);
   }
 
+  /** Stands for all of a key's calls, even those with no name. */
+  public static EffectName ofWholeKey(AppKey appKey) {
+    return of(appKey, "");
+  }
+
+  public boolean isWholeKey() {
+    return name.isEmpty();
+  }
+
+  public boolean hasKeyOf(EffectRow row) {
+    return key.equals(row.appKey().key()) && app.equals(row.appKey().app());
+  }
+
   public static EffectName ofCancellation(byte[] rowKey) {
     ByteReader in = new ByteReader(rowKey);
     in.skip(SystemTable.CANCELLATIONS.key().size());

@@ -80,7 +80,15 @@ public record EffectRow(
   }
 
   public EffectRow cancelled() {
-    return withFields(fields.with(EffectField.CANCELLED, 1));
+    Intent withTerms = intent.terms() == null ? intent.with(new Terms("", 0)) : intent;
+    return new EffectRow(
+        commandId,
+        appKey,
+        withTerms,
+        progress,
+        nonce,
+        repeats,
+        fields.with(EffectField.CANCELLED, 1));
   }
 
   public boolean isCancelled() {

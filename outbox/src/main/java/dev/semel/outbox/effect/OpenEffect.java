@@ -99,7 +99,7 @@ public final class OpenEffect {
   public final long commandId;
   public final boolean hasHandler;
   public final boolean choosesKey;
-  public final boolean hasTerms;
+  public boolean hasTerms;
   public final String path;
   public final byte[] body;
   public final @Nullable Shape shape;
@@ -323,6 +323,7 @@ public final class OpenEffect {
         "a logged answer is never taken back");
     attempts = !isAnswered() && next.progress() instanceof EffectProgress.Answered ? 0 : attempts;
     row = next;
+    hasTerms = next.intent().terms() != null;
     answered = next.progress() instanceof EffectProgress.Answered;
     op = nextOp;
   }

@@ -246,6 +246,11 @@ public final class Scheduler {
     return withdrawals.stops(effect) || restartCheck.holds(effect);
   }
 
+  /** As {@link #mustWait}, for one that was let into the queue. It is asked before every call. */
+  public boolean stopsQueued(OpenEffect effect) {
+    return effect.hasTerms ? mustWait(effect) : withdrawals.stops(effect);
+  }
+
   /** Logs that an effect is cancelled. If it can be withdrawn, it waits for no turn or retry. */
   public void cancel(OpenEffect effect) {
     if (effect.stage() == Stage.BACKING_OFF && effect.isCertainlyUndone()) {

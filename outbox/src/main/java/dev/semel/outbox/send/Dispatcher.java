@@ -306,7 +306,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void send(OpenEffect effect) {
     String hazard = protocol.hazard(effect);
-    if (hazard != null || (effect.hasTerms && scheduler.mustWait(effect))) {
+    if (hazard != null || scheduler.stopsQueued(effect)) {
       permits.release(permitOf(effect));
       if (hazard != null && effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);

@@ -7,6 +7,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectName;
 import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.page.EffectScan;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.PrimaryPorts;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,8 @@ public final class Cancellations {
   /** The effects of all of a group's destinations. */
   public interface Queues {
     boolean anyStored();
+
+    Stream<OpenEffect> inMemory();
 
     /** Notes in the effect's row that it is cancelled, if it is open, and runs {@code then}. */
     void cancel(int destination, long sequence, Runnable then);
@@ -77,6 +81,7 @@ public final class Cancellations {
   private final SequencedSet<EffectName> unstarted = new LinkedHashSet<>();
   private final List<Request> started = new ArrayList<>();
   private int cancelling;
+  private boolean isScanning;
 
   public Cancellations(
       Rows rows,
@@ -101,7 +106,7 @@ public final class Cancellations {
    * Cancels the effects that have been emitted under a name so far. It never ends the open entry.
    */
   public void add(EffectName name) {
-    if (named.get(name).isEmpty() && !queues.anyStored()) {
+    if (!name.isWholeKey() && named.get(name).isEmpty() && !queues.anyStored()) {
       return;
     }
     EntryWriter entry = log.entry();
@@ -126,7 +131,13 @@ public final class Cancellations {
   }
 
   boolean covers(OpenEffect effect) {
-    Request request = isEmpty() ? null : latest.get(EffectName.of(effect.row()));
+    return !isEmpty()
+        && (covers(EffectName.of(effect.row()), effect)
+            || covers(EffectName.ofWholeKey(effect.row().appKey()), effect));
+  }
+
+  private boolean covers(@Nullable EffectName name, OpenEffect effect) {
+    Request request = latest.get(name);
     return request != null && request.covers(effect.destination(), effect.sequence);
   }
 
@@ -146,10 +157,15 @@ public final class Cancellations {
    * An effect that is not in memory now has been checkpointed, together with the row of its name.
    */
   private void start(Request request) {
-    for (OpenEffect effect : named.get(request.name)) {
+    for (OpenEffect effect :
+        request.name.isWholeKey()
+            ? queues.inMemory().filter(it -> request.name.hasKeyOf(it.row())).toList()
+            : named.get(request.name)) {
       request.targets.add(new Target(effect.destination(), effect.sequence));
     }
-    request.cursor = queues.anyStored() ? request.name.prefix() : null;
+    if (queues.anyStored()) {
+      request.cursor = request.name.isWholeKey() ? EffectScan.start() : request.name.prefix();
+    }
     started.add(request);
   }
 
@@ -174,6 +190,9 @@ public final class Cancellations {
     }
     if (!request.targets.isEmpty() || request.underWay > 0) {
       return false;
+    } else if (request.cursor != null && request.name.isWholeKey()) {
+      scanEffects(request, request.cursor);
+      return false;
     } else if (request.cursor != null) {
       readNames(request, request.cursor);
       return false;
@@ -182,6 +201,29 @@ public final class Cancellations {
     log.entry().delete(request.name.cancellationKey(), Row.PERMANENT);
     log.sealIfFull();
     return true;
+  }
+
+  /** No index finds a call that has no name. One scan at a time leaves the readers to others. */
+  private void scanEffects(Request request, byte[] from) {
+    if (isScanning) {
+      return;
+    }
+    isScanning = true;
+    request.underWay++;
+    ports.background(
+        () ->
+            EffectScan.read(
+                rows,
+                from,
+                (destination, sequence, row) ->
+                    request.name.hasKeyOf(row) ? new Target(destination, sequence) : null),
+        page -> {
+          request.targets.addAll(page.found());
+          request.cursor = page.next();
+          request.underWay--;
+          isScanning = false;
+          log.requestFlush();
+        });
   }
 
   private void readNames(Request request, byte[] from) {

@@ -1,7 +1,5 @@
 package dev.semel.outbox.withdraw;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.destination.Hold;
@@ -21,6 +19,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.rows.Row;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -92,7 +91,7 @@ public record Withdrawals(
    * Whether no call may start for the effect. One that may have acted goes on until its verdict.
    */
   public boolean stops(OpenEffect effect) {
-    return effect.hasTerms
+    return (effect.hasTerms || !cancellations.isEmpty())
         && isUndone(effect)
         && (effect.row().isCancelled()
             || termsOf(effect).isOverdue(ports.wallMillis())
@@ -138,7 +137,7 @@ public record Withdrawals(
   }
 
   private static Terms termsOf(OpenEffect effect) {
-    return requireNonNull(effect.row().intent().terms());
+    return Objects.requireNonNullElseGet(effect.row().intent().terms(), () -> new Terms("", 0));
   }
 
   private static byte[] idOf(OpenEffect effect) {

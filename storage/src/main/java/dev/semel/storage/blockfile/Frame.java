@@ -65,6 +65,21 @@ public record Frame(
     return keyCount == 0;
   }
 
+  /** The block that it holds in this file. */
+  public Block asBlock(BlockFile file, byte[] dictionary) {
+    int hashes = payloadOffset - keyCount * ShortHash.BYTES;
+    return new Block(
+        0,
+        file.bucket(),
+        file.rowHash(),
+        dictionary,
+        array,
+        hashes,
+        keyCount,
+        payloadOffset,
+        payloadLength);
+  }
+
   long[] hashes() {
     long[] hashes = new long[keyCount];
     for (int i = 0; i < keyCount; i++) {

@@ -137,7 +137,7 @@ final class BlockSearch {
     }
   }
 
-  private static int[] blocksOf(IndexedFile each, byte[] family, int fromOffset) {
+  static int[] blocksOf(IndexedFile each, byte[] family, int fromOffset) {
     long hash = ShortHash.of(each.file().rowHash().of(family));
     IntSortedSet offsets = new IntAVLTreeSet();
     each.index()

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.base.ByteReader;
+import dev.semel.rows.Erasure;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -25,6 +26,8 @@ import dev.semel.vsr.log.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,6 +93,10 @@ public final class BlockStore implements StateStore {
 
   /** What the last flush wrote to its file. */
   private FlushRecord lastFlush;
+
+  // Only the thread that erases uses these.
+  private @Nullable Eraser eraser;
+  private Iterator<StoredGroup> toErase = Collections.emptyIterator();
 
   private volatile long orderedBytes;
   private volatile boolean closed;
@@ -290,6 +297,34 @@ public final class BlockStore implements StateStore {
       fail(cause);
     }
     return false;
+  }
+
+  /**
+   * Takes a step of the {@link Erasure}s under way, or looks at one more group. Once the oldest of
+   * a group is this old, all of them are done together. One thread at a time calls it, and a
+   * failure shows as one of {@link #maintain} does.
+   */
+  public void erase(long wallMillis, long delayMillis) {
+    if (closed || failure != null) {
+      return;
+    }
+    try {
+      if (eraser != null) {
+        eraser = eraser.step() ? eraser : null;
+      } else if (!toErase.hasNext()) {
+        toErase = groups.values().iterator();
+      } else {
+        StoredGroup group = toErase.next();
+        // One from the future was stamped by a wrong clock, and must not wait for that time.
+        if (Erasure.oldestIn(group, 1).stream()
+            .anyMatch(it -> Math.abs(wallMillis - it.wallMillis()) >= delayMillis)) {
+          eraser =
+              group.whileStill(it -> it == null ? null : new Eraser(group, it, folder, permanent));
+        }
+      }
+    } catch (RuntimeException cause) {
+      fail(cause);
+    }
   }
 
   @Override

@@ -109,6 +109,11 @@ final class PermanentRows {
     return batch;
   }
 
+  /** See {@link OrderedStore#compact}. */
+  boolean compact(int generation) {
+    return store.compact(stored(generation, FIRST), stored(generation + 1, FIRST));
+  }
+
   void discard(int generation) {
     OrderedStore.Batch batch = store.newBatch();
     delete(generation, batch);

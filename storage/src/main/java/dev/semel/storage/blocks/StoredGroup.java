@@ -12,6 +12,7 @@ import dev.semel.storage.OrderedStore;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileBytes;
+import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.hot.HotRows;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
@@ -154,6 +155,31 @@ final class StoredGroup implements Rows {
       folder.release(before.files());
       folder.release(before.hot().all());
     }
+  }
+
+  /** Puts a file with the same live rows in the place of one, and takes over the hold on it. */
+  synchronized void replaceFile(BlockFile old, IndexedFile fresh) {
+    GroupState before = Objects.requireNonNull(state);
+    UnaryOperator<IndexedFile> swap = it -> it.file().id() == old.id() ? fresh : it;
+    List<Bucket> buckets =
+        before.buckets().stream()
+            .map(
+                it ->
+                    it.seconds() == old.bucket()
+                        ? it.with(it.files().stream().map(swap).toList())
+                        : it)
+            .toList();
+    GroupState after =
+        GroupState.of(
+                before.generation(),
+                before.checkpoint(),
+                before.watermarkSeconds(),
+                buckets,
+                before.mapped())
+            .withHot(before.hot());
+    commit(after, permanent.newBatch(), new HotRows.Next(hot, List.of(), () -> {}));
+    followers.forEach(follower -> follower.afterWrite(after));
+    folder.release(List.of(old));
   }
 
   void addFollower(Follower follower) {

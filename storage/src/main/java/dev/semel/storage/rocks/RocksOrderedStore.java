@@ -23,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -151,6 +152,31 @@ final class RocksOrderedStore implements OrderedStore {
     List<DeletedRanges.Keys> ranges = deleted.unflushed();
     run(() -> db.flush(tuning.flushes));
     deleted.onFlushed(ranges);
+  }
+
+  @Override
+  public boolean compact(byte[] from, byte[] until) {
+    return call(
+        () -> {
+          try (CompactRangeOptions options = new CompactRangeOptions()) {
+            options.setExclusiveManualCompaction(false).setAllowWriteStall(true);
+            options.setBottommostLevelCompaction(
+                CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+            db.compactRange(db.getDefaultColumnFamily(), from, until, options);
+            return true;
+          } catch (RocksDBException failure) {
+            if (wouldWait(failure)) { // An aborted compaction has the same status.
+              return false;
+            }
+            throw failure;
+          }
+        });
+  }
+
+  /** Ends a running {@link #compact}, and all later ones. Call it only before {@link #close}. */
+  void stopCompacting() {
+    watcher.close();
+    db.abortAllCompactions();
   }
 
   @Override

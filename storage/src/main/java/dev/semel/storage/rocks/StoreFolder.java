@@ -16,11 +16,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -51,6 +55,10 @@ public final class StoreFolder implements Closeable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Thread maintainer =
       Thread.ofPlatform().name("store-maintainer").daemon().unstarted(this::maintain);
+
+  private final ScheduledExecutorService eraser =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-eraser").daemon().factory());
 
   private StoreFolder(Path folder, BlockStore.Settings settings, boolean tablePerGroup)
       throws DamagedDisk, IOException, RocksDBException {
@@ -129,10 +137,26 @@ public final class StoreFolder implements Closeable {
     return store;
   }
 
+  /**
+   * Has the store {@linkplain BlockStore#erase erase} from now on. A compaction may take minutes.
+   */
+  public void startErasing(LongSupplier wallMillis, Duration delay) {
+    var _ =
+        eraser.scheduleWithFixedDelay(
+            () -> store.erase(wallMillis.getAsLong(), delay.toMillis()),
+            0,
+            BlockStore.MAINTAIN_NANOS,
+            NANOSECONDS);
+  }
+
   /** Does not flush. No other thread may still use the store. */
   @Override
   public void close() throws IOException {
     closing.countDown();
+    if (!eraser.isShutdown()) {
+      ordered.stopCompacting();
+      eraser.close();
+    }
     try {
       maintainer.join();
     } catch (InterruptedException interrupted) {

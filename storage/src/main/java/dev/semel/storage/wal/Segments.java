@@ -26,8 +26,10 @@ final class Segments {
   /** Spare segments are kept up to the largest size that the log has had within this time. */
   private static final long PEAK_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** The size of a block, and the bounds on the size of a new segment. */
-  record Geometry(int blockBytes, int minSegmentBytes, int maxSegmentBytes) {}
+  /**
+   * The size of a block, the bounds on the size of a new segment, and the greatest age of a file.
+   */
+  record Geometry(int blockBytes, int minSegmentBytes, int maxSegmentBytes, long fileNanos) {}
 
   private static final class Segment {
     final Slot slot;
@@ -39,7 +41,11 @@ final class Segments {
     /** The position of its first batch, once it is in use. */
     long start;
 
-    Segment(Slot slot, long size) {
+    /** When its file was made, or else when the log was opened. */
+    final long madeNanos;
+
+    Segment(Slot slot, long size, long madeNanos) {
+      this.madeNanos = madeNanos;
       this.slot = slot;
       this.name = slot.name();
       this.size = size;
@@ -63,6 +69,9 @@ final class Segments {
   private long peakNanos;
   private boolean maintaining = true;
 
+  /** The time by which files' ages are judged. It advances at each release. */
+  private long reviewedNanos;
+
   // Only the writer uses these.
   private final LogBatch seal = new LogBatch();
   private long offset;
@@ -85,7 +94,7 @@ final class Segments {
     this.offset = found.offset();
     List<Slot> slots = found.index() == null ? List.of() : found.index().slots();
     for (int i = 0; i < slots.size(); i++) {
-      Segment segment = new Segment(slots.get(i), found.fileSizes().get(i));
+      Segment segment = new Segment(slots.get(i), found.fileSizes().get(i), nanoTime.getAsLong());
       nextNumber = Math.max(nextNumber, segment.slot.number() + 1);
       if (i < found.starts().size()) {
         segment.start = found.starts().get(i);
@@ -96,6 +105,7 @@ final class Segments {
     }
     peakBytes = bytesOnDisk();
     peakNanos = nanoTime.getAsLong();
+    reviewedNanos = peakNanos;
   }
 
   /** Calls back once the index that recovery read is durable and there is a segment to write to. */
@@ -151,6 +161,7 @@ final class Segments {
   void release(long position) {
     synchronized (this) {
       released = Math.max(released, position);
+      reviewedNanos = nanoTime.getAsLong();
     }
     maintainIfDue();
   }
@@ -168,7 +179,7 @@ final class Segments {
     Segment segment;
     synchronized (this) {
       segment = used.getLast();
-      if (offset + withSeal <= segment.size) {
+      if (offset + withSeal <= segment.size && !isOverage(segment)) {
         return segment;
       }
       if (offset > 0 && !spares.isEmpty()) {
@@ -200,11 +211,20 @@ final class Segments {
       peakBytes = usedBytes;
       peakNanos = nowNanos;
     }
-    return isOldestReleased() || spares.size() < MIN_SPARES || hasSurplus();
+    return isOldestReleased() || spares.size() < MIN_SPARES || hasUnwantedSpare();
   }
 
   private boolean isOldestReleased() {
     return used.size() > 1 && used.get(1).start <= released;
+  }
+
+  /** Spares go only from the end, since recovery expects no unused segment before a used one. */
+  private boolean hasUnwantedSpare() {
+    return hasSurplus() || spares.stream().anyMatch(this::isOverage);
+  }
+
+  private boolean isOverage(Segment segment) {
+    return reviewedNanos - segment.madeNanos > sizes.fileNanos();
   }
 
   private boolean hasSurplus() {
@@ -244,20 +264,22 @@ final class Segments {
   /** Decides which segments will join the spares, which of those are new, and which files go. */
   private synchronized SegmentIndex plan(
       long freeBytes, List<Segment> added, List<Segment> made, List<Segment> retired) {
-    while (hasSurplus()) {
+    while (hasUnwantedSpare()) {
       retired.add(spares.removeLast());
     }
     long wantedBytes = wantedSegmentBytes(freeBytes);
     while (isOldestReleased()) {
       Segment free = used.removeFirst();
-      if (free.size >= wantedBytes / 2 && free.size <= wantedBytes * 4) {
-        added.add(withNewSalt(free.slot.number(), free.slot.size(), free.size));
+      // A busy log thus replaces its files one by one, and never loses all of its spares at once.
+      boolean isYoung = reviewedNanos - free.madeNanos < sizes.fileNanos() / 2;
+      if (isYoung && free.size >= wantedBytes / 2 && free.size <= wantedBytes * 4) {
+        added.add(withNewSalt(free.slot.number(), free.slot.size(), free.size, free.madeNanos));
       } else {
         retired.add(free);
       }
     }
     while (spares.size() + added.size() < MIN_SPARES) {
-      made.add(withNewSalt(nextNumber++, wantedBytes, wantedBytes));
+      made.add(withNewSalt(nextNumber++, wantedBytes, wantedBytes, nanoTime.getAsLong()));
       added.add(made.getLast());
     }
     List<Slot> slots =
@@ -265,8 +287,8 @@ final class Segments {
     return new SegmentIndex(sizes.blockBytes(), used.isEmpty() ? 0 : used.getFirst().start, slots);
   }
 
-  private Segment withNewSalt(long number, long madeSize, long size) {
-    return new Segment(new Slot(number, madeSize, random.nextLong()), size);
+  private Segment withNewSalt(long number, long madeSize, long size, long madeNanos) {
+    return new Segment(new Slot(number, madeSize, random.nextLong()), size, madeNanos);
   }
 
   private synchronized void adopt(List<Segment> added) {

@@ -27,13 +27,24 @@ public final class SharedLog implements AutoCloseable {
    * @param writer writes and syncs batches; one task at a time is given to it
    * @param maintenance prepares and frees segments, which is slow, so it is not the writer's thread
    * @param random used only by one task at a time; users must not be able to predict it
+   * @param fileNanos a segment's file is deleted at about this age, and its stale bytes with it
    */
   public record Ports(
       Disk disk,
       Executor writer,
       Executor maintenance,
       LongSupplier nanoTime,
-      RandomGenerator random) {}
+      RandomGenerator random,
+      long fileNanos) {
+    public Ports(
+        Disk disk,
+        Executor writer,
+        Executor maintenance,
+        LongSupplier nanoTime,
+        RandomGenerator random) {
+      this(disk, writer, maintenance, nanoTime, random, Long.MAX_VALUE);
+    }
+  }
 
   /**
    * How the log is cut up.
@@ -83,7 +94,10 @@ public final class SharedLog implements AutoCloseable {
             ports.nanoTime(),
             ports.random(),
             new Segments.Geometry(
-                sizes.blockBytes(), sizes.minSegmentBytes(), sizes.maxSegmentBytes()),
+                sizes.blockBytes(),
+                sizes.minSegmentBytes(),
+                sizes.maxSegmentBytes(),
+                ports.fileNanos()),
             worker,
             found);
     this.appended = found.end();
