@@ -98,7 +98,7 @@ class IdleGroupTest extends Script {
 
   private void fallAsleep() {
     assertThat(a.replica.primaryRole().trySleep()).isFalse();
-    settle();
+    runMillis(20);
     assertThat(a.replica.primaryRole().trySleep()).isTrue();
     assertThat(b.replica.followsSleepingPrimary()).isTrue();
     sent.clear();

@@ -327,9 +327,12 @@ public final class DecisionLog {
   }
 
   private boolean mayHaveExpired(long idleSeconds) {
-    long width = Math.min(GroupClock.leastWidthAfter(idleSeconds), LONGEST_UNLOGGED_SECONDS);
+    long unloggedSeconds = clock.seconds() - loggedSeconds;
+    long width =
+        Math.clamp(
+            GroupClock.leastWidthAfter(idleSeconds - unloggedSeconds), 1, LONGEST_UNLOGGED_SECONDS);
     return clock.nextWatermarkSeconds() / width > clock.watermarkSeconds() / width
-        || clock.seconds() - loggedSeconds > 2 * width;
+        || unloggedSeconds > 2 * width;
   }
 
   public @Nullable Urgency flushWanted() {

@@ -208,9 +208,6 @@ public final class Primary implements Role, PrimaryLog {
     }
     if (sleepRound != round) {
       sleepRound = requestRound();
-    } else if (!asleep) {
-      asleep = true;
-      backups.forEach(progress -> progress.sleepIfEchoed(round));
     }
     return asleep;
   }
@@ -221,6 +218,7 @@ public final class Primary implements Role, PrimaryLog {
     if (asleep) {
       asleep = false;
       progressNanos = state.now();
+      roundNanos = state.host.sharedNanos();
       backups.forEach(BackupProgress::wake);
     }
   }
@@ -343,6 +341,10 @@ public final class Primary implements Role, PrimaryLog {
   public void proceed() {
     countVotes();
     noteStall();
+    if (!asleep && sleepRound == round && areBackupsInStep()) {
+      asleep = true;
+      backups.forEach(progress -> progress.sleepIfEchoed(round));
+    }
     if (asleep && !backups.stream().allMatch(BackupProgress::maySleepOn)) {
       wake();
     }

@@ -4,6 +4,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.ReplicaHost.Health;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -76,8 +77,12 @@ final class CutOffDetector {
         silences.add(left);
       }
     }
-    List<Member> silent =
-        members.slots().stream().filter(it -> host.wasSilentSince(it, since)).toList();
+    List<Member> silent = new ArrayList<>();
+    for (Member member : members.slots()) {
+      if (host.wasSilentSince(member, since)) {
+        silent.add(member);
+      }
+    }
     if (silent.isEmpty()) {
       return false;
     }
