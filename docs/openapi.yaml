@@ -623,6 +623,21 @@ paths:
               schema: { type: object, properties: { stored: { type: boolean } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/cluster/liveness:
+    get:
+      operationId: getLiveness
+      tags: [Node]
+      summary: How long this node has not heard each of its peers
+      description: Nodes ask each other, in order to decide which are dead.
+      security: [{ monitorToken: [] }]
+      responses:
+        "200":
+          description: The same as `liveness` in the node's status.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/cluster/refresh:
     post:
       operationId: refreshClusterMap
@@ -1176,6 +1191,7 @@ components:
         warnings: { type: array, items: { type: string } }
         barredHandlers: { type: integer, description: Handlers that are barred on at least one key. }
         handlersBarredOnEveryKey: { type: integer }
+        liveness: { type: object, description: "How long it has not heard each peer, and how many nodes are dead." }
     Node:
       type: object
       required: [id, http, peer, zone, state]

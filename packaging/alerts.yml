@@ -200,6 +200,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it with semel certs."
 
+      - alert: SemelNodesDead
+        expr: max(semel_dead_nodes) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} nodes stayed silent, and others were given their replicas. Run semel status."
+
       - alert: SemelNodeDown
         expr: up{job="semel"} == 0
         for: 2m

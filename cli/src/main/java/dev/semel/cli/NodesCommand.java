@@ -3,6 +3,7 @@ package dev.semel.cli;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.admin.NodeAdvice;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.MapChanges;
@@ -13,7 +14,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,6 +44,8 @@ final class NodesCommand {
   private boolean noWait;
 
   private String lastProgress = "";
+
+  private record Verdict(List<Integer> nodes, boolean mayStop, @Nullable String reason) {}
 
   private record Result(long mapVersion, List<Integer> nodes, boolean finished) {}
 
@@ -90,6 +96,77 @@ final class NodesCommand {
       @Option(names = "--undo", description = "Let the nodes lead again.") boolean undo)
       throws Exception {
     carryOut((map, _) -> MapChanges.drain(map, ids, !undo));
+  }
+
+  @Command(
+      name = "prefer",
+      description = "Has primaries keep to the first of these regions or zones that can take them.")
+  void prefer(
+      @Parameters(
+              paramLabel = "PLACE",
+              arity = "0..*",
+              description = "Regions or zones, the best first.")
+          @Nullable List<String> places,
+      @Option(names = "--none", description = "Spread primaries over all nodes again.")
+          boolean none)
+      throws Exception {
+    if (none == (places != null)) {
+      throw new IllegalArgumentException("name some regions or zones, or give --none");
+    }
+    carryOut((map, _) -> MapChanges.prefer(map, places == null ? List.of() : places));
+  }
+
+  @Command(
+      name = "may-stop",
+      description = {
+        "Says whether these nodes may stop together now, and changes nothing.",
+        "Exits with 0 if every group would go on serving, and otherwise with 2."
+      })
+  int mayStop(
+      @Parameters(paramLabel = "ID", arity = "0..*", description = IDS)
+          @Nullable List<Integer> numbers,
+      @Option(
+              names = {"--zone", "--region"},
+              paramLabel = "NAME",
+              description = "All of its nodes.")
+          @Nullable String place,
+      @Option(names = "--wait", description = "First wait until they may (for 10m).") boolean waits)
+      throws Exception {
+    if (numbers == null && place == null) {
+      throw new IllegalArgumentException("name some nodes, or give --zone or --region");
+    }
+    try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
+      ClusterStatus status = admin.settledStatus();
+      List<Integer> ids = nodesNamed(numbers == null ? List.of() : numbers, place, status.map());
+      if (waits) {
+        try {
+          status =
+              admin.await(
+                  it -> new NodeAdvice(it).whyNotStop(ids).isEmpty(),
+                  wait.orElse(Duration.ofMinutes(10)));
+        } catch (TimeoutException stillUnsafe) {
+          status = admin.settledStatus();
+        }
+      }
+      String why = new NodeAdvice(status).whyNotStop(ids).orElse(null);
+      output.result(
+          new Verdict(ids, why == null, why),
+          "Nodes "
+              + ids
+              + (why == null ? " may stop together." : " may not stop now: " + why + "."));
+      return why == null ? ExitCode.OK : ExitCode.USAGE;
+    }
+  }
+
+  private static List<Integer> nodesNamed(
+      List<Integer> numbers, @Nullable String place, ClusterMap map) {
+    numbers.forEach(
+        id ->
+            map.node(id)
+                .orElseThrow(
+                    () -> new IllegalArgumentException("node " + id + " is not in the cluster")));
+    List<Integer> placed = place == null ? List.of() : map.nodesIn(NodeEntry.normalize(place));
+    return Stream.concat(numbers.stream(), placed.stream()).distinct().sorted().toList();
   }
 
   /** Whether an earlier run has seen this node out. A number that the file lacks is a mistake. */

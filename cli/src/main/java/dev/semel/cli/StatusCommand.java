@@ -7,6 +7,7 @@ import dev.semel.cli.terminal.Output;
 import dev.semel.format.Deployment;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.admin.NodeAdvice;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.NodeEntry;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
@@ -51,6 +53,8 @@ final class StatusCommand implements Callable<Integer> {
   private record Result(
       String cluster,
       long mapVersion,
+      Set<Integer> dead,
+      List<String> preferred,
       Deployment deployment,
       boolean serving,
       boolean healthy,
@@ -69,6 +73,8 @@ final class StatusCommand implements Callable<Integer> {
           new Result(
               clusterStatus.map().cluster(),
               clusterStatus.map().version(),
+              clusterStatus.map().dead(),
+              clusterStatus.map().preferred(),
               clusterStatus.deployment(),
               clusterStatus.serving(),
               clusterStatus.healthy(),
@@ -83,7 +89,10 @@ final class StatusCommand implements Callable<Integer> {
               .formatted(
                   result.cluster(),
                   result.mapVersion(),
-                  jars(clusterStatus),
+                  jars(clusterStatus)
+                      + (result.preferred().isEmpty()
+                          ? ""
+                          : "; primaries prefer " + String.join(", then ", result.preferred())),
                   nodes(clusterStatus),
                   DestinationText.backlogs(clusterStatus),
                   groups(result.groups()),
@@ -92,7 +101,8 @@ final class StatusCommand implements Callable<Integer> {
       boolean barred =
           result.nodes().values().stream().anyMatch(it -> it.handlersBarredOnEveryKey() > 0);
       // A wait asks only whether one node may stop, which neither of these prevents.
-      boolean mapIsRight = crowded.isEmpty() && clusterStatus.movedNodes().isEmpty();
+      boolean mapIsRight =
+          crowded.isEmpty() && clusterStatus.movedNodes().isEmpty() && result.dead().isEmpty();
       boolean decided =
           DestinationText.decisions(clusterStatus).isEmpty()
               && !TimersCommand.needOperator(clusterStatus);
@@ -118,10 +128,11 @@ final class StatusCommand implements Callable<Integer> {
     List<String> advice = new ArrayList<>(clusterStatus.advice());
     advice.addAll(DestinationText.decisions(clusterStatus));
     advice.addAll(TimersCommand.advice(clusterStatus));
+    advice.addAll(new NodeAdvice(clusterStatus).onHealing());
     if (!crowded.isEmpty()) {
       advice.add(
           """
-          Groups %s have so many members in one zone that its loss would stop them.
+          Groups %s have so many members in one zone or region that its loss would stop them.
           To spread them, run `semel nodes add %d`."""
               .formatted(crowded, clusterStatus.map().placement().getFirst().getFirst()));
     }
@@ -154,7 +165,16 @@ final class StatusCommand implements Callable<Integer> {
       NodeStatus status = clusterStatus.answers().get(node.id());
       if (status == null) {
         String why = Objects.toString(clusterStatus.unreachable().get(node.id()));
-        table.add(node.id(), node.http(), node.zone(), "down", "", "", "", "", why);
+        table.add(
+            node.id(),
+            node.http(),
+            node.zone(),
+            clusterStatus.map().dead().contains(node.id()) ? "dead" : "down",
+            "",
+            "",
+            "",
+            "",
+            why);
         continue;
       }
       Enum<?> state = node.state() == NodeEntry.State.ACTIVE ? status.state() : node.state();

@@ -19,6 +19,7 @@ import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.status.ArchiveStatus;
+import dev.semel.host.status.Hearing;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.status.MemberClocks;
@@ -279,6 +280,10 @@ public final class Host implements AutoCloseable {
         store.bytesOnDisk(),
         cluster.viewChanges.sum(),
         cluster.handOvers.sum());
+  }
+
+  public Hearing hearing() {
+    return cluster.hearing;
   }
 
   public ArchiveStatus archiveStatus() {

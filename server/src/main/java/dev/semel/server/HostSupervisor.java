@@ -187,7 +187,8 @@ public final class HostSupervisor {
             .filter(node -> node.state() != NodeEntry.State.ACTIVE)
             .map(NodeEntry::id)
             .collect(toUnmodifiableSet()),
-        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, NodeEntry::zone)));
+        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, NodeEntry::zone)),
+        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, map::rankOf)));
   }
 
   private interface DiskWork {

@@ -13,6 +13,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.ClusterSurvey;
+import dev.semel.server.admin.Healer;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.NodeStatus;
@@ -88,6 +89,7 @@ public final class Node implements AutoCloseable {
   private final PeerNetwork network;
   private final HostSupervisor supervisor;
   private final MapKeeper maps;
+  private final Healer healer;
   private final NodeJars jars;
   private final DeploymentKeeper deployments;
   private final StuckRunReporter stuckRuns;
@@ -143,6 +145,15 @@ public final class Node implements AutoCloseable {
             .iterator();
     supervisor =
         new HostSupervisor(self.id(), hostFolder, threads.maintenance(), identities::nextLong);
+    OperatorClient surveys = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
+    healer =
+        new Healer(
+            self.id(),
+            options.file().healAfterMillis(),
+            maps,
+            supervisor::host,
+            surveys,
+            threads.maintenance());
     NodeApplications applications = engineFactory.engine().applications();
     OperatorClient jarCalls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     jars =
@@ -198,6 +209,7 @@ public final class Node implements AutoCloseable {
     node.threads.maintenance().execute(() -> node.maps.start(stored));
     node.threads.maintenance().execute(node::reloadTokens);
     node.deployments.start();
+    node.healer.start();
     node.stuckRuns.start();
     node.threads.logStalls();
     return node;
@@ -293,6 +305,7 @@ public final class Node implements AutoCloseable {
     new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 
+    healer.addTo(router, threads.bulk());
     HttpServer.start(
         threads.workers(),
         address,
@@ -316,7 +329,7 @@ public final class Node implements AutoCloseable {
     }
     List<String> warnings = new ArrayList<>(jars.warnings());
     deployments.warning().ifPresent(warnings::add);
-    return reporter.status(state, map, deployments.newest(), warnings);
+    return reporter.status(state, map, deployments.newest(), healer.liveness(), warnings);
   }
 
   /**

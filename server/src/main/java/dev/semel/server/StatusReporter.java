@@ -11,6 +11,7 @@ import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.Liveness;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.peer.PeerNetwork;
 import dev.semel.vsr.log.Member;
@@ -58,6 +59,7 @@ final class StatusReporter {
       NodeStatus.State state,
       @Nullable ClusterMap map,
       Deployment deployment,
+      Liveness liveness,
       List<String> ofJars) {
     Host host = supervisor.host();
     HostStatus now =
@@ -91,7 +93,8 @@ final class StatusReporter {
         deployment,
         Stream.concat(archive.warnings().stream(), warnings(now, ofJars, map).stream()).toList(),
         barred(now).size(),
-        hangs.closedHandlers().size());
+        hangs.closedHandlers().size(),
+        liveness);
   }
 
   private static NodeStatus.Group group(GroupStatus replica) {

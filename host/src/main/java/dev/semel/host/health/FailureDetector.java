@@ -1,6 +1,7 @@
 package dev.semel.host.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.DurablePosition;
@@ -9,11 +10,13 @@ import dev.semel.host.disk.NodeLog;
 import dev.semel.host.disk.PositionRecorder;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.policy.Policy.Health;
+import dev.semel.host.port.Assignment;
 import dev.semel.host.port.HostListener;
 import dev.semel.host.port.Network;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.Ticker;
 import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.Hearing;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
@@ -35,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
-  public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
+  public static final long HEARTBEAT_NANOS = Link.HEARTBEAT_NANOS;
 
   /**
    * On machines that are short of processors, nodes stand still for a moment now and then. Each
@@ -60,7 +63,7 @@ public final class FailureDetector {
 
     DurablePosition vouched = DurablePosition.NONE;
     NodeHealth nodeHealth = NodeHealth.UNKNOWN;
-    final Link link = new Link();
+    final Link link;
     boolean admitted;
     boolean hearsUs;
 
@@ -81,6 +84,10 @@ public final class FailureDetector {
 
     /** Until when it counts as having just taken this node for dead. */
     long missedUsUntilNanos;
+
+    Peer(long nowNanos) {
+      link = new Link(nowNanos);
+    }
   }
 
   private final KnownCluster cluster;
@@ -158,6 +165,7 @@ public final class FailureDetector {
     }
     from.hearsUs = hearsUs;
     from.link.onHeartbeat(heartbeat, sameBoot, hearsUs, clock.nanos());
+    from.link.sampleLoss(() -> frames.retransmissions(envelope.fromNode()), clock.nanos());
     cluster.setRoundTrip(envelope.fromNode(), from.link.meanRoundTripNanos());
     from.wantsReplies = heartbeat.wantsReplies();
     from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(from.link);
@@ -244,15 +252,47 @@ public final class FailureDetector {
     return up;
   }
 
-  /** The round trip within which half of the peers that are up answer. */
+  /**
+   * The round trip within which half of the peers that are up answer. A lossy link counts as very
+   * slow. A preferred node is far from the rest on purpose, so only its links to its equals count.
+   */
   public long roundTripNanos() {
     long[] sorted =
         peers.values().stream()
             .filter(this::isUp)
-            .mapToLong(peer -> peer.link.roundTripNanos())
+            .map(peer -> peer.link)
+            .mapToLong(link -> link.isLossy() ? Link.LONGEST_GAP_NANOS : link.roundTripNanos())
             .sorted()
             .toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    long nanos = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    Assignment assignment = cluster.assignment();
+    int rank = assignment.rankOf(cluster.self.node());
+    if (nanos >= Link.LONGEST_GAP_NANOS
+        || peers.keySet().stream().allMatch(node -> assignment.rankOf(node) <= rank)) {
+      return nanos;
+    }
+    return Math.min(
+        nanos,
+        peers.entrySet().stream()
+            .filter(peer -> isUp(peer.getValue()) && assignment.rankOf(peer.getKey()) <= rank)
+            .mapToLong(peer -> peer.getValue().link.roundTripNanos())
+            .min()
+            .orElse(0));
+  }
+
+  /** How long this node has run, and for how much of that it has not heard each peer. */
+  public Hearing hearing() {
+    Map<Integer, Long> unheard = new TreeMap<>();
+    peers.forEach(
+        (node, peer) ->
+            unheard.put(node, NANOSECONDS.toMillis(clock.nanos() - peer.link.heardNanos())));
+    return new Hearing(
+        NANOSECONDS.toMillis(clock.nanos()),
+        unheard,
+        cluster.health().up().values().stream()
+            .mapToInt(it -> it.nodeHealth().featureLevel())
+            .min()
+            .orElseThrow());
   }
 
   /** Whether most peers have just said that they took this node for dead. */
@@ -304,8 +344,11 @@ public final class FailureDetector {
 
   private long allowedSilenceNanos(Link link) {
     long lagNanos = Math.max(0, cluster.health().own().lagNanos() - Health.LAGGING_NANOS);
+    // A lost heartbeat takes up to two round trips to be missed and sent again.
     long nanos =
-        Math.max(silenceNanos + SILENCE_FOR_EACH_OF_LAG * lagNanos, link.toleratedGapNanos());
+        Math.max(
+            silenceNanos + 2 * link.meanRoundTripNanos() + SILENCE_FOR_EACH_OF_LAG * lagNanos,
+            link.toleratedGapNanos());
     return Math.max(silenceNanos, Math.min(nanos, Link.LONGEST_GAP_NANOS));
   }
 
@@ -355,6 +398,6 @@ public final class FailureDetector {
   }
 
   private Peer peer(int node) {
-    return peers.computeIfAbsent(node, _ -> new Peer());
+    return peers.computeIfAbsent(node, _ -> new Peer(clock.nanos()));
   }
 }

@@ -51,6 +51,11 @@ record ReplicaPorts(
   }
 
   @Override
+  public int rankOf(Member member) {
+    return cluster.assignment().rankOf(member.node());
+  }
+
+  @Override
   public boolean isReplaced(Member member) {
     ClusterHealth.Node node = cluster.health().up().get(member.node());
     return node != null && !node.member().equals(member);

@@ -10,9 +10,24 @@ import java.util.Set;
  * @param groups for each group, the nodes that should hold it
  * @param draining nodes that should lead nothing
  * @param zones for each node, what it may fail together with
+ * @param ranks for each node, how unwanted it is as a primary. Those of the lowest rank lead.
  */
 public record Assignment(
-    long version, List<List<Integer>> groups, Set<Integer> draining, Map<Integer, String> zones) {
+    long version,
+    List<List<Integer>> groups,
+    Set<Integer> draining,
+    Map<Integer, String> zones,
+    Map<Integer, Integer> ranks) {
+  /** One that prefers no node. */
+  public Assignment(
+      long version, List<List<Integer>> groups, Set<Integer> draining, Map<Integer, String> zones) {
+    this(version, groups, draining, zones, Map.of());
+  }
+
+  public int rankOf(int node) {
+    return ranks.getOrDefault(node, 0);
+  }
+
   /** It is empty for a node that names none. */
   public String zoneOf(int node) {
     return zones.getOrDefault(node, "");

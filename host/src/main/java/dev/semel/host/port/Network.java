@@ -20,4 +20,9 @@ public interface Network {
    * peer is unreachable or its queue is full.
    */
   void send(int node, int channel, byte[] frame, int length);
+
+  /** How many packets with heartbeats have been sent again, on the present connection to a node. */
+  default long retransmissions(int node) {
+    return 0;
+  }
 }

@@ -38,6 +38,11 @@ public final class FrameSender {
     }
   }
 
+  /** See {@link Network#retransmissions}. */
+  public long retransmissions(int toNode) {
+    return network.retransmissions(toNode);
+  }
+
   /** Sends a frame that {@link Envelope#newFrame} started. The caller may then reuse it. */
   public void send(Member to, int channel, Envelope.Kind kind, ByteWriter frame) {
     DurablePosition reached = idleCopy ? position.get().withheld() : position.get();

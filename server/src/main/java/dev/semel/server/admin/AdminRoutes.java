@@ -11,6 +11,7 @@ import dev.semel.server.api.RouteRequest;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.SharedResponse;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.MapCodec;
 import dev.semel.server.map.StatusJson;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +79,7 @@ public final class AdminRoutes {
   }
 
   private void propose(RouteRequest request, Responder out) {
-    ClusterMap next = RouteRequest.parsed(() -> StatusJson.read(request.body(), ClusterMap.class));
+    ClusterMap next = RouteRequest.parsed(() -> MapCodec.decode(request.body()));
     if (next.version() == 1) {
       found(next, out);
       return;
@@ -87,7 +88,7 @@ public final class AdminRoutes {
     if (current == null || !current.canBecome(next)) {
       throw Problem.CONFLICT.raise("this is not a later map of this node's cluster");
     }
-    maps.propose(next, reply -> out.respond(verdict(reply, "the map")));
+    maps.propose("an operator", next, reply -> out.respond(verdict(reply, "the map")));
   }
 
   private void found(ClusterMap first, Responder out) {
@@ -122,7 +123,7 @@ public final class AdminRoutes {
   }
 
   private void refresh(RouteRequest request, Responder out) {
-    maps.offer(RouteRequest.parsed(() -> StatusJson.read(request.body(), ClusterMap.class)));
+    maps.offer(RouteRequest.parsed(() -> MapCodec.decode(request.body())));
     out.respond(HttpResponse.text(204, ""));
   }
 

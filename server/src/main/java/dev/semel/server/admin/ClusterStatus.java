@@ -4,6 +4,7 @@ import dev.semel.format.Deployment;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.MapCodec;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
 import java.util.ArrayList;
@@ -114,8 +115,7 @@ public record ClusterStatus(
 
   /** Whether every group is whole, and every node that is to stay answers. */
   public boolean healthy() {
-    return map.nodes().stream()
-            .allMatch(it -> it.state() == NodeEntry.State.LEAVING || answers.containsKey(it.id()))
+    return map.living().stream().allMatch(it -> answers.containsKey(it.id()))
         && groups().stream().allMatch(Group::whole);
   }
 
@@ -216,6 +216,17 @@ public record ClusterStatus(
    */
   public void checkSafe(ClusterMap next) {
     next.nodes().forEach(this::checkListens);
+    List<Integer> earlier =
+        answers.values().stream()
+            .filter(it -> it.liveness() == null)
+            .map(NodeStatus::node)
+            .toList();
+    if (!earlier.isEmpty() && MapCodec.needsLevel7(next)) {
+      throw new IllegalArgumentException(
+          "nodes "
+              + earlier
+              + " run an earlier version, which cannot keep such a map; upgrade them first");
+    }
     for (Group group : groups()) {
       List<Integer> wanted = next.placement().get(group.group());
       if (Set.copyOf(wanted).equals(Set.copyOf(map.placement().get(group.group())))) {

@@ -11,6 +11,7 @@ import dev.semel.format.AppKey;
 import dev.semel.format.Deployment;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.MapCodec;
 import dev.semel.server.map.StatusJson;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ public final class MapAuthority implements Application {
 
   /** Refused with 409 if a map of this version or a later one has been accepted. */
   static GroupRequest proposal(ClusterMap next, long nonce) {
-    byte[] body = StatusJson.write(next);
+    byte[] body = MapCodec.encode(next);
     return new GroupRequest.Command(APP, KEY, "change", Long.toHexString(nonce), body, 0);
   }
 
@@ -99,7 +100,7 @@ public final class MapAuthority implements Application {
   }
 
   private static Object change(Transaction transaction, byte[] json) {
-    long proposed = StatusJson.read(json, ClusterMap.class).version();
+    long proposed = MapCodec.decode(json).version();
     long current = version(transaction);
     // After a restore, a node may have a later map than this group's copy, so versions may skip.
     if (proposed <= current) {

@@ -6,8 +6,8 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.MapChanges;
+import dev.semel.server.map.MapCodec;
 import dev.semel.server.map.NodeEntry;
-import dev.semel.server.map.StatusJson;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -125,9 +125,10 @@ public final class MapKeeper {
   /**
    * Submits the next map to the authority, which this node must lead, and takes it if it commits.
    */
-  void propose(ClusterMap next, Consumer<GroupReply> then) {
+  void propose(String proposer, ClusterMap next, Consumer<GroupReply> then) {
     LOG.warn(
-        "an operator proposed version {} of the map: {}",
+        "{} proposed version {} of the map: {}",
+        proposer,
         next.version(),
         MapChanges.describe(Objects.requireNonNull(map), next));
     owner.submitOwn(
@@ -162,7 +163,7 @@ public final class MapKeeper {
         MapAuthority.newerThan(current.version()),
         reply -> {
           if (reply instanceof GroupReply.Done done && done.status() == 200) {
-            loop.execute(() -> consider(StatusJson.read(done.body(), ClusterMap.class)));
+            loop.execute(() -> consider(MapCodec.decode(done.body())));
           }
         });
   }

@@ -9,6 +9,7 @@ import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.Liveness;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes this node, unless it has been removed, and those that the map puts in its groups
  * @param groups those of which it holds a replica
  * @param condition the health of the node
+ * @param liveness absent at an earlier release
  * @param deployment the latest that it knows of; absent at an earlier release
  * @param warnings what an operator should know about the node as a whole
  * @param barredHandlers how many are barred on at least one key
@@ -51,7 +53,8 @@ public record NodeStatus(
     @Nullable Deployment deployment,
     List<String> warnings,
     int barredHandlers,
-    int handlersBarredOnEveryKey) {
+    int handlersBarredOnEveryKey,
+    @Nullable Liveness liveness) {
 
   /** A node of an earlier release says nothing of an archive. */
   public NodeStatus {

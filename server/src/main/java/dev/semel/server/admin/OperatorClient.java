@@ -10,6 +10,7 @@ import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.MapCodec;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import dev.semel.server.security.Credentials;
@@ -97,7 +98,7 @@ public final class OperatorClient {
   public CompletableFuture<?> propose(NodeEntry node, ClusterMap map) {
     return call(
         node,
-        HttpRequest.post(AdminRoutes.MAP, jsonHeaders(), StatusJson.write(map)),
+        HttpRequest.post(AdminRoutes.MAP, jsonHeaders(), MapCodec.encode(map)),
         CHANGE_MILLIS);
   }
 
@@ -105,7 +106,7 @@ public final class OperatorClient {
   CompletableFuture<?> refresh(NodeEntry node, ClusterMap map) {
     return call(
         node,
-        HttpRequest.post(AdminRoutes.REFRESH, jsonHeaders(), StatusJson.write(map)),
+        HttpRequest.post(AdminRoutes.REFRESH, jsonHeaders(), MapCodec.encode(map)),
         READ_MILLIS);
   }
 

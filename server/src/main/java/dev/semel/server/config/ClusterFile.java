@@ -9,6 +9,7 @@ import dev.semel.server.apps.remote.RemoteSettings;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.Liveness;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
@@ -19,12 +20,12 @@ import dev.semel.server.webhooks.Webhooks;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder where the file lies, and where its relative paths start
  * @param groups read only by {@code semel init}
+ * @param healAfterMillis how long a node may be silent before it is dead, or {@link Liveness#NEVER}
  * @param nodes where nodes listen and find each other. The cluster map decides which nodes are
  *     members.
  * @param hostNames other names under which a node without tokens answers
@@ -48,6 +50,7 @@ public record ClusterFile(
     int loops,
     Limits limits,
     ReplicaSettings replicaSettings,
+    long healAfterMillis,
     List<NodeEntry> nodes,
     List<String> hostNames,
     List<Path> applications,
@@ -65,6 +68,9 @@ public record ClusterFile(
   private static final int MAX_LOOPS = 64;
   private static final String RETENTION = "idempotency-retention";
   private static final String RESTART_WAIT = "restart-wait";
+
+  /** Longer than a reboot takes, so that none causes a copy of all of a node's data. */
+  private static final Duration DEFAULT_HEAL_AFTER = Duration.ofMinutes(10);
 
   /** Throws a {@link BadSetting} that names the file and the setting at fault. */
   public static ClusterFile read(Path file) throws IOException {
@@ -129,6 +135,7 @@ public record ClusterFile(
         top.number("loops", 1, MAX_LOOPS, defaultLoops),
         limits(top),
         replicaSettings(top),
+        wait(top, "heal-after", DEFAULT_HEAL_AFTER).map(Duration::toMillis).orElse(Liveness.NEVER),
         nodes(top, webhookAddresses),
         top.texts("host-names"),
         top.paths("applications"),
@@ -165,14 +172,22 @@ public record ClusterFile(
 
   private static ReplicaSettings replicaSettings(SettingsTable top) {
     ReplicaSettings usual = ReplicaSettings.DEFAULTS;
-    if (top.text(RESTART_WAIT, "").equals("forever")) {
-      return usual.withRestartWait(ReplicaSettings.FOR_EVER);
+    return usual.withRestartWait(
+        wait(top, RESTART_WAIT, Duration.ofNanos(usual.restartWaitNanos()))
+            .map(Duration::toNanos)
+            .orElse(ReplicaSettings.FOR_EVER));
+  }
+
+  /** It is empty if the wait is for ever. */
+  private static Optional<Duration> wait(SettingsTable top, String name, Duration usual) {
+    if (top.text(name, "").equals("forever")) {
+      return Optional.empty();
     }
-    Duration wait = top.duration(RESTART_WAIT, Duration.ofNanos(usual.restartWaitNanos()));
+    Duration wait = top.duration(name, usual);
     if (wait.toSeconds() < 1 || wait.toDays() > 365) {
-      throw top.bad(RESTART_WAIT, "must be from 1s to 365d, or \"forever\"");
+      throw top.bad(name, "must be from 1s to 365d, or \"forever\"");
     }
-    return usual.withRestartWait(wait.toNanos());
+    return Optional.of(wait);
   }
 
   private static List<NodeEntry> nodes(SettingsTable top, Map<Integer, Address> webhookAddresses) {
@@ -183,7 +198,7 @@ public record ClusterFile(
               node.number("id", 1, NodeEntry.MAX_ID),
               node.parsed("http", Address::parse),
               node.parsed("peer", Address::parse),
-              zone(node.text("zone", "")),
+              zone(node),
               NodeEntry.State.ACTIVE));
       if (node.has("webhooks")) {
         webhookAddresses.put(nodes.getLast().id(), node.parsed("webhooks", Address::parse));
@@ -196,12 +211,16 @@ public record ClusterFile(
     return List.copyOf(nodes);
   }
 
-  /**
-   * Normalizes a zone's name. Two spellings would count as two zones, and the zone could then hold
-   * a group's majority.
-   */
-  private static String zone(String written) {
-    return Normalizer.normalize(written, Normalizer.Form.NFKC).strip().toLowerCase(Locale.ROOT);
+  /** See {@link NodeEntry#zone}. */
+  private static String zone(SettingsTable node) {
+    String zone = NodeEntry.normalize(node.text("zone", ""));
+    String region = NodeEntry.normalize(node.text("region", ""));
+    if (region.contains("/")) {
+      throw node.bad("region", "must have no slash");
+    } else if (zone.isEmpty() && !region.isEmpty()) {
+      throw node.bad("zone", "is missing; a node with a region needs a zone within it");
+    }
+    return region.isEmpty() ? zone : region + "/" + zone;
   }
 
   private static Map<String, Map<String, String>> settings(SettingsTable all) {

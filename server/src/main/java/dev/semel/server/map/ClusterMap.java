@@ -2,6 +2,7 @@ package dev.semel.server.map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.Collections;
@@ -12,8 +13,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param placement for each group its wanted nodes; in version 1, in the order in which they lead
  * @param founders in version 1 alone, the disk identity (in hex) that each node was founded with
  * @param origin null unless a restore founded the cluster
+ * @param dead the nodes whose replicas were given to others because they stayed silent
+ * @param preferred the regions or zones in which primaries should be, the best first
  */
 public record ClusterMap(
     int format,
@@ -34,7 +39,9 @@ public record ClusterMap(
     List<NodeEntry> nodes,
     List<List<Integer>> placement,
     Map<Integer, String> founders,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> dead,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> preferred) {
   /** The kind of restore that founded a cluster. A drill calls nobody and archives nothing. */
   public enum Origin {
     TAKE_OVER,
@@ -52,10 +59,13 @@ public record ClusterMap(
     nodes = List.copyOf(nodes);
     placement = placement.stream().map(List::copyOf).toList();
     founders = Collections.unmodifiableMap(new TreeMap<>(founders));
+    dead = Collections.unmodifiableSet(new TreeSet<>(Objects.requireNonNullElse(dead, Set.of())));
+    preferred = List.copyOf(Objects.requireNonNullElse(preferred, List.of()));
     Set<Integer> ids = nodes.stream().map(NodeEntry::id).collect(Collectors.toSet());
     require(ids.size() == nodes.size(), "it lists a node twice");
     require(ids.stream().allMatch(id -> id >= 1 && id <= NodeEntry.MAX_ID), "a bad node number");
     require(founders.keySet().equals(version == 1 ? ids : Set.of()), "it has the wrong founders");
+    require(ids.containsAll(dead), "it does not list a dead node");
     int size = placement.getFirst().size();
     for (List<Integer> group : placement) {
       require(size > 0 && group.size() == size, "its groups differ in size or are empty");
@@ -72,7 +82,7 @@ public record ClusterMap(
       List<NodeEntry> nodes,
       List<List<Integer>> placement,
       Map<Integer, String> founders) {
-    this(format, cluster, version, nodes, placement, founders, null);
+    this(format, cluster, version, nodes, placement, founders, null, Set.of(), List.of());
   }
 
   public boolean drill() {
@@ -80,7 +90,8 @@ public record ClusterMap(
   }
 
   public ClusterMap withOrigin(Origin restore) {
-    return new ClusterMap(format, cluster, version, nodes, placement, founders, restore);
+    return new ClusterMap(
+        format, cluster, version, nodes, placement, founders, restore, dead, preferred);
   }
 
   /**
@@ -95,7 +106,46 @@ public record ClusterMap(
 
   /** The version after this one. */
   public ClusterMap next(List<NodeEntry> nextNodes, List<List<Integer>> nextPlacement) {
-    return new ClusterMap(FORMAT, cluster, version + 1, nextNodes, nextPlacement, Map.of(), origin);
+    return next(nextNodes, nextPlacement, dead, preferred);
+  }
+
+  /** The same. A node that leaves is no longer counted as dead. */
+  ClusterMap next(
+      List<NodeEntry> nextNodes,
+      List<List<Integer>> nextPlacement,
+      Set<Integer> nextDead,
+      List<String> nextPreferred) {
+    Set<Integer> staying =
+        nextNodes.stream()
+            .filter(it -> it.state() != NodeEntry.State.LEAVING)
+            .map(NodeEntry::id)
+            .filter(nextDead::contains)
+            .collect(Collectors.toSet());
+    return new ClusterMap(
+        FORMAT,
+        cluster,
+        version + 1,
+        nextNodes,
+        nextPlacement,
+        Map.of(),
+        origin,
+        staying,
+        nextPreferred);
+  }
+
+  /** The nodes that are neither leaving nor dead. */
+  public List<NodeEntry> living() {
+    return nodes.stream()
+        .filter(it -> it.state() != NodeEntry.State.LEAVING && !dead.contains(it.id()))
+        .toList();
+  }
+
+  /** How many of the preferred places come before the first that this node is in. */
+  public int rankOf(NodeEntry node) {
+    return IntStream.range(0, preferred.size())
+        .filter(rank -> node.liesIn(preferred.get(rank)))
+        .findFirst()
+        .orElse(preferred.size());
   }
 
   /**
@@ -105,7 +155,16 @@ public record ClusterMap(
   public ClusterMap seenFrom(NodeEntry self, List<NodeEntry> listed) {
     return node(self.id()).filter(it -> !it.peer().equals(self.peer())).isEmpty()
         ? this
-        : new ClusterMap(format, cluster, version, nodesAt(listed), placement, founders, origin);
+        : new ClusterMap(
+            format,
+            cluster,
+            version,
+            nodesAt(listed),
+            placement,
+            founders,
+            origin,
+            dead,
+            preferred);
   }
 
   /** The nodes, with the addresses of those entries that have their numbers. */
@@ -153,6 +212,22 @@ public record ClusterMap(
     return nodes.stream().filter(node -> node.id() == id || sharing.contains(node.id())).toList();
   }
 
+  /** The numbers of the nodes in a region or a zone. It refuses a name that has none. */
+  public List<Integer> nodesIn(String place) {
+    List<Integer> ids = nodes.stream().filter(it -> it.liesIn(place)).map(NodeEntry::id).toList();
+    if (ids.isEmpty()) {
+      List<String> zones = nodes.stream().map(NodeEntry::zone).distinct().sorted().toList();
+      throw new IllegalArgumentException(
+          "no node is in \"%s\"; %s"
+              .formatted(
+                  place,
+                  zones.contains("")
+                      ? "give each a zone in the cluster file, and run `semel nodes add`"
+                      : "the zones are " + String.join(", ", zones)));
+    }
+    return ids;
+  }
+
   public Set<Integer> idsIn(NodeEntry.State state) {
     return nodes.stream()
         .filter(node -> node.state() == state)
@@ -185,6 +260,6 @@ public record ClusterMap(
 
   /** The groups that the loss of one zone would stop, although a better placement exists. */
   public List<Integer> crowdedGroups() {
-    return Zones.crowdedGroups(nodes, placement);
+    return Zones.crowdedGroups(living(), placement);
   }
 }

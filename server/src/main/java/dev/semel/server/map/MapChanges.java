@@ -3,6 +3,7 @@ package dev.semel.server.map;
 import dev.semel.server.map.NodeEntry.State;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -15,14 +16,18 @@ public final class MapChanges {
 
   private MapChanges() {}
 
-  /** Adds nodes. For one that is there already, takes its new addresses or zone. */
+  /**
+   * Adds nodes. For one that is there already, takes its new addresses or zone, and it is alive.
+   */
   public static ClusterMap add(ClusterMap map, List<NodeEntry> addedNodes) {
-    return placed(map, with(map.nodes(), addedNodes), map.placement());
+    Set<Integer> dead = new HashSet<>(map.dead());
+    addedNodes.forEach(node -> dead.remove(node.id()));
+    return placed(map, with(map.nodes(), addedNodes), dead, map.placement());
   }
 
   /** Marks nodes as leaving, and gives their replicas to the others. */
   public static ClusterMap remove(ClusterMap map, Collection<Integer> leavers) {
-    return placed(map, marked(map, leavers, State.LEAVING), map.placement());
+    return placed(map, marked(map, leavers, State.LEAVING), map.dead(), map.placement());
   }
 
   /** Gives a new node exactly the replicas of an old one, as far as zones allow. */
@@ -38,7 +43,7 @@ public final class MapChanges {
         map.placement().stream()
             .map(group -> group.stream().map(id -> id == leaver ? added.id() : id).toList())
             .toList();
-    return placed(map, with(nodes, List.of(added)), replaced);
+    return placed(map, with(nodes, List.of(added)), map.dead(), replaced);
   }
 
   /** Has nodes give up their primaries, or lets them lead again. No replica moves. */
@@ -60,6 +65,33 @@ public final class MapChanges {
       }
     }
     return next;
+  }
+
+  /** Has primaries keep to the first of these regions or zones that can take them. */
+  public static ClusterMap prefer(ClusterMap map, List<String> written) {
+    List<String> places = written.stream().map(NodeEntry::normalize).distinct().toList();
+    places.forEach(map::nodesIn);
+    return places.equals(map.preferred())
+        ? map
+        : map.next(map.nodes(), map.placement(), map.dead(), places);
+  }
+
+  /** Refuses to do without these nodes if the rest cannot hold the groups as safely. */
+  static void checkRoomWithout(ClusterMap map, Set<Integer> absent) {
+    List<NodeEntry> present =
+        map.living().stream().filter(it -> !absent.contains(it.id())).toList();
+    Placement.checkRoom(present, map.groupSize());
+    new Zones(present, map.groupSize()).checkAsSafeAs(new Zones(map.living(), map.groupSize()));
+  }
+
+  /** Gives a dead node's replicas to others, though to none that is absent, and moves no more. */
+  static ClusterMap bury(ClusterMap map, int node, Set<Integer> absent) {
+    List<NodeEntry> others = map.living().stream().filter(it -> it.id() != node).toList();
+
+    Set<Integer> dead = new HashSet<>(map.dead());
+    dead.add(node);
+    return map.next(
+        map.nodes(), Placement.refill(others, absent, map.placement()), dead, map.preferred());
   }
 
   /** Drops the leaving nodes. Only for when no group has one as a member any more. */
@@ -85,6 +117,10 @@ public final class MapChanges {
       if (old.state() != node.state()) {
         changes.add("node " + node.id() + " becomes " + node.state());
       }
+      boolean dead = after.dead().contains(node.id());
+      if (dead != before.dead().contains(node.id()) && node.state() != State.LEAVING) {
+        changes.add("node " + node.id() + (dead ? " is dead" : " is back"));
+      }
       if (!old.in(node.state()).equals(node)) {
         changes.add("node " + node.id() + " is now " + where);
       }
@@ -92,17 +128,21 @@ public final class MapChanges {
     before.nodes().stream()
         .filter(node -> after.node(node.id()).isEmpty())
         .forEach(node -> changes.add("node " + node.id() + " is forgotten"));
+    if (!before.preferred().equals(after.preferred())) {
+      changes.add("primaries prefer " + after.preferred());
+    }
     return changes.isEmpty() ? "no node changes" : String.join("; ", changes);
   }
 
   private static ClusterMap placed(
-      ClusterMap map, List<NodeEntry> nodes, List<List<Integer>> from) {
-    if (nodes.equals(map.nodes()) && map.crowdedGroups().isEmpty()) {
+      ClusterMap map, List<NodeEntry> nodes, Set<Integer> dead, List<List<Integer>> from) {
+    if (nodes.equals(map.nodes()) && dead.equals(map.dead()) && map.crowdedGroups().isEmpty()) {
       return map;
     }
     NodeEntry.checkDistinct(nodes);
-    new Zones(nodes, map.groupSize()).checkAsSafeAs(new Zones(map.nodes(), map.groupSize()));
-    return map.next(nodes, Placement.next(nodes, from));
+    List<NodeEntry> living = nodes.stream().filter(node -> !dead.contains(node.id())).toList();
+    new Zones(living, map.groupSize()).checkAsSafeAs(new Zones(map.living(), map.groupSize()));
+    return map.next(nodes, Placement.next(living, from), dead, map.preferred());
   }
 
   private static List<NodeEntry> with(List<NodeEntry> nodes, List<NodeEntry> addedNodes) {

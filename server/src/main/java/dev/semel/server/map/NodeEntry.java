@@ -1,6 +1,7 @@
 package dev.semel.server.map;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Set;
  *
  * @param http where clients and operators reach it
  * @param peer where other nodes reach it
- * @param zone what it may fail together with, or empty
+ * @param zone what it may fail together with, or empty. Any region comes first, with a slash.
  */
 public record NodeEntry(int id, Address http, Address peer, String zone, State state) {
   /** The highest node number. The lowest is 1. */
@@ -58,6 +59,22 @@ public record NodeEntry(int id, Address http, Address peer, String zone, State s
         }
       }
     }
+  }
+
+  /** Two spellings of a zone or a region would count as two, and could then hold a majority. */
+  public static String normalize(String place) {
+    return Normalizer.normalize(place, Normalizer.Form.NFKC).strip().toLowerCase(Locale.ROOT);
+  }
+
+  /** Empty if its zone names none. */
+  public String region() {
+    return zone.substring(0, Math.max(0, zone.indexOf('/')));
+  }
+
+  /** Whether this names its region, or its zone with or without the region. */
+  public boolean liesIn(String place) {
+    return !place.isEmpty()
+        && (place.equals(zone) || place.equals(region()) || zone.equals(region() + "/" + place));
   }
 
   public boolean hasAddressesOf(NodeEntry other) {

@@ -3,12 +3,14 @@ package dev.semel.server.map;
 import static java.util.Comparator.comparingInt;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +21,16 @@ import java.util.stream.IntStream;
 public final class Placement {
   public static final int REPLICAS = 5;
 
+  /**
+   * Equal loads need a new node to take replicas from every other, and so to have all as peers. In
+   * a cluster of more groups and more nodes than these, loads may differ from their mean by one
+   * part in so many.
+   */
+  private static final int PARTS_OF_SLACK = 8;
+
+  private static final int FEW_GROUPS = 64;
+  private static final int FEW_NODES = 15;
+
   /** Marks a slot whose node has left. */
   private static final int EMPTY = -1;
 
@@ -26,9 +38,18 @@ public final class Placement {
   private final List<NodeEntry> nodes;
 
   private final Zones zones;
+
+  /** For each node, the region or zone of which a group's share is limited. */
+  private final String[] zoneOf;
+
   private final int[][] before;
   private final int[][] slots;
   private final int[] load;
+
+  /** Loads count as even while they are within the slack of their mean. */
+  private final int mean;
+
+  private final int slack;
 
   /** For two nodes, how many groups they are both in. */
   private final int[][] shared;
@@ -39,10 +60,13 @@ public final class Placement {
   private Placement(List<NodeEntry> nodes, List<List<Integer>> current) {
     this.nodes = nodes;
     zones = new Zones(nodes, current.getFirst().size());
+    zoneOf = nodes.stream().map(zones::of).toArray(String[]::new);
     List<Integer> ids = nodes.stream().map(NodeEntry::id).toList();
     before = new int[current.size()][];
     slots = new int[current.size()][];
     load = new int[nodes.size()];
+    mean = current.size() * current.getFirst().size() / nodes.size();
+    slack = current.size() > FEW_GROUPS && nodes.size() > FEW_NODES ? mean / PARTS_OF_SLACK : 0;
     shared = new int[nodes.size()][nodes.size()];
     for (int group = 0; group < slots.length; group++) {
       before[group] = current.get(group).stream().mapToInt(ids::indexOf).toArray();
@@ -61,16 +85,9 @@ public final class Placement {
    * a multiple of five nodes, that makes cells of five that share nothing.
    */
   public static List<List<Integer>> first(List<NodeEntry> nodes, int groups) {
-    Map<String, Integer> seen = new HashMap<>();
-    Map<NodeEntry, Integer> rankInZone = new HashMap<>();
-    nodes.forEach(node -> rankInZone.put(node, seen.merge(node.zone(), 1, Integer::sum)));
-    List<NodeEntry> ring =
-        nodes.stream()
-            .sorted(
-                comparingInt((NodeEntry node) -> rankInZone.getOrDefault(node, 0))
-                    .thenComparing(NodeEntry::zone))
-            .toList();
     int size = Math.min(REPLICAS, nodes.size());
+    Zones zones = new Zones(nodes, size);
+    List<NodeEntry> ring = alternate(alternate(nodes, NodeEntry::zone), zones::of);
     List<List<Integer>> stretches = new ArrayList<>();
     for (int group = 0; group < groups; group++) {
       stretches.add(
@@ -81,13 +98,32 @@ public final class Placement {
     return PrimaryOrder.arrange(next(nodes, stretches));
   }
 
+  private static List<NodeEntry> alternate(
+      List<NodeEntry> nodes, Function<NodeEntry, String> place) {
+    Map<String, Integer> seen = new HashMap<>();
+    Map<NodeEntry, Integer> rank = new HashMap<>();
+    nodes.forEach(node -> rank.put(node, seen.merge(place.apply(node), 1, Integer::sum)));
+    return nodes.stream()
+        .sorted(comparingInt((NodeEntry node) -> rank.getOrDefault(node, 0)).thenComparing(place))
+        .toList();
+  }
+
+  /** Fills the slots of the nodes that are not listed, with nodes that are not absent. */
+  static List<List<Integer>> refill(
+      List<NodeEntry> nodes, Set<Integer> absent, List<List<Integer>> current) {
+    Placement placement = new Placement(nodes, current);
+    placement.fillEmptySlots(absent);
+    return placement.byId();
+  }
+
   /** The placement for a changed list of nodes that lies closest to the current one. */
   public static List<List<Integer>> next(List<NodeEntry> nodes, List<List<Integer>> current) {
     List<NodeEntry> staying =
         nodes.stream().filter(node -> node.state() != NodeEntry.State.LEAVING).toList();
     checkRoom(staying, current.getFirst().size());
     Placement placement = new Placement(staying, current);
-    placement.fillEmptySlots();
+    placement.fillEmptySlots(Set.of());
+    placement.fillEmptyNodes();
     placement.evenOut();
     return placement.byId();
   }
@@ -101,25 +137,71 @@ public final class Placement {
     new Zones(nodes, groupSize).checkRoom();
   }
 
-  private void fillEmptySlots() {
+  private void fillEmptySlots(Set<Integer> absent) {
     for (int group = 0; group < slots.length; group++) {
       for (int slot = 0; slot < slots[group].length; slot++) {
         if (slots[group][slot] == EMPTY) {
-          Optional<Move> safe = leastLoadedFor(group, slot, zones.safeShare());
+          Optional<Move> safe = leastLoadedFor(group, slot, zones.safeShare(), absent);
           make(
               safe.isPresent()
                   ? safe.get()
-                  : leastLoadedFor(group, slot, zones.largestShare()).orElseThrow());
+                  : leastLoadedFor(group, slot, zones.largestShare(), absent).orElseThrow());
         }
       }
     }
   }
 
-  private Optional<Move> leastLoadedFor(int group, int slot, int share) {
+  private Optional<Move> leastLoadedFor(int group, int slot, int share, Set<Integer> absent) {
     return IntStream.range(0, load.length)
+        .filter(node -> !absent.contains(nodes.get(node).id()))
         .mapToObj(node -> new Move(group, slot, node))
         .filter(move -> isAllowed(move, share))
-        .min(comparingInt((Move move) -> load[move.to()]).thenComparingInt(this::peersAdded));
+        .min(
+            comparingInt((Move move) -> excess(load[move.to()] + 1))
+                .thenComparingInt(this::peersAdded)
+                .thenComparingInt(move -> load[move.to()]));
+  }
+
+  /** How far a load is above those that count as even, or if negative, below them. */
+  private int excess(int replicas) {
+    return replicas - Math.clamp(replicas, mean - slack, mean + slack);
+  }
+
+  /** Uses the slack: nodes that have too few replicas take them from as few others as they can. */
+  private void fillEmptyNodes() {
+    List<Integer> takers =
+        new ArrayList<>(
+            IntStream.range(0, load.length)
+                .filter(node -> slack > 0 && excess(load[node]) < 0)
+                .boxed()
+                .toList());
+    while (!takers.isEmpty()) {
+      takers.removeIf(to -> load[to] >= mean || !takeFromPeer(to));
+    }
+  }
+
+  private boolean takeFromPeer(int to) {
+    Optional<Move> best =
+        movesTo(to, 2).stream()
+            .filter(move -> excess(load[holder(move)] - 1) >= 0)
+            .min(
+                Comparator.comparingDouble(this::scatter)
+                    .thenComparingInt(move -> -load[holder(move)]));
+    best.ifPresent(this::make);
+    return best.isPresent();
+  }
+
+  /**
+   * Lowest for a move that ends the last ties between two nodes, and adds to those of close peers.
+   */
+  private double scatter(Move move) {
+    double sum = 0;
+    for (int other : slots[move.group()]) {
+      if (other != holder(move)) {
+        sum += 1.0 / (shared[move.to()][other] + 1) - 1.0 / shared[holder(move)][other];
+      }
+    }
+    return sum;
   }
 
   /**
@@ -132,19 +214,39 @@ public final class Placement {
       List<Integer> emptiestFirst =
           IntStream.range(0, load.length).boxed().sorted(comparingInt(node -> load[node])).toList();
       improved =
-          emptiestFirst.stream().anyMatch(this::takeFromFuller)
+          (slack > 0
+                  && emptiestFirst.stream()
+                      .anyMatch(to -> takeFromFuller(to, /* onlyPeers= */ true)))
+              || emptiestFirst.stream().anyMatch(to -> takeFromFuller(to, /* onlyPeers= */ false))
               || emptiestFirst.stream().anyMatch(this::takeThroughAnother);
     }
   }
 
-  /** Moves a replica here from a node that holds at least two more, if zones allow any. */
-  private boolean takeFromFuller(int to) {
+  /** Whether moving a replica between nodes with these loads brings one closer to an even load. */
+  private boolean areUneven(int from, int to) {
+    return excess(from) > excess(to + 1) || excess(from - 1) > excess(to);
+  }
+
+  private boolean hasFuller(int to) {
+    return IntStream.of(load).anyMatch(other -> areUneven(other, load[to]));
+  }
+
+  /** Moves a replica here from a node that holds too many more, if zones allow any. */
+  private boolean takeFromFuller(int to, boolean onlyPeers) {
+    if (!hasFuller(to)) {
+      return false;
+    }
     Optional<Move> best =
         movesTo(to, 2).stream()
+            .filter(
+                move ->
+                    areUneven(load[holder(move)], load[to])
+                        && (!onlyPeers || peersAdded(move) == 0))
             .min(
                 comparingInt((Move move) -> -load[holder(move)])
                     .thenComparingInt(this::copiesAdded)
-                    .thenComparingInt(this::peersAdded));
+                    .thenComparingInt(this::peersAdded)
+                    .thenComparingDouble(move -> slack == 0 ? 0 : scatter(move)));
     best.ifPresent(this::make);
     return best.isPresent();
   }
@@ -154,7 +256,7 @@ public final class Placement {
    * take one from a fuller node.
    */
   private boolean takeThroughAnother(int to) {
-    if (IntStream.of(load).noneMatch(other -> other - load[to] >= 2)) {
+    if (!hasFuller(to)) {
       return false;
     }
     Set<Integer> tried = new HashSet<>();
@@ -162,7 +264,7 @@ public final class Placement {
       int between = holder(move);
       if (tried.add(between)) {
         make(move);
-        if (takeFromFuller(between)) {
+        if (takeFromFuller(between, /* onlyPeers= */ false)) {
           return true;
         }
         make(new Move(move.group(), move.slot(), between));
@@ -187,20 +289,20 @@ public final class Placement {
 
   /** Whether the move stays within a zone, or leaves the new zone with at most this share. */
   private boolean isAllowed(Move move, int share) {
-    String zone = nodes.get(move.to()).zone();
+    String zone = zoneOf[move.to()];
     int inZone = 0;
     for (int slot = 0; slot < slots[move.group()].length; slot++) {
       int other = slots[move.group()][slot];
       if (other == move.to()) {
         return false;
       }
-      if (slot != move.slot() && other != EMPTY && nodes.get(other).zone().equals(zone)) {
+      if (slot != move.slot() && other != EMPTY && zoneOf[other].equals(zone)) {
         inZone++;
       }
     }
     return zone.isEmpty()
         || inZone < share
-        || (holder(move) != EMPTY && nodes.get(holder(move)).zone().equals(zone));
+        || (holder(move) != EMPTY && zoneOf[holder(move)].equals(zone));
   }
 
   /** 1 if the move adds a replica to be copied, and 0 if the slot's replica has to move anyway. */

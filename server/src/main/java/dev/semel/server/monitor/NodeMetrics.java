@@ -149,6 +149,10 @@ final class NodeMetrics implements MultiCollector {
             "Handlers that may not run at all.",
             now.handlersBarredOnEveryKey()),
         gauge("map_version", "The version of this node's cluster map.", now.mapVersion()),
+        gauge(
+            "dead_nodes",
+            "Nodes whose replicas were given to others because they stayed silent.",
+            now.liveness() == null ? 0 : now.liveness().deadNodes()),
         gauge("log_bytes", "The log's size on disk.", used.logBytes()),
         gauge("disk_bytes", "The size on disk of the log and the store.", used.diskBytes()),
         counter("peer_sent_bytes", "Bytes sent to other nodes.", used.peerBytesSent()),

@@ -8,12 +8,14 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -73,7 +75,7 @@ final class PeerLink {
   // The rest belongs to the loop.
   private final ArrayDeque<ByteBuf> waiting = new ArrayDeque<>();
   private State state = State.DOWN;
-  private @Nullable Channel channel;
+  private volatile @Nullable Channel channel;
 
   private enum State {
     DOWN,
@@ -132,6 +134,17 @@ final class PeerLink {
   long calleeProcess() {
     boolean inUse = System.nanoTime() - usedNanos < UNACKNOWLEDGED.toNanos();
     return inUse ? calleeProcess : Hello.UNKNOWN_PROCESS;
+  }
+
+  /** How many segments the kernel has sent again, or 0 where it does not tell. */
+  long retransmissions() {
+    try {
+      return channel instanceof EpollSocketChannel socket && socket.isActive()
+          ? socket.tcpInfo().totalRetrans()
+          : 0;
+    } catch (ChannelException closed) {
+      return 0;
+    }
   }
 
   void close() {

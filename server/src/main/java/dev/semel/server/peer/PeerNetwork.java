@@ -120,6 +120,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
   }
 
+  @Override
+  public long retransmissions(int node) {
+    Peer peer = peers.get(node);
+    PeerLink link = peer == null ? null : peer.links().get(HEARTBEAT_CHANNEL);
+    return link == null ? 0 : link.retransmissions();
+  }
+
   /** The bytes of all frames that were queued for other nodes. */
   public long sentBytes() {
     return sentBytes.sum();

@@ -48,6 +48,20 @@ class ClusterStatusTest {
   }
 
   @Test
+  void nodesMayStopOnlyIfAMajorityAndAReadyMemberStay() {
+    MEMBERS.forEach(
+        node -> answer(node, node == 1 ? 5L : null, List.of(1, 2, 3, 4), health(true, node <= 2)));
+    NodeAdvice advice = new NodeAdvice(clusterStatus);
+
+    assertThat(advice.whyNotStop(List.of(1, 5, 6))).isEmpty();
+    assertThat(advice.whyNotStop(List.of(3, 4)).orElseThrow())
+        .contains("no majority without nodes [3, 4, 5]");
+    answer(1, 5L, MEMBERS, health(true, true));
+    assertThat(advice.whyNotStop(List.of(3, 4))).isEmpty();
+    assertThat(advice.whyNotStop(List.of(1, 2)).orElseThrow()).contains("ready to lead");
+  }
+
+  @Test
   void deadMembersCanBeReplacedButLiveOnesNotByTheDead() {
     List.of(1, 2, 3, 6, 7).forEach(node -> answer(node, null, List.of(1, 2, 3)));
 
@@ -187,7 +201,8 @@ class ClusterStatusTest {
             null,
             List.of(),
             0,
-            0));
+            0,
+            null));
   }
 
   private static ClusterMap placedOn(Integer... nodes) {

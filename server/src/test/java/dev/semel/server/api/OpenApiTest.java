@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
+import dev.semel.server.admin.Healer;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.intake.WebhookRoutes;
@@ -46,6 +47,7 @@ class OpenApiTest {
     new DeploymentRoutes(null, null, null).addTo(router);
     new ReleaseRoutes(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
+    new Healer(1, 0, null, null, null, null).addTo(router, null);
 
     new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router);
     Map<String, Access> served = router.routes();

@@ -1,10 +1,12 @@
 package dev.semel.server.map;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.app.HandlerLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -108,6 +110,44 @@ class PlacementTest {
   }
 
   @Test
+  void manyGroupsGrownOneNodeAtATimeKeepFewPeers() {
+    ClusterMap map = cluster(20, 0, 1024);
+    for (int id = 21; id <= 40; id++) {
+      map = MapChanges.add(map, nodes(id, id, 0));
+    }
+    ClusterMap grown = map;
+
+    assertThat(mostPeers(grown)).isLessThanOrEqualTo(18);
+    assertThat(grown.nodes()).allMatch(node -> Math.abs(replicas(grown, node.id()) - 128) <= 16);
+  }
+
+  @Test
+  void theMapOfTheLargestClusterFitsARequest() {
+    ClusterMap small = cluster(5, 0, 1024);
+    String host = "semel-%d.nodes.production.eu-central-1.compute.larkfield-grocer.example.net";
+    ClusterMap map =
+        small.next(
+            IntStream.rangeClosed(1, 5120)
+                .mapToObj(
+                    id ->
+                        new NodeEntry(
+                            id,
+                            new Address(host.formatted(id), 1),
+                            new Address(host.formatted(id), 2),
+                            "",
+                            NodeEntry.State.ACTIVE))
+                .toList(),
+            small.placement());
+
+    assertThat(MapCodec.encode(map)).hasSizeLessThan(HandlerLimits.BODY_BYTES);
+    assertThat(MapCodec.decode(MapCodec.encode(map))).isEqualTo(map);
+    assertThat(MapCodec.needsLevel7(map)).isTrue();
+    assertThat(new String(MapCodec.encode(small), UTF_8))
+        .startsWith("{")
+        .doesNotContain("dead", "preferred");
+  }
+
+  @Test
   void aReplacementGetsExactlyTheLeaversReplicas() {
     ClusterMap before = cluster(12, 0);
     NodeEntry added = nodes(40, 40, 0).getFirst();
@@ -150,10 +190,14 @@ class PlacementTest {
   }
 
   static ClusterMap cluster(int size, int zones) {
+    return cluster(size, zones, GROUPS);
+  }
+
+  private static ClusterMap cluster(int size, int zones, int groups) {
     List<NodeEntry> nodes = nodes(1, size, zones);
     Map<Integer, String> disks =
         nodes.stream().collect(Collectors.toMap(NodeEntry::id, it -> "%016x".formatted(it.id())));
-    return ClusterMap.found(nodes, GROUPS, disks);
+    return ClusterMap.found(nodes, groups, disks);
   }
 
   private static List<NodeEntry> nodes(int first, int last, int zones) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Groups of fewer than five members. In a string of zones, each letter is one node's. */
+/** Small groups, and regions. In a string of zones, each word or else each letter is one node's. */
 class ZonesTest {
   @ParameterizedTest
   @CsvSource({
@@ -60,20 +60,30 @@ class ZonesTest {
     assertThat(MapChanges.add(spread, nodes.subList(0, 1))).isSameAs(spread);
   }
 
+  @Test
+  void aRegionHoldsNoMajorityHoweverManyZonesItHas() {
+    ClusterMap map = found("eu/a eu/b eu/c eu/d eu/e us/a us/b asia/a");
+
+    assertThat(zonesOfGroups(map)).allMatch(zones -> zones.matches("asia/a(eu/.){2}us/aus/b"));
+    assertThatThrownBy(() -> MapChanges.remove(map, List.of(8)))
+        .hasMessageContaining("outlive the loss of any region");
+  }
+
   private static ClusterMap found(String zones) {
     List<NodeEntry> nodes = nodes(1, zones);
     return ClusterMap.found(nodes, 16, nodes.stream().collect(toMap(NodeEntry::id, _ -> "01")));
   }
 
   private static List<NodeEntry> nodes(int first, String zones) {
-    return IntStream.range(first, first + zones.length())
+    List<String> names = List.of(zones.split(zones.contains(" ") ? " " : "", 0));
+    return IntStream.range(first, first + names.size())
         .mapToObj(
             id ->
                 new NodeEntry(
                     id,
                     new Address("n" + id, 1),
                     new Address("n" + id, 2),
-                    String.valueOf(zones.charAt(id - first)),
+                    names.get(id - first),
                     NodeEntry.State.ACTIVE))
         .toList();
   }

@@ -52,6 +52,9 @@ import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.pacing.PacingRun;
 import dev.semel.simulator.restore.RestoreRun;
+import dev.semel.simulator.scale.HealingRun;
+import dev.semel.simulator.scale.IdleRun;
+import dev.semel.simulator.scale.RegionsRun;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.workload.ArchiveFaults;
 import dev.semel.simulator.workload.ChainApp;
@@ -188,8 +191,9 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
-   * sixteenth a {@link PacingRun}. Three in 32 also have a run whose handlers are in a {@link
-   * FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
+   * sixteenth a {@link PacingRun}. Another sixteenth has one of the runs of the package {@code
+   * scale}. Three in 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if
+   * there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -214,6 +218,15 @@ public final class Simulation {
         World pacing = new World(seed, trace);
         new PacingRun(pacing).play();
         world.absorb(pacing.digest());
+      }
+      if (seed % 16 == 6) {
+        World scale = new World(seed, trace);
+        switch (Math.floorMod(seed / 16, 3)) {
+          case 0 -> new IdleRun(scale).play();
+          case 1 -> new HealingRun(scale).play();
+          default -> new RegionsRun(scale).play();
+        }
+        world.absorb(scale.digest());
       }
     } catch (Violation | RuntimeException thrown) {
       violation = Violation.of(thrown);

@@ -30,6 +30,11 @@ public interface ReplicaHost {
   /** Whether the member's node is up, and has yet to compile the code of a primary. */
   boolean isCold(Member member);
 
+  /** How unwanted the member is as a primary, for where it is. */
+  default int rankOf(Member member) {
+    return 0;
+  }
+
   /** Whether the member's node is up with another disk, so that the member is gone for good. */
   boolean isReplaced(Member member);
 

@@ -7,6 +7,7 @@ import dev.semel.vsr.message.Message.StartViewChange;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -59,8 +60,8 @@ public final class PreVotes {
 
   /**
    * The first of the next views whose primary is the healthiest, as this node sees them. Among
-   * equals a warm one is better, but only just after a node is lost. If its view fails too, the
-   * cold ones get their turns.
+   * equals a warm one is better, and then a preferred one, but only just after a node is lost. If
+   * its view fails too, the others get their turns.
    */
   private long nextPromisingView() {
     Members members = state.members();
@@ -70,13 +71,15 @@ public final class PreVotes {
       // lead, so it just names the next view.
       return best;
     }
-    boolean sparesCold = !state.looksAtLeast(Health.SLOW_DISK, state.primary());
+    Comparator<Member> fittestFirst =
+        Comparator.comparing(state.host::isCold).thenComparingInt(state.host::rankOf);
+    boolean firstTry = !state.looksAtLeast(Health.SLOW_DISK, state.primary());
     for (long view = best + 1; view <= state.view() + members.size(); view++) {
       Member other = members.primaryOf(view);
       Member chosen = members.primaryOf(best);
       int healthier = state.host.healthOf(other).compareTo(state.host.healthOf(chosen));
-      boolean warmer = sparesCold && state.host.isCold(chosen) && !state.host.isCold(other);
-      if (healthier > 0 || (healthier == 0 && warmer)) {
+      if (healthier > 0
+          || (healthier == 0 && firstTry && fittestFirst.compare(other, chosen) < 0)) {
         best = view;
       }
     }

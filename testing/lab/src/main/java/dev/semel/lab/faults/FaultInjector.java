@@ -64,11 +64,19 @@ public final class FaultInjector implements Ports {
 
   @Override
   public Network network(Network real) {
-    return (node, track, frame, length) -> {
-      if (faults.muteTo.contains(node)) {
-        count(FaultCounts.DROPPED_FRAMES, 1);
-      } else {
-        real.send(node, track, frame, length);
+    return new Network() {
+      @Override
+      public long retransmissions(int node) {
+        return real.retransmissions(node);
+      }
+
+      @Override
+      public void send(int node, int track, byte[] frame, int length) {
+        if (faults.muteTo.contains(node)) {
+          count(FaultCounts.DROPPED_FRAMES, 1);
+        } else {
+          real.send(node, track, frame, length);
+        }
       }
     };
   }

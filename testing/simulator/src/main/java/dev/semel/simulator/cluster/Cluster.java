@@ -12,6 +12,7 @@ import dev.semel.host.port.Network;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.Liveness;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
@@ -19,6 +20,7 @@ import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.workload.FakeClient;
 import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.FakeNetwork;
+import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -63,6 +65,9 @@ public final class Cluster {
   private @Nullable FakeArchive archive;
   private FakeClient.Recorder recorder = (_, handler) -> handler;
   private boolean mayDiverge;
+
+  /** Most runs have an operator, who decides alone where replicas go. */
+  long healAfterMillis = Liveness.NEVER;
 
   /** Makes the application of a jar. Null if nodes have only built-in ones. */
   @Nullable BiFunction<Engine, Deployment.Jar, Application> jarLoader;
@@ -117,7 +122,7 @@ public final class Cluster {
         ClusterMap.FORMAT,
         hex.toHexDigits(IDENTITY, 12),
         1,
-        ids.stream().map(Cluster::entryOf).toList(),
+        ids.stream().map(id -> entryOf(id, "")).toList(),
         placement,
         disks);
   }
@@ -178,6 +183,11 @@ public final class Cluster {
     operator.pursue(assignment);
   }
 
+  /** Turns healing on, in the processes that start from now on. */
+  public void healAfter(long millis) {
+    healAfterMillis = millis;
+  }
+
   public boolean isAssignmentAccepted() {
     return operator.isDone();
   }
@@ -222,6 +232,9 @@ public final class Cluster {
     if (channel != Network.HEARTBEAT_CHANNEL) {
       for (FrameInspector.Part part : FrameInspector.read(frame)) {
         taps.forEach(tap -> tap.onPart(from, machine(to), part));
+        if (part.message() instanceof Message.Sleep) {
+          world.reached(Rare.GROUP_SLEPT);
+        }
         if (part.message() instanceof Message message && !from.isTampered()) {
           history.record(new Event.MessageSent(from.member(), part.group(), message));
         }
@@ -254,8 +267,8 @@ public final class Cluster {
     }
   }
 
-  private static NodeEntry entryOf(int node) {
+  public static NodeEntry entryOf(int node, String zone) {
     Address peer = new Address("peer.invalid", node);
-    return new NodeEntry(node, FakeHttp.addressOf(node), peer, "", NodeEntry.State.ACTIVE);
+    return new NodeEntry(node, FakeHttp.addressOf(node), peer, zone, NodeEntry.State.ACTIVE);
   }
 }

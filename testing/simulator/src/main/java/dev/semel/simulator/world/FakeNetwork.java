@@ -4,6 +4,7 @@ import dev.semel.host.port.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -62,6 +63,8 @@ public final class FakeNetwork {
 
   private final Map<Integer, SlowLink> slowLinks = new HashMap<>();
   private final Map<Integer, Long> distances = new HashMap<>();
+  private final Map<Route, Long> longRoutes = new LinkedHashMap<>();
+  private final Map<Connection, Long> delays = new HashMap<>();
   private final Map<Integer, Integer> largestFrames = new HashMap<>();
 
   public FakeNetwork(World world, long usualDelayNanos, Endpoints endpoints) {
@@ -97,6 +100,16 @@ public final class FakeNetwork {
   /** From now on every frame to or from a node takes this much longer. */
   public void moveAway(int node, long nanos) {
     distances.put(node, nanos);
+  }
+
+  /** From now on every frame on a route takes this much longer. */
+  public void lengthen(Route route, long nanos) {
+    longRoutes.put(route, nanos);
+  }
+
+  /** A frame that holds up those behind it stands for a packet that was lost and sent again. */
+  public long delayedHeartbeats(int from, int to) {
+    return delays.getOrDefault(new Connection(from, to, Network.HEARTBEAT_CHANNEL), 0L);
   }
 
   /** From now on a node's larger frames are lost, as behind a wrong MTU. */
@@ -143,6 +156,9 @@ public final class FakeNetwork {
     Runnable arrival = () -> arrive(from, to, channel, frame);
     long delayNanos = world.prng().nextLong(usualDelayNanos / 2, 2 * usualDelayNanos);
     delayNanos += distances.getOrDefault(from, 0L) + distances.getOrDefault(to, 0L);
+    for (Map.Entry<Route, Long> route : longRoutes.entrySet()) {
+      delayNanos += route.getKey().includes(from, to, channel) ? route.getValue() : 0;
+    }
     SlowLink link = slowLinks.get(to);
     if (link != null && channel != Network.HEARTBEAT_CHANNEL) {
       link.busyUntilNanos =
@@ -162,7 +178,10 @@ public final class FakeNetwork {
           world.after(delayNanos + extraNanos, arrival);
           return;
         }
-        case DELAY -> delayNanos += extraNanos;
+        case DELAY -> {
+          delayNanos += extraNanos;
+          delays.merge(new Connection(from, to, channel), 1L, Long::sum);
+        }
         case DUPLICATE -> world.after(delayNanos + extraNanos, arrival);
       }
     }

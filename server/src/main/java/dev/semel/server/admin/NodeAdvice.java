@@ -1,0 +1,71 @@
+package dev.semel.server.admin;
+
+import dev.semel.server.map.HealingPlan;
+import dev.semel.server.map.Liveness;
+import dev.semel.server.map.NodeEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What a cluster's status means for nodes that are absent, or that are about to be. */
+public record NodeAdvice(ClusterStatus status) {
+  /** What healing has done, and what it waits for. */
+  public List<String> onHealing() {
+    List<String> advice = new ArrayList<>();
+    for (int node : status.map().dead()) {
+      advice.add(
+          (status.answers().containsKey(node)
+                  ? "Node %d was dead and is back. It gets replicas once it has run for heal-after,\nor at `semel nodes add %<d`."
+                  : "Node %d is dead, so others have been given its replicas.\nStart it again, or run `semel nodes remove %<d`.")
+              .formatted(node));
+    }
+    List<Liveness> reports =
+        status.answers().values().stream().flatMap(it -> Stream.ofNullable(it.liveness())).toList();
+    if (reports.size() == status.answers().size()) {
+      Map<String, List<Integer>> nodesByReason = new LinkedHashMap<>();
+      new HealingPlan(status.map(), reports)
+          .waits()
+          .forEach(
+              (node, why) -> nodesByReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(node));
+      nodesByReason.forEach(
+          (why, nodes) ->
+              advice.add(
+                  "The replicas of nodes %s are not being rebuilt: %s.".formatted(nodes, why)));
+    }
+    return advice;
+  }
+
+  /** Why some group might not serve if these nodes stopped together now, if any might not. */
+  public Optional<String> whyNotStop(Collection<Integer> stopping) {
+    Set<Integer> heirs = new TreeSet<>(status.map().idsIn(NodeEntry.State.ACTIVE));
+    heirs.removeAll(status.unready().keySet());
+    heirs.removeAll(stopping);
+    for (ClusterStatus.Group group : status.groups()) {
+      // A node that is to join may become a member at any moment.
+      Set<Integer> missing = new TreeSet<>(status.map().placement().get(group.group()));
+      missing.addAll(group.members());
+      missing.retainAll(stopping);
+      if (missing.isEmpty()) {
+        continue;
+      }
+      group.members().stream().filter(it -> !group.sound().contains(it)).forEach(missing::add);
+      if (group.primary() == null) {
+        return Optional.of("group %d does not serve: %s".formatted(group.group(), group.trouble()));
+      } else if (2 * missing.size() >= group.members().size()) {
+        return Optional.of(
+            "group %d would have no majority without nodes %s, which stop, are down or lag"
+                .formatted(group.group(), missing));
+      } else if (group.sound().stream().noneMatch(heirs::contains)) {
+        return Optional.of(
+            "no other member of group %d is ready to lead it".formatted(group.group()));
+      }
+    }
+    return Optional.empty();
+  }
+}

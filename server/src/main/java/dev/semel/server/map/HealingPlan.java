@@ -1,0 +1,185 @@
+package dev.semel.server.map;
+
+import dev.semel.format.FeatureLevel;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a silent node is dead, so that others get its replicas, and whether a dead one is
+ * back. No promise rests on it: a wrong verdict only moves replicas, as {@code semel nodes} does.
+ */
+public final class HealingPlan {
+  /**
+   * If more than one part in so many of the nodes is absent, and more than one, it may be a split.
+   */
+  private static final int PARTS_ABSENT = 5;
+
+  private final ClusterMap map;
+  private final Map<Integer, Liveness> reports = new TreeMap<>();
+
+  /** The living nodes that gave no report. */
+  private final SortedSet<Integer> absent = new TreeSet<>();
+
+  /** The longest that any node is set to. */
+  private final long healAfterMillis;
+
+  public HealingPlan(ClusterMap map, Collection<Liveness> answers) {
+    this.map = map;
+    answers.stream()
+        .filter(it -> it.cluster().equals(map.cluster()))
+        .forEach(it -> reports.put(it.node(), it));
+    map.living().stream()
+        .map(NodeEntry::id)
+        .filter(id -> !reports.containsKey(id))
+        .forEach(absent::add);
+    healAfterMillis =
+        reports.values().stream()
+            .mapToLong(
+                it ->
+                    it.healAfterMillis() == Liveness.NEVER ? Long.MAX_VALUE : it.healAfterMillis())
+            .max()
+            .orElse(Long.MAX_VALUE);
+  }
+
+  /** The map with one more node dead or back, if that is due. */
+  public Optional<ClusterMap> next() {
+    if (!absent.isEmpty()) {
+      return holders().stream()
+          .filter(node -> whyNotDead(node) == null)
+          .findFirst()
+          .map(node -> MapChanges.bury(map, node, absent));
+    }
+    return map.nodes().stream()
+        .filter(
+            node ->
+                map.dead().contains(node.id()) && hasStayedUp(node.id()) && whyNoChange() == null)
+        .findFirst()
+        .map(node -> MapChanges.add(map, List.of(node)));
+  }
+
+  /** For each absent node that holds replicas, what those wait for. */
+  public Map<Integer, String> waits() {
+    Map<Integer, String> waits = new TreeMap<>();
+    for (int node : holders()) {
+      String why = whyNotDead(node);
+      waits.put(node, why == null ? "its turn is about to come" : why);
+    }
+    return waits;
+  }
+
+  private List<Integer> holders() {
+    return map.placement().stream()
+        .flatMap(List::stream)
+        .filter(absent::contains)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private boolean hasStayedUp(int node) {
+    Liveness report = reports.get(node);
+    return report != null && report.hearing().upMillis() >= healAfterMillis;
+  }
+
+  private @Nullable String whyNoChange() {
+    if (healAfterMillis == Long.MAX_VALUE) {
+      return "heal-after is \"forever\"";
+    }
+    for (Liveness report : reports.values()) {
+      int level = report.hearing().featureLevel();
+      if (level > 0 && level < FeatureLevel.CALL_SHAPES) {
+        return "some nodes run an earlier version";
+      } else if (report.rebuilding() > 0) {
+        return "another node's replicas are still being rebuilt";
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String whyNotDead(int node) {
+    String why = whyNoChange();
+    if (why != null) {
+      return why;
+    }
+    List<NodeEntry> living = map.living();
+    if (absent.size() > Math.max(1, living.size() / PARTS_ABSENT)) {
+      return "%d of %d nodes are absent, which may be a split"
+          .formatted(absent.size(), living.size());
+    }
+    NodeEntry entry = map.node(node).orElseThrow();
+    for (String place : List.of(entry.region(), entry.zone())) {
+      List<Integer> neighbours =
+          living.stream().filter(it -> it.liesIn(place)).map(NodeEntry::id).toList();
+      if (neighbours.size() > 1 && absent.containsAll(neighbours)) {
+        return "all of " + place + " is absent, which may be a split";
+      }
+    }
+    try {
+      MapChanges.checkRoomWithout(map, absent);
+    } catch (IllegalArgumentException noRoom) {
+      return noRoom.getMessage();
+    }
+    return isMissedByItsGroups(node)
+        ? whyNoRoom(MapChanges.bury(map, node, absent))
+        : "its peers have yet to miss it for " + healAfterMillis / 1000 + " s";
+  }
+
+  /**
+   * A peer that has restarted has missed it for less long, so a majority of each group is enough.
+   */
+  private boolean isMissedByItsGroups(int node) {
+    boolean heard =
+        reports.values().stream()
+            .map(Liveness::hearing)
+            .anyMatch(
+                it ->
+                    it.unheardMillis().getOrDefault(node, Long.MAX_VALUE)
+                        < Math.min(healAfterMillis, it.upMillis() / 2));
+    return !heard
+        && map.placement().stream()
+            .filter(group -> group.contains(node))
+            .allMatch(
+                group ->
+                    group.stream().filter(peer -> misses(peer, node)).count() > group.size() / 2);
+  }
+
+  /**
+   * A repair that filled a disk would stop commands. Sizes are means, so half as much again must
+   * fit.
+   */
+  private @Nullable String whyNoRoom(ClusterMap healed) {
+    Map<Integer, Long> gainedBytes = new TreeMap<>();
+    for (int group = 0; group < map.groups(); group++) {
+      List<Integer> before = map.placement().get(group);
+      long bytes =
+          before.stream()
+              .map(reports::get)
+              .filter(Objects::nonNull)
+              .mapToLong(Liveness::replicaBytes)
+              .max()
+              .orElse(0);
+      healed.placement().get(group).stream()
+          .filter(it -> !before.contains(it))
+          .forEach(it -> gainedBytes.merge(it, bytes, Long::sum));
+    }
+    List<Integer> full =
+        reports.values().stream()
+            .filter(it -> gainedBytes.getOrDefault(it.node(), 0L) * 3 / 2 > it.roomBytes())
+            .map(Liveness::node)
+            .toList();
+    return full.isEmpty() ? null : "nodes " + full + " have too little free disk space for them";
+  }
+
+  private boolean misses(int peer, int node) {
+    Liveness report = reports.get(peer);
+    return report != null
+        && report.hearing().unheardMillis().getOrDefault(node, 0L) >= healAfterMillis;
+  }
+}
