@@ -54,6 +54,11 @@ export interface Transaction extends Records {
   /** Writes plain JSON data, which stays for at least the lifetime, or else until it is deleted. */
   put(name: string, value: NonNullable<unknown>, lifetime?: Duration): void;
   delete(name: string): void;
+  /**
+   * Erases this key: its records and timers, with those that this run has written so far, and the answers of earlier
+   * commands. Earlier runs' calls are cancelled, and no outcome handler runs for their effects.
+   */
+  purge(): void;
   /** Keeps a record from expiring while this chain of runs waits, as reading or writing it does. */
   keep(name: string): void;
   /** Has a call made after this transaction commits. Effects are unordered. */
@@ -82,6 +87,7 @@ export class Run implements Transaction {
   readonly #timers = new Map<string, string | undefined>();
   readonly #effects: string[] = [];
   readonly #cancelled = new Set<string>();
+  #purges = false;
   #hasEnded = false;
 
   constructor(
@@ -95,7 +101,7 @@ export class Run implements Transaction {
 
   get<T>(name: string): T | undefined {
     this.#use(name);
-    if (this.#writes.has(name)) {
+    if (this.#writes.has(name) || this.#purges) {
       const json = this.#writes.get(name);
       return json === undefined ? undefined : (parseJson(json) as T);
     }
@@ -115,6 +121,12 @@ export class Run implements Transaction {
     this.#use(name);
     this.#writes.set(name, undefined);
     this.#lifetimes.delete(name);
+  }
+
+  purge(): void {
+    this.#use("");
+    this.#purges = true;
+    for (const own of [this.#writes, this.#lifetimes, this.#timers]) own.clear();
   }
 
   keep(name: string): void {
@@ -170,7 +182,7 @@ export class Run implements Transaction {
     return (
       `{"put":${objectOf(this.#writes)},"delete":${removedIn(this.#writes)},"lifetimes":${objectOf(this.#lifetimes)}` +
       `,"schedule":${objectOf(this.#timers)},"unschedule":${removedIn(this.#timers)}` +
-      `,"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]}`
+      `,"purge":${this.#purges},"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]}`
     );
   }
 

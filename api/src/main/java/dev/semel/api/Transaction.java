@@ -32,6 +32,16 @@ public interface Transaction extends Records {
   /** Removes a record, if it exists. */
   void delete(String name);
 
+  /**
+   * Erases this key. Its records and timers go, with those that this run has written so far. A
+   * repeat of an earlier command gets 410, and does not run. The calls of earlier runs are
+   * {@linkplain #cancel cancelled}, and no outcome handler runs for them or for those runs'
+   * messages. This run's own effects and reply stand, as does what it writes afterwards.
+   */
+  default void purge() {
+    throw new UnsupportedOperationException("this class has no purge; test with Sandbox");
+  }
+
   /** Has a call made after this transaction commits. Effects are unordered. */
   void emit(Effect effect);
 

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param records those that the run has read or written, in the order of their first use
  * @param timers the last change to each name
  * @param cancelled the names under which it cancels the effects of earlier runs
+ * @param purges whether all that the key had before this run goes
  */
 public record Decision<R>(
     List<Touched<R>> records,
     byte[] reply,
     List<Emitted> effects,
     List<TimerChange<R>> timers,
-    List<String> cancelled) {
+    List<String> cancelled,
+    boolean purges) {
   /**
    * An effect that the handler has emitted.
    *

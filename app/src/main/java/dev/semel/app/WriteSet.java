@@ -93,6 +93,7 @@ public abstract class WriteSet<R> implements Transaction {
   private @Nullable String eventId;
   private long decidedBytes;
 
+  private boolean purges;
   private boolean ended;
   private volatile boolean stopped;
   private BooleanSupplier isOnOwnThread = () -> true;
@@ -199,7 +200,7 @@ public abstract class WriteSet<R> implements Transaction {
       byte[] reply = Codecs.writeMessage(handler.apply(this));
       spend(reply.length);
       return new Decision<>(
-          records, reply, emitted, timers == null ? List.of() : timers.all(), cancelled);
+          records, reply, emitted, timers == null ? List.of() : timers.all(), cancelled, purges);
     } finally {
       endAndCheck();
     }
@@ -268,7 +269,9 @@ public abstract class WriteSet<R> implements Transaction {
     TreeSet<String> names =
         new TreeSet<>(
             Comparator.comparing((String name) -> name.getBytes(UTF_8), Arrays::compareUnsigned));
-    names.addAll(askOwner(() -> storedNames(prefix, after, limit + written.size())));
+    if (!purges) {
+      names.addAll(askOwner(() -> storedNames(prefix, after, limit + written.size())));
+    }
     for (Touched<R> record : written) {
       if (record.value() == null) {
         names.remove(record.name());
@@ -303,6 +306,16 @@ public abstract class WriteSet<R> implements Transaction {
   public final void emit(Effect effect) {
     HandlerStack.requireSomeRoom();
     add(effect, effect.body() instanceof byte[] own ? own : Codecs.writeMessage(effect.body()));
+  }
+
+  @Override
+  public final void purge() {
+    HandlerStack.requireSomeRoom();
+    checkRunning();
+    purges = true;
+    timers = null;
+    partlyRead = Map.of();
+    records.replaceAll(it -> new Touched<>(it.name(), it.row(), false, null, null));
   }
 
   @Override
@@ -512,6 +525,8 @@ public abstract class WriteSet<R> implements Transaction {
     Touched<R> record = records.get(touch(name));
     if (record.isWritten()) {
       return record.value() == null ? null : record.value().clone();
+    } else if (purges) {
+      return null;
     }
     enterOwner();
     try {

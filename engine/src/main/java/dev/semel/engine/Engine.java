@@ -9,10 +9,12 @@ import dev.semel.engine.bars.Bars;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.command.IdempotencyRecord;
 import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.KeyRecords;
 import dev.semel.engine.operator.Operations;
+import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerOperations;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.FeatureLevel;
@@ -228,6 +230,18 @@ public final class Engine {
             pending,
             dueIndex,
             outbox.watermark());
+    Purges purges =
+        new Purges(
+            rows,
+            ports,
+            log,
+            clock,
+            pending,
+            outbox,
+            timers,
+            IdempotencyRecord::asPurged,
+            messages::oldestSeconds,
+            applier.table(SystemTable.PURGES));
     HandlerRunner runner =
         new HandlerRunner(
             group,
@@ -244,6 +258,7 @@ public final class Engine {
             turn,
             bars,
             timers,
+            purges,
             new GroupApplications(applications, log));
     Operations operations =
         new Operations(

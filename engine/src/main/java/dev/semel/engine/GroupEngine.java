@@ -391,6 +391,7 @@ public final class GroupEngine {
       parts.pending.onCheckpoint(op);
       parts.dueIndex.onCheckpoint(op);
       parts.outbox.onCheckpoint(op);
+      parts.runner.purges().onCheckpoint(op);
     }
   }
 

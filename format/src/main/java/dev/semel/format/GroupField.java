@@ -18,6 +18,8 @@ public enum GroupField implements Fields.Field {
   LATEST_PIN(21),
   /** Bounds on the wall time less the group time, at the moments when timers were set. */
   PIN_OFFSETS(37),
+  /** The group time in seconds by which a purge last asked the stores to erase. */
+  LAST_ERASURE(38),
   /** See {@link Attachment}. */
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */

@@ -133,6 +133,7 @@ public final class Node implements AutoCloseable {
                 self.id(),
                 folder,
                 options.file().replicaSettings(),
+                options.file().erasureDelay(),
                 budget,
                 threads,
                 engineFactory,

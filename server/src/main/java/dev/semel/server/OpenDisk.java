@@ -13,6 +13,7 @@ import dev.semel.storage.wal.SharedLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -62,6 +63,7 @@ final class OpenDisk implements Closeable {
       long cluster,
       BlockStore.Settings settings,
       boolean tablePerGroup,
+      Duration erasureDelay,
       Ports ports)
       throws DamagedDisk, IOException {
     this.folder = folder;
@@ -71,6 +73,7 @@ final class OpenDisk implements Closeable {
     folder.bindTo(HexFormat.of().toHexDigits(cluster, CLUSTER_DIGITS));
     origin = FolderFingerprint.read(folder.log());
     storeFolder = StoreFolder.open(folder.store(), settings, tablePerGroup);
+    storeFolder.startErasing(ports::wallMillis, erasureDelay);
     store = ports.store(storeFolder.store());
     files = new FileDisk(folder.log());
     log =
@@ -79,7 +82,8 @@ final class OpenDisk implements Closeable {
             pool("log-writer", 1, Thread.NORM_PRIORITY),
             pool("log-preallocator", 1, Thread.NORM_PRIORITY),
             System::nanoTime,
-            new SecureRandom());
+            new SecureRandom(),
+            erasureDelay.toNanos());
     // A copied folder keeps its mismatched fingerprint until the log has durably recorded that it
     // is a copy. Otherwise a crash now would hide the copy.
     if (!origin.copied()) {

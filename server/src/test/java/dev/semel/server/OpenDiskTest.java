@@ -8,6 +8,7 @@ import dev.semel.storage.blocks.BlockStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -54,7 +55,8 @@ class OpenDiskTest {
 
   private static void open(Path root, long cluster) throws Exception {
     try (DataFolder data = DataFolder.open(root)) {
-      new OpenDisk(data, cluster, BlockStore.Settings.DEFAULT, true, Ports.REAL).close();
+      new OpenDisk(data, cluster, BlockStore.Settings.DEFAULT, true, Duration.ofDays(1), Ports.REAL)
+          .close();
     }
   }
 }

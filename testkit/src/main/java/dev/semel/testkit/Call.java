@@ -27,6 +27,9 @@ public final class Call {
   private final String key;
   private boolean cancelled;
 
+  /** Whether its key has been purged, so that no outcome handler follows. */
+  private boolean orphaned;
+
   /**
    * What its command answered, if it is a message that has run. Its outcome handler may have thrown
    * since.
@@ -100,6 +103,15 @@ public final class Call {
               + " cannot be withdrawn, since no handler has cancelled it and no deadline has passed");
     }
     sandbox.answer(this, ServiceAnswer.WITHDRAWN);
+  }
+
+  void orphan() {
+    orphaned = true;
+    cancelled = targetKey().isEmpty();
+  }
+
+  boolean hasHandler() {
+    return effect.intent().hasHandler() && !orphaned;
   }
 
   void cancel() {

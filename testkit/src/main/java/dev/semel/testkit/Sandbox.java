@@ -213,7 +213,7 @@ public final class Sandbox {
       throw new IllegalStateException(call + " has been answered already");
     }
     Intent intent = call.effect.intent();
-    if (intent.hasHandler()) {
+    if (call.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       apply(
           call.key(),
@@ -292,6 +292,11 @@ public final class Sandbox {
   }
 
   private void apply(String key, Chain before, Decision<Store.Name> decision) {
+    if (decision.purges()) {
+      store.purge(key);
+      timers.keySet().removeIf(name -> name.key().equals(key));
+      open.stream().filter(call -> call.key().equals(key)).forEach(Call::orphan);
+    }
     Set<Store.Name> used = new HashSet<>();
     for (Decision.Touched<Store.Name> record : decision.records()) {
       used.add(record.row());
@@ -322,7 +327,7 @@ public final class Sandbox {
     Set<String> wholeKeys = new HashSet<>();
     timers.values().forEach(timer -> names.addAll(timer.kept));
     for (Call call : open) {
-      if (call.effect.intent().hasHandler()) {
+      if (call.hasHandler()) {
         names.addAll(call.chain.names());
         if (call.chain.keepsWholeKey()) {
           wholeKeys.add(call.key());

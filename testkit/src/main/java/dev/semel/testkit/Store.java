@@ -49,6 +49,10 @@ final class Store {
     }
   }
 
+  void purge(String key) {
+    values.keySet().removeIf(name -> name.key.equals(key));
+  }
+
   /** Drops what is due by now, but for the records that are kept. */
   void expire(Predicate<Name> isKept) {
     values

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.app.Handlers;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
+import dev.semel.engine.purge.Purge;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.effect.EffectId;
@@ -26,6 +27,7 @@ import dev.semel.rows.Row;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +156,9 @@ final class Commands {
               ? null
               : IdempotencyRecord.decode(idempotencyRecord, outbox.destinations()::effectId);
       if (stored != null && !clock.hasExpired(stored.answerBucket())) {
-        repeat(stored);
+        Purge purge = runs.purges().of(appKey);
+        repeat(
+            stored, stored.isPurged() || (purge != null && purge.hides(recordRefs.getFirst().key)));
         return;
       }
       earlierCommandId = stored == null ? CommandId.NONE : stored.commandId();
@@ -175,8 +179,13 @@ final class Commands {
       }
     }
 
-    private void repeat(IdempotencyRecord stored) {
-      if (request.isEvent() || stored.fingerprint().matches(request.name(), body)) {
+    private void repeat(IdempotencyRecord stored, boolean isPurged) {
+      if (isPurged && request.isEvent()) {
+        // A provider would deliver it again after a 410, or stop delivering any.
+        answers.toQuery(OK, ValueJson.writePlain(Map.of()), then);
+      } else if (isPurged) {
+        fail(Problem.PURGED, "this command has run, and its answer was purged with its key");
+      } else if (request.isEvent() || stored.fingerprint().matches(request.name(), body)) {
         answers.toRepeat(stored, request.settleMillis(), then);
       } else {
         fail(Problem.KEY_REUSED, "this idempotency key was used with another command or body");
@@ -198,6 +207,7 @@ final class Commands {
           request.isEvent() ? Fingerprint.OF_EVENT : Fingerprint.of(request.name(), body);
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
       run.continuesTrace(request.trace());
+      run.answersIn(recordRef);
       if (request.isEvent()) {
         run.handlesEvent(request.idempotencyKey());
       }

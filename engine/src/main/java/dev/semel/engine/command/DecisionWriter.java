@@ -51,7 +51,7 @@ record DecisionWriter(
         grownBytes += (after == null ? 0 : after.length) - (before == null ? 0 : before.length);
       }
     }
-    return deletes && grownBytes < 0 && !decision.needsKeys();
+    return (decision.purges() || (deletes && grownBytes < 0)) && !decision.needsKeys();
   }
 
   /** Why the decision of a client's command cannot be taken now, or null. */
@@ -110,6 +110,9 @@ record DecisionWriter(
     }
     for (int i = 0; i < decision.cancelled().size(); i++) {
       outbox.cancellations().add(EffectName.of(run.appKey, decision.cancelled().get(i)));
+    }
+    if (decision.purges()) {
+      run.writePurge(decision);
     }
     if (!decision.needsKeys()) {
       run.writeTimers(decision, null, null);

@@ -11,6 +11,8 @@ import dev.semel.app.json.MalformedInput;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.engine.bars.Bars;
+import dev.semel.engine.purge.Purge;
+import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
@@ -69,6 +71,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       Bars bars,
       GroupApplications apps,
       Function<Worker, WorkerRuns> workers,
+      Purges purges,
       TimerWriter timers) {
     /** Null unless a history that a restore left behind may have handled this effect too. */
     @Nullable FollowOns followOnsOf(EffectRow effect) {
@@ -177,6 +180,12 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
 
+  /** The key's last purge, while that has a row. */
+  private @Nullable Purge purge;
+
+  /** The row that will hold a client's answer. */
+  private @Nullable RowRef answerRow;
+
   private @Nullable Pins pins;
   private int rowsReadInPlace;
   private boolean wasAbandoned;
@@ -203,6 +212,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     super(appKey, input, allowedDestinations);
     this.restarts = restarts;
     this.primary = primary;
+    purge = primary.purges.of(appKey);
     this.timers = timers;
     beganNanos = primary.pending.nanosLessWaits();
     waitedBeforeNanos = primary.pending.waitedNanos();
@@ -219,6 +229,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       String name,
       Function<Transaction, Object> handler,
       Consumer<Throwable> ifStuck) {
+    if (purge != null && !purge.isSwept() && !kind.equals("query")) {
+      return new NeedsRow(primary.purges.whenSwept(purge));
+    }
     Supplier<String> which = () -> kind + " " + name + " of " + appKey.app();
     String whyNot = primary.bars.mayRefuse() ? primary.bars.whyNot(which.get(), key()) : null;
     if (whyNot != null) {
@@ -242,6 +255,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   private End withRowsChecked(End end) {
     if (end instanceof Returned(Decision<RowRef> decision)) {
+      String whyNot = decision.purges() ? primary.purges.whyNot() : null;
+      if (whyNot != null) {
+        return new Threw(new NotReady(whyNot));
+      }
       pins = primary.pinsOf(appKey, decision, parent);
       lackedTime |= pins != null && pins.addsAny() && timers.reachedMillis() == AgreedTime.UNKNOWN;
     } else if (end instanceof Threw(Parked parked)) {
@@ -314,6 +331,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     Fields<EffectField> fields =
         restartMillis == 0 ? own : own.with(EffectField.RESTART_MILLIS, restartMillis);
     fields = trace.isEmpty() ? fields : fields.with(EffectField.TRACE, trace);
+    if (purge != null) {
+      fields = fields.with(EffectField.AFTER_PURGE, purge.id());
+    }
     if (beganByTimer) {
       return fields.with(EffectField.TIMED, 1);
     }
@@ -340,6 +360,15 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   boolean beginsChain() {
     return parent == null;
+  }
+
+  void answersIn(RowRef row) {
+    answerRow = row;
+  }
+
+  /** Adds its purge to the open entry, which must not have its effects yet. */
+  void writePurge(Decision<RowRef> decision) {
+    purge = primary.purges.add(appKey, decision, answerRow);
   }
 
   /** Adds its timers to the open entry. The keys must have been committed. */
@@ -437,7 +466,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   protected void admitCallShapes() {
     if (primary.log.featureLevel() < FeatureLevel.CALL_SHAPES) {
       throw new NotReady(
-          "a call's method, headers or fill need every node of its group to be upgraded");
+          "a purge, and a call's method, headers or fill, need every node of its group to be upgraded");
     }
   }
 
@@ -472,6 +501,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   protected byte @Nullable [] read(RowRef ref) {
     if (loadedBytes > primary.pending.mostRunBytes()) {
       throw new Abandoned();
+    } else if (purge != null && purge.hides(ref.key)) {
+      return null;
     } else if (ref.isLoaded()) {
       return primary.pending.read(ref);
     }
@@ -517,6 +548,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   @Override
   protected List<String> storedNames(String prefix, @Nullable String after, int limit) {
+    if (purge != null && !purge.isSwept()) {
+      return purge.keptNames();
+    }
     RowListings.Listed listed =
         fromStore(() -> primary.pending.listings().records(appKey, prefix, after, limit));
     otherRows = otherRows.isEmpty() ? new ArrayList<>(2) : otherRows;

@@ -6,6 +6,7 @@ import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
 import dev.semel.engine.bars.Bars;
 import dev.semel.engine.message.GroupMessages;
+import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.DueChains;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
@@ -67,6 +68,7 @@ public final class HandlerRunner {
       Turn turn,
       Bars bars,
       TimerTable timerTable,
+      Purges purges,
       GroupApplications apps) {
     this.counters = counters;
     this.log = log;
@@ -81,7 +83,8 @@ public final class HandlerRunner {
             atWorkers.computeIfAbsent(
                 worker, it -> new WorkerRuns(it, ports, counters, pending, outbox));
     runs =
-        new HandlerRun.Factory(log, clock, pending, outbox, turn, bars, apps, workers, timerWriter);
+        new HandlerRun.Factory(
+            log, clock, pending, outbox, turn, bars, apps, workers, purges, timerWriter);
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     failures = new HandlerFailures(group, ports, counters);
@@ -176,6 +179,10 @@ public final class HandlerRunner {
     return timers;
   }
 
+  public Purges purges() {
+    return runs.purges();
+  }
+
   public Bars bars() {
     return runs.bars();
   }
@@ -185,6 +192,7 @@ public final class HandlerRunner {
     apps.follow();
     settlements.tick();
     timers.tick();
+    purges().tick();
   }
 
   /** See {@link GroupApplications#running}. */

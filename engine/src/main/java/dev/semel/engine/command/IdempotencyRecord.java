@@ -30,6 +30,25 @@ public record IdempotencyRecord(
       "{\"detail\":\"a restore to an earlier time dropped this command, whose effects may have acted\"}"
           .getBytes(UTF_8);
 
+  private static final int GONE = 410;
+
+  /** What is left once its key has been purged. A hash of the body could confirm a guess at it. */
+  public static byte[] asPurged(byte[] value) {
+    IdempotencyRecord old = decodeAlone(value);
+    Fingerprint none = new Fingerprint(0, OptionalLong.of(0));
+    return new IdempotencyRecord(
+            none, 0, old.commandId, GONE, List.of(), new byte[0], old.answerBucket)
+        .encode();
+  }
+
+  boolean isPurged() {
+    return status == GONE;
+  }
+
+  private static IdempotencyRecord decodeAlone(byte[] value) {
+    return decode(value, (number, sequence) -> new EffectId(0, 0, number, sequence));
+  }
+
   byte[] encode() {
     ByteWriter out = new ByteWriter(56 + 8 * effects.size() + body.length);
     out.int64(fingerprint.first()).varint(op).varint(commandId);
@@ -45,8 +64,7 @@ public record IdempotencyRecord(
 
   /** The record that refuses the retry of a command which a restore has dropped. */
   public static byte[] asDropped(byte[] value) {
-    Fingerprint fingerprint =
-        decode(value, (number, sequence) -> new EffectId(0, 0, number, sequence)).fingerprint;
+    Fingerprint fingerprint = decodeAlone(value).fingerprint;
     return new IdempotencyRecord(
             fingerprint, 0, CommandId.NONE, 409, List.of(), DROPPED, Row.PERMANENT)
         .encode();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
+import dev.semel.engine.purge.Purge;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.ServiceAnswer;
@@ -159,6 +160,14 @@ final class Outcomes {
       @Nullable LiveChain chain,
       Restarts restarts,
       Ending ending) {
+    Purge purge = runs.purges().of(row.appKey());
+    if (purge != null && purge.orphans(row)) {
+      if (chain != null) {
+        chain.onHandled();
+      }
+      ending.onDecided(List.of());
+      return;
+    }
     Consumer<Throwable> fail =
         cause -> {
           failures.failed(row.appKey().app(), row.intent().handler(), cause);

@@ -163,6 +163,7 @@ public sealed interface GroupReply {
     GONE,
     TOO_LARGE,
     KEY_REUSED,
+    PURGED,
     OVERLOADED,
     HANDLER_FAILED,
     NO_MAJORITY

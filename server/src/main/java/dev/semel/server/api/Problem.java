@@ -22,6 +22,7 @@ public enum Problem {
   WRONG_METHOD(405, "The path does not take this method"),
   CONFLICT(409, "The present state does not allow this"),
   GONE(410, "It is no longer kept"),
+  PURGED(410, "The answer was purged"),
   TOO_LARGE(413, "The request is too large"),
   NOT_PRIMARY(ApiNames.NOT_PRIMARY, "This node does not lead the group"),
   KEY_REUSED(422, "The idempotency key was used for another request"),
@@ -48,6 +49,7 @@ public enum Problem {
       case CONFLICT -> CONFLICT;
       case GONE -> GONE;
       case TOO_LARGE -> TOO_LARGE;
+      case PURGED -> PURGED;
       case KEY_REUSED -> KEY_REUSED;
       case OVERLOADED -> OVERLOADED;
       case HANDLER_FAILED -> HANDLER_FAILED;

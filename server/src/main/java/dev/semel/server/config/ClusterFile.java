@@ -49,6 +49,7 @@ public record ClusterFile(
     int groups,
     int loops,
     Limits limits,
+    Duration erasureDelay,
     ReplicaSettings replicaSettings,
     long healAfterMillis,
     List<NodeEntry> nodes,
@@ -134,6 +135,7 @@ public record ClusterFile(
         top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
         top.number("loops", 1, MAX_LOOPS, defaultLoops),
         limits(top),
+        erasureDelay(top),
         replicaSettings(top),
         wait(top, "heal-after", DEFAULT_HEAL_AFTER).map(Duration::toMillis).orElse(Liveness.NEVER),
         nodes(top, webhookAddresses),
@@ -157,6 +159,14 @@ public record ClusterFile(
           "must be as `semel backup detach` wrote it: the cluster's name, a hyphen, and letters or digits");
     }
     return name;
+  }
+
+  private static Duration erasureDelay(SettingsTable top) {
+    Duration delay = top.duration("erasure-delay", Duration.ofDays(1));
+    if (delay.toSeconds() < 1 || delay.toDays() > 365) {
+      throw top.bad("erasure-delay", "must be from 1s to 365d");
+    }
+    return delay;
   }
 
   private static Limits limits(SettingsTable top) {

@@ -74,6 +74,10 @@ public final class OutboxApplication implements Application {
     if (input.expectedVersion() != null && input.expectedVersion() != version) {
       throw Refusal.conflict("the version is " + version + ", not " + input.expectedVersion());
     }
+    if (input.purges()) {
+      tx.purge(); // The version goes on, so that an expectedVersion from before it never fits
+      // again.
+    }
     input.puts().forEach((name, value) -> tx.put(RECORD_PREFIX + name, value.bytes()));
     input.deletes().forEach(name -> tx.delete(RECORD_PREFIX + name));
     tx.put(VERSION, version + 1);
@@ -89,6 +93,9 @@ public final class OutboxApplication implements Application {
 
   /** A mistake in what is to run later must fail this command, while its client can mend it. */
   private static void check(Transaction tx, Transact input, AllowedCalls allowed) {
+    if (input.purges() && tx instanceof WriteSet<?> run) {
+      run.requireCallShapes();
+    }
     for (ChainedCall written : ChainedCall.withFollowers(input.calls())) {
       if (written.isFilled() && tx instanceof WriteSet<?> run) {
         run.requireCallShapes();

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Transact(
     @Nullable Long expectedVersion,
+    @Nullable Boolean purge,
     @Nullable Map<String, Verbatim> put,
     @Nullable List<String> delete,
     @Nullable List<ChainedCall> effects,
@@ -76,6 +77,10 @@ public record Transact(
 
   Map<String, Verbatim> puts() {
     return Objects.requireNonNull(put);
+  }
+
+  boolean purges() {
+    return Boolean.TRUE.equals(purge);
   }
 
   List<String> deletes() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * times, but handlers take the place of what that nests.
  */
 record WorkerTransact(
+    @Nullable Boolean purge,
     @Nullable Map<String, Verbatim> put,
     @Nullable Map<String, String> lifetimes,
     @Nullable List<String> delete,
@@ -83,6 +84,9 @@ record WorkerTransact(
 
   /** It cancels before it emits, so that a run can replace a call by another of the same name. */
   void applyTo(Transaction tx) {
+    if (Boolean.TRUE.equals(purge)) {
+      tx.purge();
+    }
     orEmpty(put).forEach((name, value) -> write(tx, name, value.bytes()));
     orNone(delete).forEach(tx::delete);
     orNone(unschedule).forEach(tx::unschedule);

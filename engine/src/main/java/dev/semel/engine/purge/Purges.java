@@ -1,0 +1,280 @@
+package dev.semel.engine.purge;
+
+import dev.semel.app.Decision;
+import dev.semel.app.Decision.TimerChange;
+import dev.semel.app.Decision.Touched;
+import dev.semel.engine.timer.TimerTable;
+import dev.semel.format.AppKey;
+import dev.semel.format.CommandId;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupField;
+import dev.semel.format.RowKey;
+import dev.semel.format.effect.EffectName;
+import dev.semel.outbox.Outbox;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Erasure;
+import dev.semel.rows.KeyPage;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's purges. One row commits with the handler's decision, and from then on hides the key's
+ * other rows and keeps its handlers from writing. Once a checkpoint has stored all of those rows, a
+ * <i>sweep</i> lists and removes them. The purge's row stays until the key's earlier effects have
+ * closed.
+ */
+public final class Purges {
+  /** No more are taken while this many have a row, since a new primary must load them all. */
+  private static final int MOST_PURGES = 10_000;
+
+  private static final int SWEEPS_AT_ONCE = 8;
+
+  private final Rows rows;
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final GroupClock clock;
+  private final PendingState pending;
+  private final Outbox outbox;
+  private final TimerTable timers;
+  private final UnaryOperator<byte[]> blankAnswer;
+  private final LongSupplier oldestMessageSeconds;
+
+  /** By the key's prefix. */
+  private final Map<RowKey, Purge> latest = new HashMap<>();
+
+  /** By the purge's ID. */
+  private final Map<Long, RowRef> signals = new HashMap<>();
+
+  private final ArrayDeque<Sweep> unstarted = new ArrayDeque<>();
+  private final List<Sweep> started = new ArrayList<>();
+  private final TreeMap<Long, Purge> swept = new TreeMap<>();
+  private long checkpointOp;
+
+  /** See {@link GroupField#LAST_ERASURE}; or 0. */
+  private long lastSeconds;
+
+  private long nextAgeSeconds = 1;
+
+  public Purges(
+      Rows rows,
+      PrimaryPorts ports,
+      DecisionLog log,
+      GroupClock clock,
+      PendingState pending,
+      Outbox outbox,
+      TimerTable timers,
+      UnaryOperator<byte[]> blankAnswer,
+      LongSupplier oldestMessageSeconds,
+      List<Row> inherited) {
+    this.rows = rows;
+    this.ports = ports;
+    this.log = log;
+    this.clock = clock;
+    this.pending = pending;
+    this.outbox = outbox;
+    this.timers = timers;
+    this.blankAnswer = blankAnswer;
+    this.oldestMessageSeconds = oldestMessageSeconds;
+    lastSeconds = log.groupFields().number(GroupField.LAST_ERASURE);
+    inherited.forEach(row -> keep(Purge.decode(row)));
+  }
+
+  public @Nullable Purge of(AppKey appKey) {
+    return latest.isEmpty() ? null : latest.get(new RowKey(appKey.prefix()));
+  }
+
+  /** Why no key can be purged now, or null. */
+  public @Nullable String whyNot() {
+    if (log.featureLevel() < FeatureLevel.CALL_SHAPES) {
+      return "a key can be purged only once every node of its group has been upgraded";
+    }
+    return latest.size() >= MOST_PURGES || outbox.cancellations().isFull()
+        ? "too many purges of this group wait for the disk, or for earlier effects to close"
+        : null;
+  }
+
+  /** Adds a purge to the open entry, which it never ends. The key's last one must be swept. */
+  public Purge add(AppKey appKey, Decision<RowRef> decision, @Nullable RowRef answerRow) {
+    Set<RowKey> kept = new LinkedHashSet<>();
+    Stream.of(
+            decision.records().stream().filter(it -> it.value() != null).map(Touched::row),
+            decision.timers().stream().map(TimerChange::row),
+            Stream.ofNullable(answerRow))
+        .flatMap(own -> own)
+        .forEach(row -> kept.add(new RowKey(row.key)));
+    Purge purge = new Purge(appKey, clock.nextCommandId(), kept, false);
+    log.entry().useCommandId(purge.id());
+    store(purge);
+    outbox.cancellations().add(EffectName.ofWholeKey(appKey));
+    return purge;
+  }
+
+  /** The {@linkplain PendingState#newSignal signal} that an unswept purge has been swept. */
+  public RowRef whenSwept(Purge purge) {
+    return signals.computeIfAbsent(purge.id(), _ -> pending.newSignal());
+  }
+
+  /**
+   * The archive replaces a group's checkpoint only after a decision. So that it gets one from which
+   * the stores have erased, an empty decision follows each time that the last purge's age doubles.
+   */
+  public void tick() {
+    advance();
+    if (lastSeconds != 0 && clock.seconds() - lastSeconds >= nextAgeSeconds) {
+      nextAgeSeconds = 2 * (clock.seconds() - lastSeconds);
+      log.entry();
+    }
+  }
+
+  public void onCheckpoint(long op) {
+    checkpointOp = op;
+    advance();
+  }
+
+  /** Goes on as far as the log has room. Call it only between two decisions. */
+  private void advance() {
+    if (latest.isEmpty() || log.isStopped()) {
+      return;
+    }
+    do {
+      while (started.size() < SWEEPS_AT_ONCE
+          && !unstarted.isEmpty()
+          && unstarted.element().op <= checkpointOp) {
+        started.add(unstarted.remove());
+      }
+    } while (started.removeIf(Sweep::advance));
+    while (!swept.isEmpty()
+        && log.hasRoomForFreeing()
+        && CommandId.seconds(swept.firstKey())
+            < Math.min(outbox.watermarkLimitSeconds(), oldestMessageSeconds.getAsLong())) {
+      Purge purge = swept.pollFirstEntry().getValue();
+      latest.remove(new RowKey(purge.appKey().prefix()));
+      log.entry().delete(purge.rowKey(), Row.PERMANENT);
+      requestErasure(purge.appKey());
+    }
+  }
+
+  private void store(Purge purge) {
+    log.entry().put(purge.rowKey(), purge.encode(), Row.PERMANENT, Row.PERMANENT);
+    keep(purge);
+  }
+
+  private void keep(Purge purge) {
+    Purge earlier = latest.put(new RowKey(purge.appKey().prefix()), purge);
+    if (earlier != null) {
+      swept.remove(earlier.id());
+    }
+    if (purge.isSwept()) {
+      swept.put(purge.id(), purge);
+    } else {
+      unstarted.add(new Sweep(purge, log.tipOp()));
+    }
+  }
+
+  private void requestErasure(AppKey appKey) {
+    for (byte[] family : List.of(appKey.firstRecordKey(), appKey.idempotencyRecord(""))) {
+      byte[] key = new Erasure(Math.max(0, ports.wallMillis()), family).rowKey();
+      log.entry().put(key, new byte[0], Row.PERMANENT, Row.PERMANENT);
+    }
+    nextAgeSeconds = 1;
+    if (lastSeconds <= clock.seconds()) {
+      lastSeconds = clock.seconds() + 1;
+      log.setGroupFields(log.groupFields().with(GroupField.LAST_ERASURE, lastSeconds));
+    }
+    log.sealIfFull();
+  }
+
+  /** A later primary starts it afresh, which is safe since nothing else writes to the key. */
+  private final class Sweep {
+    /** The store has all of the key's rows once it has reached this op. */
+    final long op;
+
+    private final Purge purge;
+    private final ArrayDeque<KeyRows> kinds = new ArrayDeque<>(List.of(KeyRows.values()));
+    private final ArrayDeque<byte[]> found = new ArrayDeque<>(0);
+    private KeyRows foundKind = KeyRows.TIMERS;
+    private byte @Nullable [] cursor;
+    private int readsUnderWay;
+
+    Sweep(Purge purge, long op) {
+      this.purge = purge;
+      this.op = op;
+    }
+
+    /** Takes its next steps, and returns whether it has ended. */
+    boolean advance() {
+      while (!found.isEmpty() && log.hasRoomForFreeing()) {
+        remove(found.remove());
+      }
+      if (!found.isEmpty() || readsUnderWay > 0 || !log.hasRoomForFreeing()) {
+        return false;
+      } else if (!kinds.isEmpty()) {
+        KeyRows kind = kinds.element();
+        byte[] from = cursor;
+        readsUnderWay++;
+        ports.background(() -> kind.page(rows, purge.appKey(), from), this::onListed);
+        return false;
+      }
+      store(purge.swept());
+      requestErasure(purge.appKey());
+      RowRef signal = signals.remove(purge.id());
+      if (signal != null) {
+        pending.raise(signal);
+      }
+      return true;
+    }
+
+    /** A count of calls stays, since a call that lost it could get an earlier one's key. */
+    private void onListed(KeyPage page) {
+      readsUnderWay--;
+      cursor = page.next();
+      foundKind = cursor == null ? kinds.remove() : kinds.element();
+      for (byte[] key : page.keys()) {
+        if (purge.hides(key)
+            && !(foundKind == KeyRows.EXPIRING_RECORDS && purge.appKey().isCallCount(key))) {
+          found.add(key);
+        }
+      }
+      Purges.this.advance();
+    }
+
+    private void remove(byte[] key) {
+      RowRef ref = pending.findOrFetch(key);
+      if (!ref.isLoaded()) {
+        readsUnderWay++;
+        pending.whenLoaded(ref, List.of(), () -> onLoaded(key), null);
+        return;
+      }
+      byte[] value = pending.read(ref);
+      if (foundKind == KeyRows.TIMERS) {
+        timers.set(ref, 0, null);
+      } else if (value != null) {
+        pending.write(
+            ref, foundKind == KeyRows.ANSWERS ? blankAnswer.apply(value) : null, ref.bucket());
+      }
+      log.sealIfFull();
+    }
+
+    private void onLoaded(byte[] key) {
+      readsUnderWay--;
+      found.addFirst(key);
+      Purges.this.advance();
+    }
+  }
+}

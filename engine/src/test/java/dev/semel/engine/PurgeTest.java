@@ -1,0 +1,130 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Transaction;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.SystemTable;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PurgeTest {
+  private static final int RECORDS = 1200;
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  private String found(String key) {
+    return TestGroup.body(
+        group.ask(
+            app.query(
+                key,
+                (records, _) ->
+                    IntStream.range(0, RECORDS)
+                        .filter(i -> records.get("r" + i, String.class).isPresent())
+                        .count())));
+  }
+
+  private static Object fill(Transaction tx) {
+    for (int i = 0; i < RECORDS; i += 2) {
+      tx.put("r" + i, "secret");
+      tx.put("r" + (i + 1), "secret", Duration.ofDays(1));
+    }
+    return "secret";
+  }
+
+  private static Problem problem(GroupReply reply) {
+    return ((GroupReply.Failure) reply).problem();
+  }
+
+  private void sweep() {
+    group.checkpoint();
+    group.runSeconds(2);
+  }
+
+  @Test
+  void allIsGoneAtOnceAndStaysSoWhicheverPrimarySweeps() {
+    group.newView();
+    GroupRequest before = app.command(PurgeTest::fill);
+    GroupRequest purge =
+        app.command(
+            tx -> {
+              tx.put("r0", "dropped");
+              tx.purge();
+              tx.put("r1", tx.get("r2", String.class).orElse("kept"));
+              return tx.names("", null, 9);
+            });
+    group.ask(app.command("anna", PurgeTest::fill));
+    group.ask(before);
+    group.ask(purge);
+
+    for (Runnable step : List.<Runnable>of(() -> {}, group::newView, this::sweep, this::sweep)) {
+      step.run();
+      assertThat(List.of(found("ann"), found("anna"))).containsExactly("1", "" + RECORDS);
+      assertThat(app.read("r1")).contains("kept");
+      assertThat(TestGroup.body(group.ask(app.query((it, _) -> it.names("", null, 9)))))
+          .isEqualTo("[\"r1\"]");
+      assertThat(problem(group.ask(before))).isEqualTo(Problem.PURGED);
+      assertThat(TestGroup.body(group.ask(purge))).isEqualTo("[\"r1\"]");
+    }
+    assertThat(
+            group.rows.rows.subMap(SystemTable.PURGES.key().toArray(), SystemTable.PURGES.endKey()))
+        .isEmpty();
+  }
+
+  @Test
+  void aLaterCommandWaitsForTheSweepAndIsNotSwept() {
+    group.newView();
+    app.run(PurgeTest::fill);
+    app.run(Transaction::purge);
+    var later = group.submit(app.command(PurgeTest::fill));
+    sweep();
+
+    assertThat(later).isDone();
+    assertThat(found("ann")).isEqualTo("" + RECORDS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void unsentCallsAreWithdrawnEvenFromDiskAndOnlyTheRunsOwnHaveOutcomes(DestinationKind kind) {
+    group.limits = group.limits.withLittleMemory(4);
+    group.startWithPay(kind);
+    List<String> heard = new ArrayList<>();
+    app.onOutcome = (_, outcome) -> heard.add(outcome.context());
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    for (int i = 0; i < 20; i++) {
+      app.run(tx -> tx.emit(Effect.call("pay", "/a", 1).then(Scripted.OUTCOME, "old")));
+      group.checkpoint();
+      app.run(tx -> tx.emit(Effect.call("pay", "/b", 1)));
+    }
+    app.run(
+        tx -> {
+          tx.emit(Effect.call("pay", "/forget", 2).then(Scripted.OUTCOME, "own"));
+          tx.purge();
+        });
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    sweep();
+    sweep();
+
+    assertThat(group.services.get("pay").actions).containsExactly("2");
+    assertThat(heard).containsOnly("own");
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void itWaitsForTheUpgrade() {
+    group.featureLevel = FeatureLevel.DUE_INDEX;
+    group.newView();
+    assertThat(problem(app.run(Transaction::purge))).isEqualTo(Problem.OVERLOADED);
+  }
+}
