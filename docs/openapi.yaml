@@ -1121,6 +1121,10 @@ components:
           description: Only if this effect or its key was asked for. Credentials in them are replaced by asterisks.
           additionalProperties: false
           properties:
+            shape:
+              type: object
+              description: What the call sets for itself. An empty method is its destination's.
+              properties: { method: { type: string }, headers: { type: object, additionalProperties: { type: string } } }
             request: { $ref: "#/components/schemas/Excerpt" }
             status: { type: integer, description: "That of the service's last answer, if this primary has it." }
             answer: { $ref: "#/components/schemas/Excerpt" }

@@ -3,6 +3,7 @@ package dev.semel.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.terminal.Columns;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Puts the API's descriptions of effects into words for an operator. */
 final class EffectText {
@@ -106,7 +107,13 @@ final class EffectText {
   }
 
   private static String bodies(JsonNode bodies) {
-    return (bodies.has("request") ? "\nIts body is " + excerpt(bodies.path("request")) : "")
+    return line("Its method is ", bodies.at("/shape/method"))
+        + bodies
+            .at("/shape/headers")
+            .propertyStream()
+            .map(it -> line("Its header " + Columns.plain(it.getKey()) + " is ", it.getValue()))
+            .collect(Collectors.joining())
+        + (bodies.has("request") ? "\nIts body is " + excerpt(bodies.path("request")) : "")
         + (bodies.has("status")
             ? ("\nThe last answer was HTTP "
                     + bodies.path("status")

@@ -233,13 +233,16 @@ final class EffectReports {
             ? logged
             : lastReply;
     if (row.isKeptRefusal()) {
-      return new Bodies(null, requireNonNull(answer).status(), null);
+      return new Bodies(row.shapeAsSent(), null, requireNonNull(answer).status(), null);
     }
     Excerpt request = Excerpt.of(row.intent().body(), SHOWN_BYTES, false);
     return answer == null || answer.isWithdrawn()
-        ? new Bodies(request, null, null)
+        ? new Bodies(row.shapeAsSent(), request, null, null)
         : new Bodies(
-            request, answer.status(), Excerpt.of(answer.body(), SHOWN_BYTES, answer.truncated()));
+            row.shapeAsSent(),
+            request,
+            answer.status(),
+            Excerpt.of(answer.body(), SHOWN_BYTES, answer.truncated()));
   }
 
   private static Status withLogged(EffectRow row, Status known) {

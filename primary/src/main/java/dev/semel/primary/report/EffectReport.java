@@ -3,6 +3,7 @@ package dev.semel.primary.report;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.Shape;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,10 @@ public record EffectReport(
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Bodies(
-      @Nullable Excerpt request, @Nullable Integer status, @Nullable Excerpt answer) {}
+      @Nullable Shape shape,
+      @Nullable Excerpt request,
+      @Nullable Integer status,
+      @Nullable Excerpt answer) {}
 
   /** The detail for as long as an earlier primary's call may still change the service's records. */
   public static final String UNDER_WAY =
@@ -61,6 +65,7 @@ public record EffectReport(
         : with(
             mayHaveActed,
             new Bodies(
+                bodies.shape,
                 bodies.request == null ? null : bodies.request.map(mask),
                 bodies.status,
                 bodies.answer == null ? null : bodies.answer.map(mask)));
