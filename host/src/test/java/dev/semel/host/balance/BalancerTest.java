@@ -56,6 +56,14 @@ class BalancerTest {
   }
 
   @Test
+  void aNodeWithHundredsOfGroupsMovesSeveralAtATime() {
+    node(1, 256);
+    node(2, 0);
+
+    assertThat(targets().get(2)).isBetween(16L, 32L);
+  }
+
+  @Test
   void nodesThatAreAllNearlyFullKeepTheirGroups() {
     node(1, 13, 97, Mood.WELL);
     node(2, 13, 72, Mood.WELL);
