@@ -1,5 +1,7 @@
 package dev.semel.app.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /** The types of most fields. They share one class, so that callers need no virtual call. */
 enum CommonScalar implements ValueCodec {
   STRING,
@@ -25,5 +27,18 @@ enum CommonScalar implements ValueCodec {
       return Math.toIntExact(whole);
     }
     return whole;
+  }
+
+  /** As {@link #writeOrNull} of any codec. A virtual call would cost more than most values do. */
+  static void writeAny(ValueCodec codec, @Nullable Object value, JsonOutput out) {
+    if (codec instanceof CommonScalar scalar && value != null) {
+      scalar.write(value, out);
+    } else {
+      codec.writeOrNull(value, out);
+    }
+  }
+
+  static Object readAny(ValueCodec codec, JsonInput in) {
+    return codec instanceof CommonScalar scalar ? scalar.read(in) : codec.read(in);
   }
 }

@@ -95,7 +95,7 @@ final class Containers {
     return (array, out) -> {
       out.open('[');
       for (int i = 0; i < Array.getLength(array); i++) {
-        ValueCodec.writeOrNull(
+        CommonScalar.writeAny(
             elements, array instanceof Object[] all ? all[i] : Array.get(array, i), out);
       }
       out.close(']');
@@ -115,7 +115,7 @@ final class Containers {
       out.open('[');
       for (Object element : (Collection<?>) collection) {
         int start = out.size();
-        ValueCodec.writeOrNull(elements, element, out);
+        CommonScalar.writeAny(elements, element, out);
         if (written != null && !written.add(out.since(start))) {
           throw new NotStorable(
               "has a set in which two elements would read back as one", "Use a List");
@@ -176,13 +176,13 @@ final class Containers {
           throw new NotStorable("would have two entries named " + name, "Use another key");
         }
         out.name(name);
-        ValueCodec.writeOrNull(values, entry.getValue(), out);
+        CommonScalar.writeAny(values, entry.getValue(), out);
       }
     }
   }
 
   private static @Nullable Object element(JsonInput in, ValueCodec codec) {
-    return in.isRecord && in.takesNull() ? null : ValueCodec.readWith(codec, in);
+    return in.isRecord && in.takesNull() ? null : CommonScalar.readAny(codec, in);
   }
 
   private static void requireOnlyElements(Object container) {

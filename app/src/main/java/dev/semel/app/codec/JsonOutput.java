@@ -139,8 +139,8 @@ final class JsonOutput {
     int count = 0;
     if (text.length() < LEAST_COPIED_WHOLE) {
       byte[] to = bytes;
-      for (char c; count < text.length() && Words.isPlain(c = text.charAt(count)); count++) {
-        to[size + count] = (byte) c;
+      for (; count < text.length() && Words.isPlain(text.charAt(count)); count++) {
+        to[size + count] = (byte) text.charAt(count);
       }
     } else {
       byte[] latin1 = text.getBytes(ISO_8859_1);

@@ -110,7 +110,7 @@ final class RecordCodec implements ValueCodec {
       }
       JsonInput.require((seen & (1L << index)) == 0);
       seen |= 1L << index;
-      values[index] = in.takesNull() ? null : ValueCodec.readWith(named[index].field.codec(), in);
+      values[index] = in.takesNull() ? null : CommonScalar.readAny(named[index].field.codec(), in);
       index = index + 1 == named.length ? 0 : index + 1;
     }
     for (int i = 0; i < values.length; i++) {
@@ -212,7 +212,7 @@ final class RecordCodec implements ValueCodec {
       case ALWAYS, UNLESS_NULL -> {
         if (value != null || field.role() == Role.ALWAYS) {
           out.name(slot.name);
-          ValueCodec.writeOrNull(field.codec(), value, out);
+          CommonScalar.writeAny(field.codec(), value, out);
         }
       }
       case WHOLE -> field.codec().write(present(value), out);

@@ -21,29 +21,17 @@ interface ValueCodec {
     throw JsonInput.UNUSUAL;
   }
 
-  static void writeOrNull(ValueCodec codec, @Nullable Object value, JsonOutput out) {
+  default void writeOrNull(@Nullable Object value, JsonOutput out) {
     if (value == null) {
       out.ascii("null");
-    } else if (codec instanceof CommonScalar scalar) {
-      scalar.write(value, out);
-    } else if (codec instanceof RecordCodec record) {
-      record.write(value, out);
     } else {
-      codec.write(value, out);
+      write(value, out);
     }
-  }
-
-  /** As {@link #read}. A virtual call would cost more than most values do. */
-  static Object readWith(ValueCodec codec, JsonInput in) {
-    if (codec instanceof CommonScalar scalar) {
-      return scalar.read(in);
-    }
-    return codec instanceof RecordCodec record ? record.read(in) : codec.read(in);
   }
 
   default byte[] toJson(@Nullable Object value, boolean isRecord) {
     JsonOutput out = new JsonOutput(isRecord);
-    writeOrNull(this, value, out);
+    writeOrNull(value, out);
     return out.toArray();
   }
 
