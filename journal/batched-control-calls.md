@@ -26,4 +26,5 @@ A node hands its groups over when it cannot reach what a peer can, so the peers'
 | Only after one of the node's own calls has failed | Not built. A node that leads nothing would seem to reach a service that is down, and get every group. A silent route would also go unnoticed for a whole `timeout`. |
 | **While the node has calls to make there, or it or a peer fails to reach the URL** | Built. Otherwise the gap is a minute, which leaves 830 of the 50,000. |
 
-The price is that `semel status` may take a minute to show that an idle cluster cannot reach a third party.
+**Our wrong guess** was that third parties could rest too. Four fault scripts require an idle node to give up its groups within 15 s of losing its route to one, and nothing but a probe would show that. So they keep their gap of 5 s.
+A fenced receiver hears from each idle group about every 10 s anyway.

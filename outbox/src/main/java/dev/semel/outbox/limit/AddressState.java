@@ -81,8 +81,12 @@ public final class AddressState {
     }
   }
 
+  /**
+   * An idle group's control calls show a broken route. A third party gets none, so it is always
+   * probed.
+   */
   public boolean needsProbe() {
-    return probeWanted || probeFailed;
+    return probeWanted || probeFailed || kind != DestinationKind.FENCED;
   }
 
   public void onProbe(boolean served) {
