@@ -150,6 +150,12 @@ groups:
         annotations:
           summary: "The commands of {{ $value }} timers keep failing. Run semel timers list --stuck."
 
+      - alert: SemelWebhookEventsUnfit
+        expr: sum by (webhook) (increase(semel_webhook_events_total{result="unfit"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Events of {{ $labels.webhook }} cannot run, and are lost once their provider gives up. The nodes' logs say why."
+
       - alert: SemelTimersPaused
         expr: sum(semel_timers_paused_groups) > 0
         for: 10m

@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.ServerOptions;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.api.Access;
 import dev.semel.server.api.Api;
@@ -39,7 +40,7 @@ record WebhookPort(Budget budget, Threads threads, Tokens tokens, Monitor monito
     HttpServer.start(
         threads.newWebhookLoop(),
         options.listenFor(address),
-        budget.fitWebhooks(Api.serverOptions()).healthPaths(AdminRoutes.LIVE).tls(webhooks.tls()),
+        budget.fitWebhooks(new ServerOptions()).healthPaths(AdminRoutes.LIVE).tls(webhooks.tls()),
         router);
     followSecrets(routes);
   }
