@@ -509,6 +509,30 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/Status" } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/cluster/status:
+    get:
+      operationId: clusterStatus
+      tags: [Node]
+      summary: The whole cluster, as the status page shows it
+      security: [{ monitorToken: [] }]
+      responses:
+        "200":
+          description: What every node has told this one. It waits 3 s for a node that is silent.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, summary, advice, destinations, nodes, groups, stuckGroups, timers]
+                properties:
+                  cluster: { type: string }
+                  summary: { type: string }
+                  advice: { type: array, items: { type: string }, description: What needs an operator. }
+                  destinations: { type: array, items: { type: object }, description: Each one's backlog in all groups. }
+                  nodes: { type: array, items: { type: object } }
+                  groups: { type: array, items: { type: object } }
+                  stuckGroups: { type: array, items: { type: integer }, description: Those with stuck effects to list. }
+                  timers: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Problem" }
   /metrics:
     get:
       operationId: metrics
@@ -1084,7 +1108,7 @@ components:
         code:
           type: string
           enum:
-            [refused, malformed, unauthorized, forbidden, not-found, wrong-method, conflict, gone, too-large,
+            [refused, malformed, unauthorized, forbidden, not-found, wrong-method, conflict, gone, purged, too-large,
              not-primary, key-reused, overloaded, handler-failed, internal, no-majority, not-ready]
         title: { type: string }
         status: { type: integer }
@@ -1316,3 +1340,8 @@ components:
         diskBytes: { type: integer, format: int64 }
         viewChanges: { type: integer, format: int64 }
         handOvers: { type: integer, format: int64 }
+        commands: { type: integer, format: int64 }
+        queries: { type: integer, format: int64 }
+        effectsClosed: { type: integer, format: int64 }
+        callsFailed: { type: integer, format: int64 }
+        overloadRefusals: { type: integer, format: int64 }

@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.GroupRequests.Request;
+import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.map.StatusJson;
+import dev.semel.server.monitor.DestinationText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -289,7 +291,9 @@ final class DestinationsCommand {
       return "";
     }
     return "\nAn alarm still stops its calls. It is\n  "
-        + String.join("\n  ", DestinationText.describe("halted", alarms))
+        + DestinationText.describe("halted", alarms).stream()
+            .map(Columns::plain)
+            .collect(joining("\n  "))
         + "\nOnce you have dealt with the cause, run `semel destinations clear-alarm` with the"
         + " alarm's first words.";
   }

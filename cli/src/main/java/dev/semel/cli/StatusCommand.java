@@ -7,12 +7,13 @@ import dev.semel.cli.terminal.Output;
 import dev.semel.format.Deployment;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
-import dev.semel.server.admin.NodeAdvice;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.NodeEntry;
+import dev.semel.server.monitor.Advice;
+import dev.semel.server.monitor.Backlog;
+import dev.semel.server.monitor.ClusterSummary;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,7 +81,7 @@ final class StatusCommand implements Callable<Integer> {
               clusterStatus.healthy(),
               clusterStatus.ready(),
               clusterStatus.groups(),
-              advice(clusterStatus, crowded),
+              Advice.on(clusterStatus),
               clusterStatus.answers(),
               clusterStatus.unreachable());
       output.result(
@@ -94,7 +95,7 @@ final class StatusCommand implements Callable<Integer> {
                           ? ""
                           : "; primaries prefer " + String.join(", then ", result.preferred())),
                   nodes(clusterStatus),
-                  DestinationText.backlogs(clusterStatus),
+                  backlogs(ClusterSummary.of(clusterStatus)),
                   groups(result.groups()),
                   result.advice().stream().map(advice -> advice + "\n\n").collect(joining()),
                   clusterStatus.summary()));
@@ -103,9 +104,7 @@ final class StatusCommand implements Callable<Integer> {
       // A wait asks only whether one node may stop, which neither of these prevents.
       boolean mapIsRight =
           crowded.isEmpty() && clusterStatus.movedNodes().isEmpty() && result.dead().isEmpty();
-      boolean decided =
-          DestinationText.decisions(clusterStatus).isEmpty()
-              && !TimersCommand.needOperator(clusterStatus);
+      boolean decided = !Advice.awaitsDecisions(clusterStatus);
       boolean archived =
           result.nodes().values().stream().allMatch(it -> it.archive().warnings().isEmpty());
       return result.ready() && !barred && (waits || (mapIsRight && decided && archived))
@@ -122,30 +121,6 @@ final class StatusCommand implements Callable<Integer> {
         : ", "
             + newest
             + (behind.isEmpty() ? "" : "; " + behind.size() + " groups do not run it now");
-  }
-
-  private static List<String> advice(ClusterStatus clusterStatus, List<Integer> crowded) {
-    List<String> advice = new ArrayList<>(clusterStatus.advice());
-    advice.addAll(DestinationText.decisions(clusterStatus));
-    advice.addAll(TimersCommand.advice(clusterStatus));
-    advice.addAll(new NodeAdvice(clusterStatus).onHealing());
-    if (!crowded.isEmpty()) {
-      advice.add(
-          """
-          Groups %s have so many members in one zone or region that its loss would stop them.
-          To spread them, run `semel nodes add %d`."""
-              .formatted(crowded, clusterStatus.map().placement().getFirst().getFirst()));
-    }
-    List<Integer> moved = clusterStatus.movedNodes();
-    if (clusterStatus.serving() && !moved.isEmpty()) {
-      advice.add(
-          """
-          Nodes %s are not at the map's addresses, so requests that others forward to them may fail.
-          Once every node that moves has restarted, run `semel nodes add %s`
-          with the cluster file that those nodes run with."""
-              .formatted(moved, moved.stream().map(String::valueOf).collect(joining(" "))));
-    }
-    return advice;
   }
 
   /** After the timeout it gives the status as it is, which shows what is still wrong. */
@@ -192,6 +167,18 @@ final class StatusCommand implements Callable<Integer> {
               : String.join("; ", status.warnings()));
     }
     return table;
+  }
+
+  /** A table of the backlogs, followed by a line for each problem with a destination. */
+  private static String backlogs(ClusterSummary summary) {
+    Columns table = new Columns("DESTINATION", "KIND", "OPEN", "UNKNOWN", "REFUSED", "OLDEST");
+    Columns notes = new Columns("DESTINATION", "TROUBLE");
+    for (Backlog it : summary.destinations()) {
+      table.add(
+          it.name(), it.kind(), it.open(), it.unknown(), it.refused(), it.oldestSeconds() + " s");
+      it.troubles().forEach(trouble -> notes.add(it.name(), trouble));
+    }
+    return table.toString() + notes;
   }
 
   private Columns groups(List<ClusterStatus.Group> groups) {

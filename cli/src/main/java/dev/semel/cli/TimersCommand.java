@@ -5,20 +5,15 @@ import dev.semel.cli.GroupRequests.Request;
 import dev.semel.cli.GroupRequests.Round;
 import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
-import dev.semel.format.timer.TimerPause;
-import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.report.TimerReport;
-import dev.semel.primary.report.TimerStatus;
 import dev.semel.primary.request.GroupReply.TimerList;
-import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.map.StatusJson;
+import dev.semel.server.monitor.Advice;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,9 +26,6 @@ import picocli.CommandLine.Option;
       "Exits with 0 on success, 1 if any group could not be asked, and 2 if the request is wrong."
     })
 final class TimersCommand {
-  /** Timers are a little late as a rule, and for some seconds when very many are due at once. */
-  private static final long NOTABLY_LATE_MILLIS = 10_000;
-
   @Mixin private ConfigOption config;
   @Mixin private Output output;
 
@@ -92,7 +84,7 @@ final class TimersCommand {
       }
       Result result =
           merge(primaries.askEach(groups, it -> Request.get("/v1/groups/" + it + query)), limit);
-      String notes = String.join("\n", advice(primaries.clusterStatus()));
+      String notes = String.join("\n", Advice.onTimers(primaries.clusterStatus()));
       return show(result, (describe(result) + "\n" + notes).strip());
     }
   }
@@ -153,51 +145,6 @@ final class TimersCommand {
           "Timers are %sd in %d groups, which have %d pending."
               .formatted(verb, round.answers().size(), result.pending));
     }
-  }
-
-  /** Whether an operator must act before some timers can fire. */
-  static boolean needOperator(ClusterStatus cluster) {
-    return statuses(cluster).stream()
-        .anyMatch(it -> it.stuck() > 0 || it.pause() == TimerPause.RESTORE);
-  }
-
-  /** A line for each reason why timers do not fire on time. */
-  static List<String> advice(ClusterStatus cluster) {
-    List<TimerStatus> all = statuses(cluster);
-    Map<String, Long> lines = new LinkedHashMap<>();
-    lines.put(
-        "A restore has paused the timers of %d groups. Once clients have repeated what it lost, run `semel timers resume`.",
-        all.stream().filter(it -> it.pause() == TimerPause.RESTORE).count());
-    lines.put(
-        "Timers are paused in %d groups, until `semel timers resume`.",
-        all.stream().filter(it -> it.pause() == TimerPause.OPERATOR).count());
-    lines.put(
-        "Stuck timers: %d. See `semel timers list --stuck`.",
-        all.stream().mapToLong(TimerStatus::stuck).sum());
-    lines.put(
-        "Timers are up to %d s late.",
-        all.stream()
-                .mapToLong(TimerStatus::lateMillis)
-                .filter(it -> it > NOTABLY_LATE_MILLIS)
-                .max()
-                .orElse(0)
-            / 1000);
-    lines.put(
-        "The members of %d groups with timers disagree about the time. Set the nodes' clocks.",
-        all.stream().filter(it -> it.clocksDisagree() && it.pending() > 0).count());
-    return lines.entrySet().stream()
-        .filter(line -> line.getValue() > 0)
-        .map(line -> line.getKey().formatted(line.getValue()))
-        .toList();
-  }
-
-  private static List<TimerStatus> statuses(ClusterStatus cluster) {
-    return cluster.answers().values().stream()
-        .flatMap(node -> node.groups().stream())
-        .filter(group -> group.view() != null)
-        .flatMap(group -> Stream.ofNullable(group.report()))
-        .map(PrimaryReport::timers)
-        .toList();
   }
 
   private static String parameter(String name, @Nullable String value) {

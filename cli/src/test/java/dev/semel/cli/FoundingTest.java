@@ -11,6 +11,7 @@ import dev.semel.server.data.DataFolder;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.Folders;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -88,11 +89,15 @@ class FoundingTest extends ProcessTest {
       cluster.start(1);
       Run.on(cluster, "init", "--timeout=3s").exitedWith(1);
 
+      Files.writeString(
+          cluster.config(),
+          Files.readString(cluster.config()).replace("groups = 8", "groups = 64"));
       cluster.start(2);
       cluster.start(3);
       assertThat(cluster.await(ClusterStatus::healthy).answers().values())
           .extracting(NodeStatus::cluster)
           .containsOnly(name);
+      assertThat(Run.on(cluster, "status").out()).contains("groups = 64, which is ignored");
       traffic.round();
     }
   }

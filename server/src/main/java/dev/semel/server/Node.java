@@ -175,7 +175,15 @@ public final class Node implements AutoCloseable {
             threads.blocking("jars"),
             random);
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
-    reporter = new StatusReporter(self, expiry, supervisor, network, hangs);
+    reporter =
+        new StatusReporter(
+            self,
+            options.file().listedGroups(),
+            expiry,
+            supervisor,
+            network,
+            hangs,
+            engineFactory.engine().counters());
     monitor = new Monitor(this::status, engineFactory.engine().counters(), expiry, threads.bulk());
   }
 
@@ -314,7 +322,7 @@ public final class Node implements AutoCloseable {
             .fit(Api.serverOptions(), threads.loops().size())
             .healthPaths(AdminRoutes.HEALTH, AdminRoutes.LIVE, AdminRoutes.READY)
             .tls(credentials == null ? null : credentials.serverTls(self.id())),
-        monitor.watch(router));
+        monitor.watch(router, survey));
     new WebhookPort(budget, threads, tokens, monitor).open(options, api);
   }
 

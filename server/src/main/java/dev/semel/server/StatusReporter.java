@@ -8,6 +8,7 @@ import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.wire.NodeHealth;
+import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.ClusterMap;
@@ -39,15 +40,21 @@ final class StatusReporter {
   private final HostSupervisor supervisor;
   private final PeerNetwork network;
   private final Hangs hangs;
+  private final Counters counters;
+  private final @Nullable Integer listedGroups;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   StatusReporter(
       NodeEntry self,
+      @Nullable Integer listedGroups,
       Instant certificateExpiry,
       HostSupervisor supervisor,
       PeerNetwork network,
-      Hangs hangs) {
+      Hangs hangs,
+      Counters counters) {
+    this.listedGroups = listedGroups;
+    this.counters = counters;
     this.self = self;
     this.certificateExpiry = certificateExpiry;
     this.supervisor = supervisor;
@@ -88,7 +95,12 @@ final class StatusReporter {
             now.logBytes(),
             now.logBytes() + now.storeBytes(),
             now.viewChanges(),
-            now.handOvers()),
+            now.handOvers(),
+            counters.get(Counters.Event.COMMAND),
+            counters.get(Counters.Event.QUERY),
+            counters.get(Counters.Event.EFFECT_CLOSED),
+            counters.get(Counters.Event.CALL_FAILED),
+            counters.get(Counters.Event.OVERLOAD_REFUSAL)),
         archive,
         deployment,
         Stream.concat(archive.warnings().stream(), warnings(now, ofJars, map).stream()).toList(),
@@ -161,6 +173,11 @@ final class StatusReporter {
     }
     if (supervisor.keepsOldFiles()) {
       warnings.add("its disk was old or damaged; it keeps those files until its groups are whole");
+    }
+    if (map != null && listedGroups != null && map.groups() != listedGroups) {
+      warnings.add(
+          "its cluster file has groups = %d, which is ignored: the cluster was founded with %d, for good"
+              .formatted(listedGroups, map.groups()));
     }
     NodeEntry listed = map == null ? self : map.node(self.id()).orElse(null);
     if (listed == null) {

@@ -11,6 +11,7 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -52,6 +53,7 @@ class SandboxTest {
             tx.put("x".repeat(length), 0);
             return length;
           });
+      registry.query("names", (records, _) -> records.names("x", "x", 2));
       registry.outcome("ignore", (_, _) -> {});
       registry.outcome(
           "describe",
@@ -89,6 +91,13 @@ class SandboxTest {
   void keysHaveTheirOwnRecords() {
     assertThat(semel.command("a", "write", new Note("hi", "forward")).json()).isEqualTo("\"hihi\"");
     assertThat(read("a") + " " + read("b")).isEqualTo("hi none");
+  }
+
+  @Test
+  void aKeysRecordsCanBeListed() {
+    List.of(5, 1, 4, 3).forEach(length -> semel.command("a", "name", length));
+    semel.command("b", "name", 2);
+    assertThat(semel.query("a", "names", Map.of()).json()).isEqualTo("[\"xxx\",\"xxxx\"]");
   }
 
   @Test

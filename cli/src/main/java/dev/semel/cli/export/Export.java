@@ -17,22 +17,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * One run of an export, with a thread for each group. A group's next page is asked for only once
  * its last has been written, so a slow consumer costs no memory.
- *
- * @param app empty for all
  */
-public record Export(
-    OperatorClient client,
-    List<NodeEntry> nodes,
-    String app,
-    boolean follows,
-    Sink sink,
-    Consumer<String> warnings) {
+public final class Export {
   /** With the time that a page takes, this bounds how far a reader lags. */
   private static final Duration POLL = Duration.ofMillis(250);
 
@@ -49,6 +42,34 @@ public record Export(
   /** Takes whole pages, one at a time. */
   public interface Sink {
     void write(byte[] page) throws IOException;
+  }
+
+  private final OperatorClient client;
+  private final List<NodeEntry> nodes;
+  private final String app;
+  private final boolean follows;
+  private final Sink sink;
+  private final Consumer<String> warnings;
+
+  /** Groups that are not current take turns, so that their full pages pass a slow link in time. */
+  private final Semaphore fullPages = new Semaphore(12, true);
+
+  private volatile boolean hasRecords;
+
+  /** An empty {@code app} stands for all. */
+  public Export(
+      OperatorClient client,
+      List<NodeEntry> nodes,
+      String app,
+      boolean follows,
+      Sink sink,
+      Consumer<String> warnings) {
+    this.client = client;
+    this.nodes = nodes;
+    this.app = app;
+    this.follows = follows;
+    this.sink = sink;
+    this.warnings = warnings;
   }
 
   /** Returns once every group has been current, which is never if it follows. */
@@ -72,6 +93,9 @@ public record Export(
       for (int i = 0; i < groups; i++) {
         ended.take().get();
       }
+      if (!hasRecords && !app.isEmpty() && from.byGroup().isEmpty()) {
+        warnings.accept("No application named " + app + " has any record.");
+      }
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException refused) {
         throw refused;
@@ -91,43 +115,78 @@ public record Export(
     return groups;
   }
 
-  private void read(int group, String first) throws IOException, InterruptedException {
-    String target = "/v1/groups/" + group + "/changes?app=" + RouteRequest.encode(app) + "&after=";
-    String cursor = first;
-    int node = nodes.get(group % nodes.size()).id();
-    String writtenState = "";
-    long writtenNanos = 0;
-    for (int restarts = 0; follows || !writtenState.equals("current"); ) {
-      HttpResponse page = ask("group " + group, target + RouteRequest.encode(cursor), node);
-      if (page.status() == 410) {
-        if (!follows && ++restarts > MOST_RESTARTS) {
-          throw new IOException("group " + group + " changes faster than this export is written");
-        }
+  private void read(int group, String cursor) throws IOException, InterruptedException {
+    for (GroupReader reader = new GroupReader(group, cursor); follows || !reader.isCurrent(); ) {
+      if (reader.isCurrent() || reader.state.equals("waiting")) {
+        Thread.sleep(POLL);
+      }
+      if (reader.isCurrent()) {
+        reader.readPage();
+      } else {
+        fullPages.acquire();
+        reader.readPage();
+        fullPages.release();
+      }
+    }
+  }
+
+  private final class GroupReader {
+    private final int group;
+    private String cursor;
+    private String state = "";
+    private int node;
+    private int restarts;
+    private long writtenNanos;
+
+    GroupReader(int group, String cursor) {
+      this.group = group;
+      this.cursor = cursor;
+      node = nodes.get(group % nodes.size()).id();
+    }
+
+    boolean isCurrent() {
+      return state.equals("current");
+    }
+
+    void readPage() throws IOException, InterruptedException {
+      String target =
+          "/v1/groups/"
+              + group
+              + "/changes?app="
+              + RouteRequest.encode(app)
+              + "&after="
+              + RouteRequest.encode(cursor);
+      HttpResponse page = ask("group " + group, target, node);
+      if (page.status() == 200) {
+        take(page.body());
+      } else if (follows || ++restarts <= MOST_RESTARTS) {
         warnings.accept(
             "Copying group "
                 + group
                 + " afresh: "
                 + OperatorClient.detail(page).replaceFirst(";.*", "."));
         cursor = "";
-        continue;
+        state = "";
+      } else {
+        throw new IOException("group " + group + " changes faster than this export is written");
       }
-      int lastLine = lastLineOf(page.body());
+    }
+
+    private void take(byte[] page) throws IOException {
+      int lastLine = lineBefore(page.length, page);
       JsonNode mark =
-          StatusJson.read(
-              Arrays.copyOfRange(page.body(), lastLine, page.body().length), JsonNode.class);
-      String state = mark.path("state").asText();
+          StatusJson.read(Arrays.copyOfRange(page, lastLine, page.length), JsonNode.class);
+      // The first page starts with the line that resets the group.
+      if ((cursor.isEmpty() ? lineBefore(lastLine, page) : lastLine) > 0) {
+        hasRecords = true;
+      }
+      boolean isDue = !isCurrent() || System.nanoTime() - writtenNanos > CURSOR_INTERVAL.toNanos();
+      state = mark.path("state").asText();
       cursor = mark.path("cursor").asText();
       node = mark.path("node").asInt();
-      boolean isDue =
-          !state.equals(writtenState)
-              || System.nanoTime() - writtenNanos > CURSOR_INTERVAL.toNanos();
-      if (lastLine > 0 || (isDue && state.equals("current"))) {
-        write(page.body());
-        writtenState = state;
+      if (lastLine > 0 || (isDue && isCurrent())) {
+        write(page);
         writtenNanos = System.nanoTime();
-      }
-      if (state.equals("waiting") || (follows && state.equals("current"))) {
-        Thread.sleep(POLL);
       }
     }
   }
@@ -136,8 +195,9 @@ public record Export(
     sink.write(page);
   }
 
-  private static int lastLineOf(byte[] page) {
-    int start = Math.max(0, page.length - 1);
+  /** Where the line starts that ends at an offset. */
+  private static int lineBefore(int end, byte[] page) {
+    int start = Math.max(0, end - 1);
     while (start > 0 && page[start - 1] != '\n') {
       start--;
     }

@@ -26,8 +26,8 @@ class StatusPageTest extends OnHarness {
   void thePageAsksForATokenThenFollowsTheCluster() throws Exception {
     int node = 1;
     int victim = 2;
-    nodes.emit("lost", "it", "/lost");
-    leaveAllGroupsTo(node, List.of(victim, 3));
+    leaveAllGroupsTo(3, List.of(node, victim));
+    nodes.emit("%3Ci%3Ezo%C3%AB%2F1", "it", "/lost");
     ChromeDriver page = browser();
     try {
       page.get(nodes.url(node) + "/");
@@ -39,7 +39,9 @@ class StatusPageTest extends OnHarness {
           .sendKeys(nodes.credentials.monitorTokens().getFirst() + "\n");
 
       eventually(() -> assertThat(text(page, "#destinations")).contains("at-most-once\t1\t0\t1"));
-      assertThat(page.getTitle()).isEqualTo("Semel node " + node);
+      assertThat(page.getTitle()).startsWith("Semel cluster ");
+      assertThat(text(page, "#advice")).contains("Unknown effects: 1");
+      findTheUnknownEffect(page);
       assertThat(page.findElements(By.cssSelector("#nodes .primary"))).hasSize(Harness.GROUPS);
       eventually(
           () -> {
@@ -53,7 +55,7 @@ class StatusPageTest extends OnHarness {
       eventually(() -> assertThat(text(page, "#destinations")).contains("the breaker is open"));
 
       nodes.cluster.node(victim).kill();
-      eventually(() -> assertThat(text(page, "#warnings")).contains("short of members: 4"));
+      eventually(() -> assertThat(text(page, "#advice")).contains("short of members: 4"));
       assertThat(page.findElements(By.cssSelector("#nodes .down"))).hasSize(Harness.GROUPS);
       Files.write(Path.of("target/status-page.png"), page.getScreenshotAs(OutputType.BYTES));
       nodes.cluster.node(node).kill();
@@ -63,7 +65,24 @@ class StatusPageTest extends OnHarness {
     }
   }
 
-  /** A page shows only its own node's backlogs, so balancing must not move them elsewhere. */
+  private void findTheUnknownEffect(ChromeDriver page) throws Exception {
+    page.findElement(By.id("list-stuck")).click();
+    eventually(() -> assertThat(text(page, "#stuck")).contains("needs the operator token"));
+    page.findElement(By.id("operator-token")).sendKeys(nodes.credentials.operatorToken());
+    page.findElement(By.id("list-stuck")).click();
+    eventually(() -> assertThat(text(page, "#stuck")).contains("outbox/<i>zoë/1"));
+
+    page.findElement(By.cssSelector("#stuck .link")).click();
+    eventually(
+        () ->
+            assertThat(text(page, "#found"))
+                .contains("sms/lost", "<b>no</b> luck with Bearer ***", "pending"));
+    page.findElement(By.id("key")).sendKeys("2\n");
+    eventually(() -> assertThat(text(page, "#found")).contains("Nothing was found"));
+    page.findElement(By.cssSelector("#stuck .link")).click();
+  }
+
+  /** The page must count the backlogs of groups that its own node does not lead. */
   private void leaveAllGroupsTo(int node, List<Integer> others) throws Exception {
     try (ClusterAdmin operator = new ClusterAdmin(nodes.cluster.file())) {
       operator.change(map -> MapChanges.drain(map, others, true));
@@ -81,7 +100,7 @@ class StatusPageTest extends OnHarness {
         new ChromeOptions()
             .setBinary(onPath("chromium"))
             .addArguments(
-                "--headless", "--window-size=1280,900", "--disable-gpu", "--disable-dev-shm-usage")
+                "--headless", "--window-size=1280,1500", "--disable-gpu", "--disable-dev-shm-usage")
             .addArguments("--disable-quic", "--no-first-run", "--disable-sync")
             .addArguments("--disable-background-networking", "--disable-component-update");
     options.setAcceptInsecureCerts(true);

@@ -40,7 +40,7 @@ public record Feed(
 
   /** Whether a member that has come this far should keep checkpointed entries for readers. */
   public static boolean isRead(GroupMetadata metadata) {
-    return metadata.fields().number(GroupField.FEED_END) > metadata.clockMillis() / 1000;
+    return FeedPage.isRead(metadata);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.semel.engine.feed;
 
 import dev.semel.format.AppKey;
+import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.entry.EntryRecords;
 import dev.semel.format.entry.GroupMetadata;
@@ -48,10 +49,14 @@ final class FeedPage {
     prefix = app.isEmpty() ? new byte[] {RowKey.APP_KEY} : AppKey.prefixOf(app);
   }
 
+  static boolean isRead(GroupMetadata metadata) {
+    return metadata.fields().number(GroupField.FEED_END) > metadata.clockMillis() / 1000;
+  }
+
   /** Begins at the store's checkpoint, once every member is sure to keep the log from there on. */
   FeedPage begin() {
     GroupMetadata stored = GroupMetadata.read(store);
-    return Feed.isRead(stored)
+    return isRead(stored)
         ? read(new FeedCursor(stored.op(), 0, Row.PERMANENT, prefix), List.of(), Long.MAX_VALUE)
         : this;
   }

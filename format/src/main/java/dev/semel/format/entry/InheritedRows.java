@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,17 @@ public final class InheritedRows {
     this.permanent = permanent;
     this.blocks = blocks;
     newestLink.defaultReturnValue(NONE);
+  }
+
+  /** A row as the log left it, if there is one, and otherwise as the store has it. */
+  public static @Nullable Row find(
+      byte[] key, @Nullable InheritedRows inherited, Function<byte[], @Nullable Row> store) {
+    Change logged = inherited == null ? null : inherited.find(key);
+    if (logged == null) {
+      return store.apply(key);
+    }
+    byte[] value = logged.value();
+    return value == null ? null : new Row(key, value, logged.bucket());
   }
 
   /** The key's last change, which may be a delete; null if the store's row is still right. */

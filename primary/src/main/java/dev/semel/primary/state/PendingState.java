@@ -327,7 +327,7 @@ public final class PendingState {
   public RowRef load(RowRef ref) {
     boolean mayPeek =
         !fetcher.isFetching(ref) && peekedBytes < MOST_PEEKED_BYTES && index.hasRoomForStored();
-    Row row = mayPeek ? find(ref.key, inherited, rows::peek) : Rows.NOT_IN_MEMORY;
+    Row row = mayPeek ? InheritedRows.find(ref.key, inherited, rows::peek) : Rows.NOT_IN_MEMORY;
     if (row == Rows.NOT_IN_MEMORY) {
       fetch(ref);
     } else if (row != null) {
@@ -340,16 +340,6 @@ public final class PendingState {
   /** For a batch that starts now. Its rows cannot be written until it ends, so it stays right. */
   private RowFetcher.Source source() {
     InheritedRows logged = inherited;
-    return key -> find(key, logged, rows::get);
-  }
-
-  static @Nullable Row find(
-      byte[] key, @Nullable InheritedRows inherited, RowFetcher.Source store) {
-    Change logged = inherited == null ? null : inherited.find(key);
-    if (logged == null) {
-      return store.get(key);
-    }
-    byte[] value = logged.value();
-    return value == null ? null : new Row(key, value, logged.bucket());
+    return key -> InheritedRows.find(key, logged, rows::get);
   }
 }

@@ -64,10 +64,14 @@ final class RowListing {
     }
   }
 
+  void remove(byte[] key) {
+    heapBytes -= buckets.remove(key) == null ? 0 : ENTRY_BYTES + key.length;
+  }
+
   void endAt(byte[] key) {
     end = Arrays.compareUnsigned(key, end) < 0 ? key : end;
     while (!buckets.isEmpty() && !covers(buckets.lastKey())) {
-      heapBytes -= ENTRY_BYTES + buckets.pollLastEntry().getKey().length;
+      remove(buckets.lastKey());
     }
   }
 
@@ -77,7 +81,7 @@ final class RowListing {
         key -> {
           Row row =
               covers(key) && !buckets.containsKey(key)
-                  ? PendingState.find(key, inherited, store::get)
+                  ? InheritedRows.find(key, inherited, store::get)
                   : null;
           if (row != null) {
             put(key, row.bucket());

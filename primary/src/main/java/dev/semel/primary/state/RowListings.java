@@ -135,7 +135,12 @@ public final class RowListings {
   /** The bucket of a deleted row is {@link Change#NOTHING}. */
   void onWritten(byte[] key, long bucket) {
     Map.Entry<byte[], Kept> before = kept.isEmpty() ? null : kept.floorEntry(key);
-    if (before != null) {
+    if (before == null) {
+      return;
+    }
+    if (bucket == Change.NOTHING && before.getValue().ref.loaded) {
+      before.getValue().rows.remove(key);
+    } else {
       before.getValue().rows.put(key, bucket);
     }
   }

@@ -211,7 +211,7 @@ public final class ClusterAdmin implements AutoCloseable {
     return NodeStatuses.of(nodes, client::status);
   }
 
-  static <T> T result(CompletableFuture<T> call) throws IOException {
+  private static <T> T result(CompletableFuture<T> call) throws IOException {
     try {
       return call.join();
     } catch (CompletionException e) {

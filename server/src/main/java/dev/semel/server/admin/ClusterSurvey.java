@@ -32,7 +32,7 @@ public final class ClusterSurvey {
   }
 
   /** The result of a survey that begins after this call. */
-  synchronized CompletableFuture<ClusterStatus> next() {
+  public synchronized CompletableFuture<ClusterStatus> next() {
     ClusterMap map = cluster.map();
     if (map == null) {
       throw Problem.NOT_READY.raise("this node is in no cluster yet; run `semel init`");

@@ -179,5 +179,10 @@ public record NodeStatus(
       long logBytes,
       long diskBytes,
       long viewChanges,
-      long handOvers) {}
+      long handOvers,
+      long commands,
+      long queries,
+      long effectsClosed,
+      long callsFailed,
+      long overloadRefusals) {}
 }

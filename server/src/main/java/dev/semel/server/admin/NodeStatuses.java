@@ -2,7 +2,6 @@ package dev.semel.server.admin;
 
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
-import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -45,14 +45,14 @@ record NodeStatuses(Map<Integer, NodeStatus> answers, Map<Integer, String> unrea
     asked.forEach(
         (node, answer) -> {
           try {
-            NodeStatus status = ClusterAdmin.result(answer);
+            NodeStatus status = answer.join();
             if (status.node() == node.id()) {
               all.answers.put(node.id(), status);
             } else {
               all.unreachable.put(node.id(), node.http() + " is node " + status.node());
             }
-          } catch (IOException e) {
-            all.unreachable.put(node.id(), Objects.toString(e.getMessage()));
+          } catch (CompletionException e) {
+            all.unreachable.put(node.id(), OperatorClient.reason(e));
           }
         });
     return all;

@@ -65,7 +65,7 @@ public final class Api {
     new BarRoutes(gateway).addTo(router);
     new MessageRoutes(gateway).addTo(router);
     new TimerRoutes(gateway).addTo(router);
-    new KeyRoutes(this, gateway).addTo(router);
+    new KeyRoutes(gateway).addTo(router);
     new FeedRoutes(cluster, gateway).addTo(router);
     router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
     router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
@@ -98,15 +98,7 @@ public final class Api {
    */
   public CompletableFuture<HttpResponse> ask(
       int group, GroupRequest request, HttpRequest http, EventLoop loop) {
-    record Completing(CompletableFuture<HttpResponse> answer, EventLoop loop) implements Responder {
-      @Override
-      public void respond(HttpResponse response) {
-        answer.complete(response);
-      }
-    }
-    CompletableFuture<HttpResponse> answer = new CompletableFuture<>();
-    gateway.ask(group, request, http, new Completing(answer, loop));
-    return answer;
+    return gateway.answerOf(group, request, http, loop);
   }
 
   private void routing(RouteRequest request, Responder responder) {

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -176,6 +177,20 @@ final class Gateway {
                 onLoopOf(
                     responder,
                     () -> answerOrForward(group, request, http, responder, reply, arrivedNanos)));
+  }
+
+  /** The same, for a route that makes its own response. */
+  CompletableFuture<HttpResponse> answerOf(
+      int group, GroupRequest request, HttpRequest http, EventLoop loop) {
+    record Completing(CompletableFuture<HttpResponse> answer, EventLoop loop) implements Responder {
+      @Override
+      public void respond(HttpResponse response) {
+        answer.complete(response);
+      }
+    }
+    CompletableFuture<HttpResponse> answer = new CompletableFuture<>();
+    ask(group, request, http, new Completing(answer, loop));
+    return answer;
   }
 
   private void answerOrForward(

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * All that the cluster has of one key. Each part is a read of its own, which also has its own
  * route.
  */
-record KeyRoutes(Api api, Gateway gateway) {
+record KeyRoutes(Gateway gateway) {
   private static final String PATH = "/v1/keys/{app}/{key}";
   private static final int MAX_PAGE = 1000;
 
@@ -95,7 +95,7 @@ record KeyRoutes(Api api, Gateway gateway) {
         parts.stream()
             .map(
                 it ->
-                    api.ask(
+                    gateway.answerOf(
                         group,
                         it.request,
                         HttpRequest.get(it.target, request.http().headers()),

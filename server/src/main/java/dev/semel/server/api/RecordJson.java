@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -67,8 +68,8 @@ final class RecordJson {
           .raw("}\n");
     }
     json.raw(
-        ReplyJson.JSON
-                .createObjectNode()
+        JsonNodeFactory.instance
+                .objectNode()
                 .put("cursor", page.cursor())
                 .put("group", page.group())
                 .put("op", page.op())
@@ -83,19 +84,16 @@ final class RecordJson {
    * For a person. Each value is given as text, so that no reader of the answer rounds its numbers.
    */
   static HttpResponse list(GroupReply.RecordList list) {
-    ObjectNode document = ReplyJson.JSON.createObjectNode();
+    ObjectNode document = JsonNodeFactory.instance.objectNode();
     ArrayNode records = document.putArray("records");
     for (RecordReport record : list.records()) {
       ObjectNode each = records.addObject().put("name", AppKey.nameOf(record.rowKey()));
       if (record.expiresMillis() != 0) {
         each.put("expires", timeOf(record.expiresMillis()));
       }
-      each.set(
-          "value",
-          ReplyJson.JSON.valueToTree(
-              Excerpt.of(requireNonNull(record.value()), Integer.MAX_VALUE, false)));
+      each.putPOJO("value", Excerpt.of(requireNonNull(record.value()), Integer.MAX_VALUE, false));
     }
-    return ReplyJson.ok(document.put("more", list.more()))
+    return HttpResponse.json(200, (document.put("more", list.more()) + "\n").getBytes(UTF_8))
         .with(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
   }
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The one file that describes a cluster, with its defaults filled in.
  *
  * @param folder where the file lies, and where its relative paths start
- * @param groups read only by {@code semel init}
+ * @param listedGroups null unless the file says how many groups there are
  * @param healAfterMillis how long a node may be silent before it is dead, or {@link Liveness#NEVER}
  * @param nodes where nodes listen and find each other. The cluster map decides which nodes are
  *     members.
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterFile(
     Path folder,
-    int groups,
+    @Nullable Integer listedGroups,
     int loops,
     Limits limits,
     Duration erasureDelay,
@@ -132,7 +132,7 @@ public record ClusterFile(
     Map<Integer, Address> webhookAddresses = new TreeMap<>();
     return new ClusterFile(
         folder,
-        top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
+        top.has("groups") ? top.number("groups", 1, ClusterMap.MAX_GROUPS) : null,
         top.number("loops", 1, MAX_LOOPS, defaultLoops),
         limits(top),
         erasureDelay(top),
@@ -242,5 +242,10 @@ public record ClusterFile(
       settings.put(application, values);
     }
     return settings;
+  }
+
+  /** How many groups {@code semel init} founds. */
+  public int groups() {
+    return listedGroups == null ? DEFAULT_GROUPS : listedGroups;
   }
 }

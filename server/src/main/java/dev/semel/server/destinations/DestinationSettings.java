@@ -41,6 +41,9 @@ public final class DestinationSettings {
   /** Without trailing slashes. Group g uses the one at g modulo their number. */
   final List<URI> urls;
 
+  /** Why a reference in one of them could not be read. No node starts with that. */
+  @Nullable IllegalArgumentException unreadUrl;
+
   final boolean http2;
   final String method;
   final AsciiString contentType;
@@ -279,18 +282,28 @@ public final class DestinationSettings {
                 : Destination.UNLIMITED);
   }
 
-  private static List<URI> urls(SettingsTable table) {
+  private List<URI> urls(SettingsTable table) {
     if (!table.has("urls")) {
-      return List.of(table.parsed("url", DestinationSettings::url));
+      return List.of(table.<URI>parsed("url", text -> url(expanded(text, table))));
     }
     List<String> texts = table.texts("urls");
     if (texts.isEmpty() || table.has("url")) {
       throw table.bad("urls", "must list at least one address, in place of url");
     }
     try {
-      return texts.stream().map(DestinationSettings::url).toList();
+      return texts.stream().map(text -> url(expanded(text, table))).toList();
     } catch (IllegalArgumentException e) {
       throw table.bad("urls", "is not valid: " + e.getMessage());
+    }
+  }
+
+  /** An operator's machine reads the same file, and may lack what only nodes need. */
+  private String expanded(String text, SettingsTable table) {
+    try {
+      return new Secrets(table.folder(), System.getenv()).expand(text);
+    } catch (IllegalArgumentException e) {
+      unreadUrl = e;
+      return "https://unread.invalid";
     }
   }
 

@@ -56,6 +56,9 @@ final class Endpoint {
   Endpoint(DestinationSettings settings, Secrets secrets) {
     this.settings = settings;
     this.secrets = secrets;
+    if (settings.unreadUrl != null) {
+      throw bad("url", settings.unreadUrl);
+    }
     certificate = readCertificate();
     try {
       tokens = settings.oauth == null ? null : new AccessTokens(settings.oauth, secrets, mask);

@@ -3,10 +3,13 @@ package dev.semel.server.monitor;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.primary.report.Counters;
+import dev.semel.server.admin.ClusterSurvey;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.api.Access;
+import dev.semel.server.api.Problem;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.SharedResponse;
+import dev.semel.server.map.StatusJson;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -50,12 +54,25 @@ public final class Monitor {
   }
 
   /** Adds its routes, and returns the router with its commands and queries measured. */
-  public HttpHandler watch(Router router) {
+  public HttpHandler watch(Router router, ClusterSurvey survey) {
+    router.add(
+        "GET",
+        "/v1/cluster/status",
+        Access.MONITOR,
+        (_, out) ->
+            survey
+                .next()
+                .thenApplyAsync(
+                    status -> HttpResponse.json(200, StatusJson.write(ClusterSummary.of(status))),
+                    background)
+                .whenComplete(Problem.answering(out)));
     router.add("GET", "/metrics", Access.MONITOR, new SharedResponse(background, this::scrape));
     // The files hold no data: the page fetches that with the token that its reader gives.
     serve(router, "/", "status.html", "text/html");
     serve(router, "/status.css", "status.css", "text/css");
-    serve(router, "/status.js", "status.js", "text/javascript");
+    for (String script : List.of("status.js", "page.js", "key.js")) {
+      serve(router, "/" + script, script, "text/javascript");
+    }
     return new RequestMetrics(router, registry);
   }
 

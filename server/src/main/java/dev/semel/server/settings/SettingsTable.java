@@ -99,6 +99,11 @@ public final class SettingsTable {
   }
 
   /** A path. A relative one starts at the cluster file's folder. */
+  /** Where relative paths start. */
+  public Path folder() {
+    return folder;
+  }
+
   public Path path(String name) {
     return parsed(name, folder::resolve);
   }

@@ -1,152 +1,75 @@
 // @ts-check
-// Everything from the node goes into the page as text nodes, never as markup.
+
+import { listStuck, lookUp } from "./key.js";
+import { byId, count, element, fill, get, input, TokenNeeded, tableRows } from "./page.js";
 
 /**
  * @typedef {{name: string, kind: string, open: number, inFlight: number, unknown: number,
- *   refused: number, oldestOpenSeconds: number, paused: boolean, unreachable: boolean, rateLimited: boolean,
- *   alarm?: string, hold?: string, breaker?: string, undeclared: boolean, outdatedReceiver: boolean,
- *   lastError: string}} Destination
- * @typedef {{group: number, primary?: number, view?: number, members: number[], sound: number[],
- *   report?: {destinations: Destination[]}}} Group
- * @typedef {{id: number, http: string, zone: string, state: string}} ClusterNode
- * @typedef {{node: number, state: string, cluster?: string, mapVersion: number,
- *   groupCount: number, nodeCount: number, nodes: ClusterNode[], groups: Group[], warnings: string[],
- *   counters: {rssBytes: number, diskBytes: number, viewChanges: number}}} Status
- * @typedef {{millis: number, events: Map<string, number>}} Sample
+ *   refused: number, oldestSeconds: number, troubles: string[]}} Backlog
+ * @typedef {{group: number, primary?: number, members: number[], sound: number[]}} Group
+ * @typedef {{entry: {id: number, http: string, zone: string, state: string},
+ *   counters?: Record<string, number>, warnings: string[]}} ClusterNode
+ * @typedef {{cluster: string, summary: string, advice: string[], destinations: Backlog[],
+ *   nodes: ClusterNode[], groups: Group[], stuckGroups: number[], timers: number}} Status
  */
 
 const REFRESH_MILLIS = 1000;
-const TIMEOUT_MILLIS = 4000;
 const RATES = {
-  command: "Commands/s",
-  query: "Queries/s",
-  effect_closed: "Effects closed/s",
-  call_failed: "Failed calls/s",
-  unhandled_refusal: "Unhandled refusals/s",
-  overload_refusal: "Overloaded/s",
+  commands: "Commands/s",
+  queries: "Queries/s",
+  effectsClosed: "Effects closed/s",
+  callsFailed: "Failed calls/s",
+  overloadRefusals: "Overloaded/s",
 };
 
-class TokenNeeded extends Error {}
-
 let token = "";
-/** @type {Sample | undefined} */
-let lastSample;
+/** @type {{status: Status, millis: number} | undefined} */
+let last;
 
-/** @param {string} id */
-const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-/** @param {number} value */
-const count = (value) => Math.round(value).toLocaleString("en");
-/** @param {number} bytes */
-const mebibytes = (bytes) => `${count(bytes / 2 ** 20)} MiB`;
+/** @param {number} [bytes] */
+const mebibytes = (bytes) => (bytes ? `${count(bytes / 2 ** 20)} MiB` : "–");
 
-/** @param {string} tag @param {object} properties @param {(Node | string)[]} children */
-function element(tag, properties, ...children) {
-  const made = Object.assign(document.createElement(tag), properties);
-  made.append(...children);
-  return made;
+/** @param {string} id @param {string[]} lines */
+function fillList(id, lines) {
+  fill(
+    id,
+    lines.map((line) => element("li", {}, line)),
+  );
 }
 
-/** Leaves unchanged content alone, so that text can be selected and links keep their focus.
- * @param {string} id @param {HTMLElement[]} children */
-function fill(id, children) {
-  const old = byId(id).children;
-  if (old.length !== children.length) {
-    byId(id).replaceChildren(...children);
-    return;
-  }
-  children.forEach((child, i) => {
-    if (!child.isEqualNode(old[i])) {
-      old[i].replaceWith(child);
-    }
-  });
+/** A node that has just restarted or fallen silent adds nothing.
+ * @param {Status} status @param {string} counter */
+function rate(status, counter) {
+  if (!last) return "–";
+  const before = new Map(last.status.nodes.map((node) => [node.entry.id, node.counters?.[counter]]));
+  const gains = status.nodes.map((node) => (node.counters?.[counter] ?? NaN) - (before.get(node.entry.id) ?? NaN));
+  const gain = gains.filter((it) => it > 0).reduce((sum, it) => sum + it, 0);
+  return count((1000 * gain) / (performance.now() - last.millis));
 }
 
-/** @param {string} id @param {string[]} headings @param {(Node | string)[][]} rows */
-function fillTable(id, headings, rows) {
-  fill(id, [
-    element("tr", {}, ...headings.map((heading) => element("th", { scope: "col" }, heading))),
-    ...rows.map((row) => element("tr", {}, ...row.map((cell) => element("td", {}, cell)))),
-  ]);
-}
-
-/** @param {string} path */
-async function get(path) {
-  const response = await fetch(path, {
-    headers: token ? { authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-  });
-  if (response.status === 401) throw new TokenNeeded();
-  if (!response.ok) throw new Error(`HTTP ${response.status}`);
-  return response;
-}
-
-/** @param {string} metrics @returns {Sample} */
-function sample(metrics) {
-  const lines = metrics.matchAll(/^semel_events_total\{event="(\w+)"\} (\S+)$/gm);
-  return {
-    millis: performance.now(),
-    events: new Map([...lines].map(([, event, value]) => [event, Number(value)])),
-  };
-}
-
-/** @param {Status} status @param {Sample} now */
-function showFigures(status, now) {
-  /** @param {string} event */
-  const rate = (event) => {
-    const gain = (now.events.get(event) ?? NaN) - (lastSample?.events.get(event) ?? NaN);
-    return lastSample && gain >= 0 ? count((1000 * gain) / (now.millis - lastSample.millis)) : "–";
-  };
+/** @param {Status} status */
+function showFigures(status) {
   const figures = [
-    ...Object.entries(RATES).map(([event, label]) => [label, rate(event)]),
-    ["View changes", count(status.counters.viewChanges)],
-    ["Memory", status.counters.rssBytes ? mebibytes(status.counters.rssBytes) : "–"],
-    ["Disk", mebibytes(status.counters.diskBytes)],
+    ...Object.entries(RATES).map(([counter, label]) => [label, rate(status, counter)]),
+    ["Timers", count(status.timers)],
   ];
   fill(
     "figures",
     figures.map(([label, value]) => element("div", {}, element("dt", {}, label), element("dd", {}, value))),
   );
-  lastSample = now;
-}
-
-/** @param {Destination[]} reports one destination's, from each group */
-function hindrance(reports) {
-  const alarm = reports.find((report) => report.alarm)?.alarm;
-  const hold = reports.find((report) => report.hold)?.hold;
-  const breaker = reports.find((report) => report.breaker)?.breaker;
-  const failing = reports.find((report) => report.open > 0 && report.lastError);
-  const notes = [
-    alarm && `halted: ${alarm}`,
-    hold && `held: ${hold}`,
-    reports.some((report) => report.paused) && "paused",
-    reports.some((report) => report.undeclared) && "this node declares no destination of this name and kind",
-    breaker && `the breaker is open: ${breaker}`,
-    reports.some((report) => report.unreachable && !report.undeclared) && "unreachable",
-    reports.some((report) => report.rateLimited) && "rate-limited",
-    reports.some((report) => report.outdatedReceiver) && "its receiver lacks leases or acts on uncounted reservations",
-    failing && `last error: ${failing.lastError}`,
-  ];
-  return element("span", { className: "trouble" }, notes.filter(Boolean).join("; "));
 }
 
 /** @param {Status} status */
 function showDestinations(status) {
-  const led = status.groups.filter((group) => group.view !== undefined);
-  const all = led.flatMap((group) => group.report?.destinations ?? []);
-  // A name has two rows while effects of its earlier kind are open.
-  /** @param {Destination} report */
-  const rowOf = (report) => `${report.name} ${report.kind}`;
-  const rows = [...new Set(all.map(rowOf))].sort().map((row) => {
-    const reports = all.filter((report) => rowOf(report) === row);
-    /** @param {"open" | "inFlight" | "unknown" | "refused"} field */
-    const sum = (field) => count(reports.reduce((total, report) => total + report[field], 0));
-    const oldest = Math.max(...reports.map((report) => report.oldestOpenSeconds));
-    const kind = reports[0].kind.toLowerCase().replaceAll("_", "-");
-    const figures = [sum("open"), sum("inFlight"), sum("unknown"), sum("refused"), `${count(oldest)} s`];
-    return [reports[0].name, kind, ...figures, hindrance(reports)];
-  });
+  const rows = status.destinations.map((it) => [
+    it.name,
+    it.kind,
+    ...[it.open, it.inFlight, it.unknown, it.refused].map(count),
+    `${count(it.oldestSeconds)} s`,
+    element("span", { className: "trouble" }, it.troubles.join("; ")),
+  ]);
   const headings = ["Destination", "Kind", "Open", "In flight", "Unknown", "Refused", "Oldest", "Trouble"];
-  fillTable("destinations", headings, rows);
+  fill("destinations", tableRows(headings, rows));
 }
 
 /** @param {Group} group @param {number} node */
@@ -158,7 +81,7 @@ function role(group, node) {
 
 /** @param {Status} status */
 function showNodes(status) {
-  const rows = status.nodes.map((node) => {
+  const rows = status.nodes.map(({ entry: node, counters }) => {
     const held = status.groups.filter((group) => group.members.includes(node.id));
     const tiles = held.map((group) => {
       const its = role(group, node.id);
@@ -166,7 +89,7 @@ function showNodes(status) {
       return element("span", properties, `${group.group}`);
     });
     const state = node.state.toLowerCase();
-    const notes = [node.id === status.node && "this node", node.zone, state !== "active" && state];
+    const notes = [node.zone, state !== "active" && state];
     return [
       `${node.id}`,
       element(
@@ -175,61 +98,70 @@ function showNodes(status) {
         element("a", { href: `${location.protocol}//${node.http}/` }, node.http),
         element("div", { className: "note" }, notes.filter(Boolean).join(", ")),
       ),
+      mebibytes(counters?.rssBytes),
+      mebibytes(counters?.diskBytes),
+      counters ? count(counters.viewChanges) : "–",
       count(held.filter((group) => group.primary === node.id).length),
       element("div", {}, ...tiles),
     ];
   });
-  fillTable("nodes", ["Node", "Address", "Leads", "Groups"], rows);
+  fill("nodes", tableRows(["Node", "Address", "Memory", "Disk", "View changes", "Leads", "Groups"], rows));
 }
 
-/** @param {string[]} warnings */
-function warn(warnings) {
-  fill(
-    "warnings",
-    warnings.map((warning) => element("li", {}, warning)),
-  );
-}
-
-/** @param {Status} status @param {Sample} now */
-function show(status, now) {
-  document.title = byId("title").textContent = `Semel node ${status.node}`;
-  byId("summary").textContent = status.cluster
-    ? `${status.state} · cluster ${status.cluster} · ${status.nodeCount} nodes · ` +
-      `${status.groupCount} groups · map version ${status.mapVersion}`
-    : `${status.state} · in no cluster yet`;
+/** @param {Status} status */
+function showAdvice(status) {
   const leaderless = status.groups.filter((group) => group.primary === undefined).length;
   const short = status.groups.filter((group) => group.sound.length < group.members.length).length;
-  warn([
-    ...status.warnings.map((warning) => `This node: ${warning}.`),
-    ...(leaderless ? [`Groups with no primary: ${leaderless}.`] : []),
+  const lines = [
+    ...(leaderless ? [`Groups with no primary: ${leaderless}. Their backlogs are not counted.`] : []),
     ...(short ? [`Groups short of members: ${short}.`] : []),
-  ]);
-  showFigures(status, now);
+    ...status.advice,
+    ...status.nodes.flatMap((node) => node.warnings.map((warning) => `Node ${node.entry.id}: ${warning}.`)),
+  ];
+  fillList("advice", lines);
+  byId("all-well").hidden = lines.length + status.stuckGroups.length > 0;
+  byId("list-stuck").hidden = status.stuckGroups.length === 0;
+}
+
+/** @param {Status} status */
+function show(status) {
+  document.title = byId("title").textContent = `Semel cluster ${status.cluster}`;
+  byId("summary").textContent = status.summary;
+  fillList("warnings", []);
+  showAdvice(status);
+  showFigures(status);
   showDestinations(status);
   showNodes(status);
   Object.assign(byId("status"), { hidden: false, className: "" });
   byId("sign-in").hidden = true;
+  last = { status, millis: performance.now() };
 }
 
 async function refresh() {
   try {
-    const status = await (await get("v1/status")).json();
-    show(status, sample(await (await get("metrics")).text()));
+    show(await get("v1/cluster/status", token));
   } catch (failure) {
     byId("status").className = "stale";
     if (failure instanceof TokenNeeded) {
       byId("sign-in").hidden = false;
       byId("summary").textContent = "This node asks for a token.";
-      warn(token ? ["The node does not accept that token."] : []);
+      fillList("warnings", token ? ["The node does not accept that token."] : []);
     } else {
-      warn([`The node does not answer (${failure}). What is shown is out of date.`]);
+      fillList("warnings", [`This node gives no status (${failure}).${last ? " What is shown is out of date." : ""}`]);
     }
   }
   setTimeout(refresh, REFRESH_MILLIS);
 }
 
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  token = /** @type {HTMLInputElement} */ (byId("token")).value.trim();
-});
+/** @param {string} id @param {() => void} action */
+function onSubmit(id, action) {
+  byId(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    action();
+  });
+}
+
+onSubmit("sign-in", () => (token = input("token").value.trim()));
+onSubmit("look-up", lookUp);
+byId("list-stuck").addEventListener("click", () => listStuck(last?.status.stuckGroups ?? []));
 refresh();

@@ -29,7 +29,8 @@ import org.yaml.snakeyaml.Yaml;
 class OpenApiTest {
   private static final Path FILE = Path.of("../docs/openapi.yaml");
   private static final JsonNode SPEC = read();
-  private static final Set<String> PAGE = Set.of("GET /", "GET /status.css", "GET /status.js");
+  private static final Set<String> PAGE =
+      Set.of("GET /", "GET /status.css", "GET /status.js", "GET /page.js", "GET /key.js");
 
   @Test
   void isValid() throws Exception {
@@ -49,7 +50,7 @@ class OpenApiTest {
     new AdminRoutes(null, null, null).addTo(router);
     new Healer(1, 0, null, null, null, null).addTo(router, null);
 
-    new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router);
+    new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router, null);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);
 

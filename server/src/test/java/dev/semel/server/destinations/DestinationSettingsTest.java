@@ -165,6 +165,16 @@ class DestinationSettingsTest {
         .isEqualTo(address("url='https://pay.invalid'"));
   }
 
+  @Test
+  void aUrlMayComeFromAReferenceThatOnlyANodeNeeds() throws IOException {
+    String settings = "url='https://${file:host}/hunter2'";
+    assertThatThrownBy(() -> address(settings))
+        .hasMessageContainingAll(".url is not valid", "no such file");
+
+    Files.writeString(folder.resolve("host"), "pay.invalid\n");
+    assertThat(address(settings)).isEqualTo(address("URL"));
+  }
+
   private String address(String settings) throws IOException {
     String keyed = "kind='idempotency-key'; key-lifetime='1h'; replies.done=[200]; ";
     String own = settings.replace("URL", "url='https://pay.invalid/hunter2'");

@@ -75,7 +75,7 @@ public final class HotRows {
 
   /** The log's first {@code limit} rows with {@code from <= key < until}, in key order. */
   public List<Row> scan(byte[] from, byte[] until, int limit, FileBytes source) {
-    return log == null ? List.of() : log.index().order().scan(log, from, until, limit, source);
+    return log == null ? List.of() : RowLogOrder.scan(log, from, until, limit, source);
   }
 
   /**

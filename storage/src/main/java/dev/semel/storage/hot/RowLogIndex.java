@@ -3,6 +3,7 @@ package dev.semel.storage.hot;
 import static dev.semel.storage.hot.RowBytes.OFFSET_LIMIT;
 
 import dev.semel.rows.KeyHash;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,11 +23,16 @@ final class RowLogIndex {
   /** The cells of this many rows are loaded together, so that their cache misses overlap. */
   static final int BATCH = 64;
 
+  /** The offsets of the live rows among the log's first {@code length} bytes, in key order. */
+  record Sorted(IntArrayList rows, int length) {}
+
+  /** Empty until the log is first scanned. Any thread may replace it. */
+  volatile Sorted sorted = new Sorted(new IntArrayList(), 0);
+
   /** Keeps clients from choosing keys that collide. It has no effect on any result. */
   private final long salt = ThreadLocalRandom.current().nextLong();
 
   private final long tagMask;
-  private final RowLogOrder order = new RowLogOrder();
   private volatile long[] cells;
   private int tags;
   private int markers;
@@ -113,10 +119,6 @@ final class RowLogIndex {
     prefetched = sum;
   }
 
-  RowLogOrder order() {
-    return order;
-  }
-
   int rows() {
     return rows;
   }
@@ -127,7 +129,7 @@ final class RowLogIndex {
   }
 
   long heapBytes() {
-    return (long) cells.length * Long.BYTES + order.heapBytes();
+    return (long) cells.length * Long.BYTES + (long) sorted.rows.size() * Integer.BYTES;
   }
 
   private long[] tableFor(int count) {

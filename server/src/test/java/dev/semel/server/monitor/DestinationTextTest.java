@@ -1,10 +1,10 @@
-package dev.semel.cli;
+package dev.semel.server.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.cli.DestinationText.InGroup;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.server.monitor.DestinationText.InGroup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

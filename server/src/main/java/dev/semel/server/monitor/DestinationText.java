@@ -1,9 +1,8 @@
-package dev.semel.cli;
+package dev.semel.server.monitor;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.semel.cli.terminal.Columns;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.server.admin.ClusterStatus;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up what the groups' primaries report of destinations, and puts it into words. */
-final class DestinationText {
+public final class DestinationText {
   /**
    * How many alarms are listed. An alarm may quote a sequence or an effect, so every group's can
    * differ.
@@ -34,36 +33,34 @@ final class DestinationText {
 
   private DestinationText() {}
 
-  /** A table of the backlogs, followed by a line for each problem with a destination. */
-  static String backlogs(ClusterStatus clusterStatus) {
-    Map<String, List<InGroup>> byDestination =
-        reports(clusterStatus).stream()
-            .collect(groupingBy(it -> it.report.name() + " " + kind(it), TreeMap::new, toList()));
-    Columns table = new Columns("DESTINATION", "KIND", "OPEN", "UNKNOWN", "REFUSED", "OLDEST");
-    Columns notes = new Columns("DESTINATION", "TROUBLE");
-    for (List<InGroup> reports : byDestination.values()) {
-      String name = reports.getFirst().report.name();
-      table.add(
-          name,
-          kind(reports.getFirst()),
-          sum(reports, DestinationReport::open),
-          sum(reports, DestinationReport::unknown),
-          sum(reports, DestinationReport::refused),
-          reports.stream().mapToLong(it -> it.report.oldestOpenSeconds()).max().orElse(0) + " s");
-      troubles(reports).forEach(trouble -> notes.add(name, trouble));
-    }
-    return table.toString() + notes;
+  static List<Backlog> backlogs(ClusterStatus clusterStatus) {
+    return reports(clusterStatus).stream()
+        .collect(groupingBy(it -> it.report.name() + " " + kind(it), TreeMap::new, toList()))
+        .values()
+        .stream()
+        .map(
+            reports ->
+                new Backlog(
+                    reports.getFirst().report.name(),
+                    kind(reports.getFirst()),
+                    sum(reports, DestinationReport::open),
+                    sum(reports, DestinationReport::inFlight),
+                    sum(reports, DestinationReport::unknown),
+                    sum(reports, DestinationReport::refused),
+                    reports.stream().mapToLong(it -> it.report.oldestOpenSeconds()).max().orElse(0),
+                    troubles(reports)))
+        .toList();
   }
 
   /** The alarms that halt a destination, by group. */
-  static Map<Integer, String> alarms(ClusterStatus clusterStatus, String name) {
+  public static Map<Integer, String> alarms(ClusterStatus clusterStatus, String name) {
     return reasons(
         reports(clusterStatus).stream().filter(it -> it.report.name().equals(name)).toList(),
         DestinationReport::alarm);
   }
 
   /** A line for each different reason, which names its groups. */
-  static List<String> describe(String state, Map<Integer, String> reasons) {
+  public static List<String> describe(String state, Map<Integer, String> reasons) {
     Map<String, List<Integer>> groups = new TreeMap<>();
     reasons.forEach(
         (group, text) -> groups.computeIfAbsent(text, _ -> new ArrayList<>()).add(group));
@@ -76,7 +73,7 @@ final class DestinationText {
                         ? each.getValue().size() + " groups"
                         : "groups " + each.getValue())
                     + ": "
-                    + Columns.plain(each.getKey()))
+                    + each.getKey())
         .toList();
   }
 
@@ -109,7 +106,7 @@ final class DestinationText {
   }
 
   /** Whether any primary knows a destination of this name. */
-  static boolean isKnown(ClusterStatus clusterStatus, String name) {
+  public static boolean isKnown(ClusterStatus clusterStatus, String name) {
     return reports(clusterStatus).stream().anyMatch(it -> it.report.name().equals(name));
   }
 
