@@ -290,4 +290,21 @@ class RestoreTest {
     assertThat(group.report("pay").unknown()).isEqualTo(1);
     assertThat(group.report("pay").alarm()).isNull();
   }
+
+  @Test
+  void aLaterPrimaryTellsTheReceiverWhatTheOldHistoryClosed() {
+    TestGroup old = new TestGroup(1).newView();
+    FakeServices.Service receiver = old.services.get("pay");
+    old.order("o");
+    assertThat(old.report("pay").open()).isZero();
+    new TestRestore(old, old.log).run();
+    old.runSeconds(1);
+    old.newView();
+    assertThat(receiver.closed).isEmpty();
+
+    old.release();
+    old.runSeconds(3);
+    assertThat(receiver.closed).containsExactly(1L);
+    assertThat(old.newView().primary.report().destinations()).hasSameSizeAs(old.destinations);
+  }
 }

@@ -17,6 +17,8 @@ public enum DestinationField implements Fields.Field {
   RETIRED(9),
   /** What a retired destination adds to its views, to stay above another history's fence. */
   VIEW_LIFT(10),
+  /** 1 until the receiver of a retired destination has heard that all its effects are closed. */
+  OWES_REPORT(26),
   ;
 
   private final int tag;

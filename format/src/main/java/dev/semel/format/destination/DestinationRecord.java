@@ -135,6 +135,14 @@ public record DestinationRecord(
     return fields.number(DestinationField.RETIRED) != 0;
   }
 
+  public boolean owesReport() {
+    return fields.number(DestinationField.OWES_REPORT) != 0;
+  }
+
+  public DestinationRecord withReportOwed(boolean owed) {
+    return withFields(fields.with(DestinationField.OWES_REPORT, owed ? 1 : 0));
+  }
+
   /** Whether another history may have issued sequences beyond this log's. */
   public boolean mayLackSequences() {
     return fields.number(DestinationField.RETIRED) == 2;

@@ -70,6 +70,11 @@ public final class ClosedReports {
     reported = List.of();
   }
 
+  /** Whether the receiver has confirmed all that is closed. */
+  public boolean isUpToDate() {
+    return inFlight == 0 && closed.isEmpty() && reported.equals(closedRanges.get());
+  }
+
   /** Makes a report if one is due. Each call gets a new callback from {@code replies}. */
   public void advance(Supplier<Consumer<Result.OfFence>> replies, long nowNanos) {
     if (nowNanos - dueNanos >= 0 && inFlight == 0 && closed.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.semel.outbox.send;
 
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -62,6 +64,8 @@ public final class FencedProtocol implements CallProtocol {
 
   private final Lease lease;
   private final ClosedReports reports;
+  private final boolean isRetired;
+  private final LongSupplier openEffects;
 
   private boolean confirmed;
   private long reservedThrough;
@@ -98,6 +102,8 @@ public final class FencedProtocol implements CallProtocol {
     this.unanswered = unanswered;
     this.doubts = doubts;
     this.isUncertain = isUncertain;
+    isRetired = destinationState.record().isRetired();
+    openEffects = sequences::open;
     DestinationRecord record = destinationState.record();
     this.earlierTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.max(record.calls().timeoutMillis(), timeoutMillis()));
@@ -169,6 +175,9 @@ public final class FencedProtocol implements CallProtocol {
     this.busy = busy;
     unanswered.forgetEnded(nowNanos);
     logTimeout(nowNanos);
+    if (isRetired) {
+      logWhetherReportIsOwed();
+    }
     // A later view of this log would have had a majority, which could not confirm this one now.
     if (roundAfterRejection > 0 && primaryLog.confirmedRound() >= roundAfterRejection) {
       roundAfterRejection = 0;
@@ -202,6 +211,18 @@ public final class FencedProtocol implements CallProtocol {
     }
     if (destinationState.allowsCalls() && !destinationState.holds().stop(Hold.Scope.EFFECTS)) {
       reservationCheck.advance(nowNanos);
+    }
+  }
+
+  /** A later primary drops a retired destination that has no work, so the log must show this. */
+  private void logWhetherReportIsOwed() {
+    DestinationRecord record = destinationState.record();
+    boolean owed =
+        openEffects.getAsLong() > 0
+            || record.restore().isPending()
+            || (record.owesReport() && !reports.isUpToDate());
+    if (owed != record.owesReport() && log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+      destinationState.update(record.withReportOwed(owed));
     }
   }
 
