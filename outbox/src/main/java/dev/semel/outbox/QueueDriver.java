@@ -43,6 +43,12 @@ final class QueueDriver {
   /** A take-over's answers wait beside new requests for this long, and then count as late. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A drain settles where a few commits in a hundred take this much longer than the view's quickest
+   * did, so this must be well below what a client may wait.
+   */
+  private static final long LATE_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
   /** A node's drains wait while one destination's open calls hold this part of its memory. */
   private static final int PARTS_FOR_DRAIN = 32;
 
@@ -243,7 +249,7 @@ final class QueueDriver {
     return !memory.isTight()
         // Full disks have stopped the commands already, and only the drain lets records expire.
         && (!ports.shortOfRoom() || ports.diskRoom().isShort())
-        && !log.isCommitLate(nowNanos)
+        && !log.isCommitLate(LATE_COMMIT_NANOS, nowNanos)
         && acknowledgements.keepsUp()
         && table.memory().activeBytes() < mostBytes
         && fed.stream()

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * fires once whichever primary runs it. One whose run fails is stuck, and is tried again.
  */
 public final class Timers {
+  /** Timers slow down while a commit takes this much longer than the view's quickest did. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private static final Backoff RETRIES =
       Backoff.exponential(Duration.ofSeconds(1), Duration.ofSeconds(10));
 
@@ -114,7 +118,7 @@ public final class Timers {
     return table.size() > 0
         && next() != null
         && mayFire()
-        && !(hasFired && log.isCommitLate(ports.nanos()));
+        && !(hasFired && log.isCommitLate(LATE_NANOS, ports.nanos()));
   }
 
   /** Fires timers for as long as some are due, there is room for their decisions, and time. */

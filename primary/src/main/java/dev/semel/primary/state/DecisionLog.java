@@ -55,9 +55,6 @@ public final class DecisionLog {
   /** However small its part of the memory, a primary may decide this much between checkpoints. */
   private static final long LEAST_UNSTORED_BYTES = 4 << 20;
 
-  /** A commit is late once it takes this much longer than the view's quickest did. */
-  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
   private static final long NO_ROUND = Long.MIN_VALUE;
 
   /** Waiters for an entry of their own, or for the entry before them and a confirmation round. */
@@ -260,10 +257,14 @@ public final class DecisionLog {
     return DiskRoom.allows(roomBytes, ports.loggedBytes() + uncommittedBytes());
   }
 
-  /** Whether work queues anywhere on the way to a commit: here, at the backups, or at a disk. */
-  public boolean isCommitLate(long nowNanos) {
+  /**
+   * Whether work queues anywhere on the way to a commit: here, at the backups, or at a disk. A
+   * commit that just misses a sync takes twice as long as the quickest, so lateness counts from
+   * there.
+   */
+  public boolean isCommitLate(long byNanos, long nowNanos) {
     return !sealed.isEmpty()
-        && nowNanos - sealed.getFirst().nanos() - LATE_NANOS > quickestCommitNanos;
+        && nowNanos - sealed.getFirst().nanos() - byNanos > 2.0 * quickestCommitNanos;
   }
 
   public boolean isAheadOfBackups() {
