@@ -215,7 +215,9 @@ public final class Engine {
             clock,
             dueIndex,
             pending,
-            applier.table(SystemTable.CANCELLATIONS));
+            applier.table(SystemTable.CANCELLATIONS),
+            destinations.values(),
+            metadata);
     Bars bars = new Bars(group.group(), ports, log, clock, hangs, applier.table(SystemTable.BARS));
     TimerTable timers = new TimerTable(pending, dueIndex);
     GroupMessages messages =
@@ -273,7 +275,7 @@ public final class Engine {
             new TimerOperations(group.group(), ports, log, pending, timers),
             new KeyRecords(ports, log, clock, pending),
             new Feed(group, primaryLog, rows, ports, counters, log, clock));
-    outbox.start(destinations.values(), metadata);
+    outbox.tick();
     return new GroupEngine.Parts(
         log,
         gate,

@@ -44,16 +44,13 @@ public final class DestinationQueues {
   private final Map<Integer, DestinationRecord> unusedRecords = new TreeMap<>();
 
   DestinationQueues(
-      ViewParts view,
-      SendGate gate,
-      Collection<DestinationLimits> declared,
-      GroupMetadata metadata) {
+      ViewParts view, Collection<DestinationLimits> declared, GroupMetadata metadata) {
     group = view.group();
     ports = view.ports();
     log = view.log();
     queuesByNumber = new DestinationQueue[1 + metadata.destinations().size() + declared.size()];
-    addDeclared(view, gate, declared, metadata);
-    addLeftOver(view, gate, declared, metadata.destinations());
+    addDeclared(view, declared, metadata);
+    addLeftOver(view, declared, metadata.destinations());
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
     for (DestinationQueue queue : queues) {
       queue.whenRollbackIsProved(() -> onRollbackProved(queue.name()));
@@ -69,10 +66,7 @@ public final class DestinationQueues {
   }
 
   private void addDeclared(
-      ViewParts view,
-      SendGate gate,
-      Collection<DestinationLimits> declared,
-      GroupMetadata metadata) {
+      ViewParts view, Collection<DestinationLimits> declared, GroupMetadata metadata) {
     List<AppliedDestination> logged = metadata.destinations();
     int lastNumber = logged.size();
     for (DestinationLimits limiter : declared) {
@@ -85,7 +79,7 @@ public final class DestinationQueues {
               : logged.get(number - 1);
       DestinationQueue queue =
           new DestinationQueue(
-              view, gate, limiter, number == 0 ? ++lastNumber : number, inherited, false);
+              view, limiter, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record = queue.record();
       long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
       Holds holds =
@@ -100,16 +94,12 @@ public final class DestinationQueues {
 
   /** Adds queues for the retired and undeclared destinations that still have work. */
   private void addLeftOver(
-      ViewParts view,
-      SendGate gate,
-      Collection<DestinationLimits> declared,
-      List<AppliedDestination> logged) {
+      ViewParts view, Collection<DestinationLimits> declared, List<AppliedDestination> logged) {
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
       DestinationLimits finisher = finisherOf(inherited, declared);
       if (finisher != null) {
-        DestinationQueue queue =
-            new DestinationQueue(view, gate, finisher, number, inherited, false);
+        DestinationQueue queue = new DestinationQueue(view, finisher, number, inherited, false);
         long lifetimeMillis =
             DestinationMatching.keyLifetimeMillis(finisher.destination(), inherited);
         queue.update(queue.record().withKeyLifetime(lifetimeMillis));
@@ -118,7 +108,7 @@ public final class DestinationQueues {
         DestinationLimits standIn =
             new DestinationLimits(DestinationMatching.standIn(inherited.record()));
 
-        queuesByNumber[number] = new DestinationQueue(view, gate, standIn, number, inherited, true);
+        queuesByNumber[number] = new DestinationQueue(view, standIn, number, inherited, true);
       } else if (queuesByNumber[number] == null) {
         unusedRecords.put(number, inherited.record());
       }

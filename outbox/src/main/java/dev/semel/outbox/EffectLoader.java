@@ -92,38 +92,26 @@ final class EffectLoader {
   private boolean othersGoNext;
 
   /** This view must not have emitted an effect for the destination yet. */
-  EffectLoader(
-      ViewParts view,
-      Sequences sequences,
-      boolean undeclared,
-      DestinationState destinationState,
-      EffectTable table,
-      EffectReader reader,
-      StoredEffects stored,
-      StoredCommands storedCommands,
-      ReadyQueues ready,
-      ProgressLog progress,
-      Scheduler scheduler,
-      TakeOver takeOver) {
+  EffectLoader(ViewParts view, QueueWiring parts) {
     this.ports = view.ports();
     this.window = view.limits().window();
     this.log = view.log();
-    this.sequences = sequences;
-    this.destinationState = destinationState;
-    this.table = table;
+    this.sequences = parts.sequences;
+    this.destinationState = parts.destinationState;
+    this.table = parts.table;
     this.memory = table.memory();
-    this.reader = reader;
-    this.stored = stored;
-    this.storedCommands = storedCommands;
-    this.ready = ready;
-    this.progress = progress;
-    this.scheduler = scheduler;
-    this.takeOver = takeOver;
+    this.reader = parts.reader;
+    this.stored = parts.stored;
+    this.storedCommands = parts.storedCommands;
+    this.ready = parts.ready;
+    this.progress = parts.progress;
+    this.scheduler = parts.scheduler;
+    this.takeOver = parts.takeOver;
     this.marks =
         new InheritedMarks(
             view.clock(),
             destinationState.channel().destination(),
-            undeclared,
+            parts.undeclared,
             destinationState,
             progress,
             sequences::timesUncertain);

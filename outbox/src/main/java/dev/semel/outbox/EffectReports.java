@@ -65,21 +65,14 @@ final class EffectReports {
   private final FormerPrimaries formerPrimaries;
   private final long inheritedThrough;
 
-  EffectReports(
-      GroupClock clock,
-      PrimaryPorts ports,
-      DestinationState destinationState,
-      CallProtocol protocol,
-      UnansweredCalls unanswered,
-      FormerPrimaries formerPrimaries,
-      long inheritedThrough) {
-    this.clock = clock;
-    this.ports = ports;
-    this.destinationState = destinationState;
-    this.protocol = protocol;
-    this.unanswered = unanswered;
-    this.formerPrimaries = formerPrimaries;
-    this.inheritedThrough = inheritedThrough;
+  EffectReports(ViewParts view, QueueWiring parts) {
+    this.clock = view.clock();
+    this.ports = view.ports();
+    this.destinationState = parts.destinationState;
+    this.protocol = parts.protocol;
+    this.unanswered = parts.unanswered;
+    this.formerPrimaries = parts.formerPrimaries;
+    this.inheritedThrough = parts.inheritedThrough;
   }
 
   EffectReport describe(OpenEffect effect, String whyWaiting) {

@@ -2,6 +2,7 @@ package dev.semel.outbox;
 
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
@@ -23,7 +24,6 @@ import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupRequest;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,35 +55,22 @@ public final class OperatorControls {
   private final TakeOver takeOver;
   private final QueueStatus status;
   private final EffectReports reports;
-  private final LongToIntFunction timesUncertain;
+  private final Sequences sequences;
 
-  OperatorControls(
-      ViewParts view,
-      DestinationState destinationState,
-      EffectTable table,
-      ReadyQueues ready,
-      ProgressLog progress,
-      Acknowledgements acknowledgements,
-      Scheduler scheduler,
-      @Nullable FencedProtocol fence,
-      Dispatcher dispatcher,
-      TakeOver takeOver,
-      QueueStatus status,
-      EffectReports reports,
-      LongToIntFunction timesUncertain) {
+  OperatorControls(ViewParts view, QueueWiring parts, QueueStatus status, EffectReports reports) {
     this.doubts = view.doubts();
-    this.destinationState = destinationState;
-    this.table = table;
-    this.ready = ready;
-    this.progress = progress;
-    this.acknowledgements = acknowledgements;
-    this.scheduler = scheduler;
-    this.fence = fence;
-    this.dispatcher = dispatcher;
-    this.takeOver = takeOver;
+    this.destinationState = parts.destinationState;
+    this.table = parts.table;
+    this.ready = parts.ready;
+    this.progress = parts.progress;
+    this.acknowledgements = parts.acknowledgements;
+    this.scheduler = parts.scheduler;
+    this.fence = parts.fence;
+    this.dispatcher = parts.dispatcher;
+    this.takeOver = parts.takeOver;
     this.status = status;
     this.reports = reports;
-    this.timesUncertain = timesUncertain;
+    this.sequences = parts.sequences;
   }
 
   void changeHolds(DestinationRecord next) {
@@ -224,7 +211,7 @@ public final class OperatorControls {
    */
   private void repeat(OpenEffect effect, boolean andFollowOns) {
     scheduler.release(effect);
-    int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
+    int restores = fence == null ? 0 : sequences.timesUncertain(effect.sequence);
     // That the service lacks it does not show that a lost history had no outcome of it: an operator
     // may have given it up there, or a third party may have refused it and kept no record.
     EffectRow repeated = (andFollowOns ? doubts.cleared(effect.row()) : effect.row()).repeated();

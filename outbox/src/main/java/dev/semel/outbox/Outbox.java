@@ -39,32 +39,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's open effects, in one {@link DestinationQueue} for each destination. */
 public final class Outbox {
-  private final GroupId group;
-  private final PrimaryLog primaryLog;
-  private final Rows rows;
   private final PrimaryPorts ports;
-  private final Limits limits;
-  private final Counters counters;
-  private final MemoryBudget memory;
   private final DecisionLog log;
-  private final GroupClock clock;
-  private final DueIndex dueIndex;
   private final OpenCommands commands = new OpenCommands(this::forEachCommandId);
-  private final NamedEffects named = new NamedEffects();
   private final Cancellations cancellations;
   private final SendGate gate;
   private final EndedCalls ended;
 
   /** In order of destination number. */
-  private DestinationQueue[] queues = {};
+  private final DestinationQueue[] queues;
 
-  private BusyQueues busy = new BusyQueues(queues, 0);
+  private final BusyQueues busy;
 
-  @SuppressWarnings("NullAway.Init") // It is set by start.
-  private DestinationQueues destinations;
-
+  private final DestinationQueues destinations;
   private final ExpiryWatermark watermark;
-  private RestoreDoubts doubts = new RestoreDoubts(List.of());
+  private final RestoreDoubts doubts;
+  private final Duration keyMemory;
 
   /** The index of the busy queue whose outcomes are taken next. */
   private int turn;
@@ -74,8 +64,7 @@ public final class Outbox {
 
   private int firstToCall;
 
-  private Duration keyMemory = Duration.ZERO;
-
+  /** Creates the destination queues. The first {@link #tick} starts to fence their receivers. */
   public Outbox(
       GroupId group,
       PrimaryLog primaryLog,
@@ -88,19 +77,14 @@ public final class Outbox {
       GroupClock clock,
       DueIndex dueIndex,
       PendingState pending,
-      List<Row> inheritedCancellations) {
-    this.group = group;
-    this.primaryLog = primaryLog;
-    this.rows = rows;
+      List<Row> inheritedCancellations,
+      Collection<DestinationLimits> declared,
+      GroupMetadata metadata) {
     this.ports = ports;
-    this.limits = limits;
-    this.counters = counters;
-    this.memory = memory;
     this.log = log;
-    this.clock = clock;
-    this.dueIndex = dueIndex;
     this.gate = new SendGate(primaryLog);
     this.ended = new EndedCalls(log);
+    NamedEffects named = new NamedEffects();
     Cancellations.Queues all =
         new Cancellations.Queues() {
           @Override
@@ -123,10 +107,7 @@ public final class Outbox {
     this.watermark = new ExpiryWatermark(rows, ports, limits, log, clock, pending);
     watermark.add(
         new WaitingEffects(rows, ports, this::watermarkLimitSeconds, this::mostOpenWithHandler));
-  }
 
-  /** Creates the destination queues, and starts to fence their receivers. */
-  public void start(Collection<DestinationLimits> declared, GroupMetadata metadata) {
     if (metadata.wasRestoredInPlace()) {
       DestinationMatching.retireUnjumped(metadata, group.cluster(), log);
     }
@@ -151,14 +132,14 @@ public final class Outbox {
             commands,
             named,
             cancellations,
+            gate,
             ended,
             FullRestart.of(metadata.fields()),
             doubts,
             Math.max(1, declared.size()));
-    destinations = new DestinationQueues(view, gate, declared, metadata);
+    destinations = new DestinationQueues(view, declared, metadata);
     queues = destinations.all().toArray(DestinationQueue[]::new);
     busy = new BusyQueues(queues, ports.nanos());
-    tick();
   }
 
   public Cancellations cancellations() {

@@ -85,45 +85,27 @@ final class QueueDriver {
    */
   private boolean recovering;
 
-  QueueDriver(
-      ViewParts view,
-      SendGate gate,
-      boolean undeclared,
-      long inheritedThrough,
-      DestinationState destinationState,
-      EffectTable table,
-      StoredCommands storedCommands,
-      ReadyQueues ready,
-      Acknowledgements acknowledgements,
-      Withdrawals withdrawals,
-      Scheduler scheduler,
-      CallPermits permits,
-      @Nullable FencedProtocol fence,
-      TakeOver takeOver,
-      FormerPrimaries formerPrimaries,
-      CallProtocol protocol,
-      Dispatcher dispatcher,
-      EffectLoader loader) {
+  QueueDriver(ViewParts view, QueueWiring parts, EffectLoader loader) {
     this.ports = view.ports();
     this.counters = view.counters();
     this.memory = view.memory();
     this.log = view.log();
-    this.gate = gate;
-    this.undeclared = undeclared;
-    this.inheritedThrough = inheritedThrough;
-    this.destinationState = destinationState;
-    this.table = table;
-    this.storedCommands = storedCommands;
-    this.ready = ready;
-    this.acknowledgements = acknowledgements;
-    this.withdrawals = withdrawals;
-    this.scheduler = scheduler;
-    this.permits = permits;
-    this.fence = fence;
-    this.takeOver = takeOver;
-    this.formerPrimaries = formerPrimaries;
-    this.protocol = protocol;
-    this.dispatcher = dispatcher;
+    this.gate = view.gate();
+    this.undeclared = parts.undeclared;
+    this.inheritedThrough = parts.inheritedThrough;
+    this.destinationState = parts.destinationState;
+    this.table = parts.table;
+    this.storedCommands = parts.storedCommands;
+    this.ready = parts.ready;
+    this.acknowledgements = parts.acknowledgements;
+    this.withdrawals = parts.withdrawals;
+    this.scheduler = parts.scheduler;
+    this.permits = parts.permits;
+    this.fence = parts.fence;
+    this.takeOver = parts.takeOver;
+    this.formerPrimaries = parts.formerPrimaries;
+    this.protocol = parts.protocol;
+    this.dispatcher = parts.dispatcher;
     this.loader = loader;
   }
 

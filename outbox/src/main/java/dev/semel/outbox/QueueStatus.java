@@ -47,30 +47,18 @@ public final class QueueStatus {
   private final Dispatcher dispatcher;
   private final EffectReports reports;
 
-  QueueStatus(
-      ViewParts view,
-      boolean undeclared,
-      Sequences sequences,
-      DestinationState destinationState,
-      EffectTable table,
-      EffectReader reader,
-      StoredEffects stored,
-      ProgressLog progress,
-      @Nullable FencedProtocol fence,
-      Dispatcher dispatcher,
-      EffectReports reports) {
+  QueueStatus(ViewParts view, QueueWiring parts, EffectReports reports) {
     this.ports = view.ports();
     this.clock = view.clock();
-    this.undeclared = undeclared;
-    this.sequences = sequences;
-    this.destinationState = destinationState;
-    this.table = table;
-    this.reader = reader;
-    this.stored = stored;
-    this.progress = progress;
-
-    this.fence = fence;
-    this.dispatcher = dispatcher;
+    this.undeclared = parts.undeclared;
+    this.sequences = parts.sequences;
+    this.destinationState = parts.destinationState;
+    this.table = parts.table;
+    this.reader = parts.reader;
+    this.stored = parts.stored;
+    this.progress = parts.progress;
+    this.fence = parts.fence;
+    this.dispatcher = parts.dispatcher;
     this.reports = reports;
   }
 

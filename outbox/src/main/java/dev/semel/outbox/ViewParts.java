@@ -32,6 +32,7 @@ record ViewParts(
     OpenCommands commands,
     NamedEffects named,
     Cancellations cancellations,
+    SendGate gate,
     EndedCalls ended,
     FullRestart restart,
     RestoreDoubts doubts,

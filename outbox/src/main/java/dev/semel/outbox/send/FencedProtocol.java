@@ -23,8 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -51,7 +49,7 @@ public final class FencedProtocol implements CallProtocol {
   private final ReservationCheck reservationCheck;
   private final UnansweredCalls unanswered;
   private final RestoreDoubts doubts;
-  private final LongPredicate isUncertain;
+  private final Sequences sequences;
 
   /** The longest that the receiver may work on a call that it took from an earlier view. */
   private final long earlierTimeoutNanos;
@@ -65,7 +63,6 @@ public final class FencedProtocol implements CallProtocol {
   private final Lease lease;
   private final ClosedReports reports;
   private final boolean isRetired;
-  private final LongSupplier openEffects;
 
   private boolean confirmed;
   private long reservedThrough;
@@ -88,7 +85,6 @@ public final class FencedProtocol implements CallProtocol {
       PrimaryPorts ports,
       DecisionLog log,
       RestoreDoubts doubts,
-      LongPredicate isUncertain,
       DestinationState destinationState,
       Sequences sequences,
       UnansweredCalls unanswered,
@@ -101,9 +97,8 @@ public final class FencedProtocol implements CallProtocol {
     this.reservationCheck = new ReservationCheck(ports, destinationState);
     this.unanswered = unanswered;
     this.doubts = doubts;
-    this.isUncertain = isUncertain;
     isRetired = destinationState.record().isRetired();
-    openEffects = sequences::open;
+    this.sequences = sequences;
     DestinationRecord record = destinationState.record();
     this.earlierTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.max(record.calls().timeoutMillis(), timeoutMillis()));
@@ -218,7 +213,7 @@ public final class FencedProtocol implements CallProtocol {
   private void logWhetherReportIsOwed() {
     DestinationRecord record = destinationState.record();
     boolean owed =
-        openEffects.getAsLong() > 0
+        sequences.open() > 0
             || record.restore().isPending()
             || (record.owesReport() && !reports.isUpToDate());
     if (owed != record.owesReport() && log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
@@ -321,7 +316,7 @@ public final class FencedProtocol implements CallProtocol {
               "the receiver says that an open effect is closed: " + effect);
         }
         return new Unknown(
-            isUncertain.test(effect.sequence)
+            sequences.timesUncertain(effect.sequence) > 0
                 ? TakeOver.ID_TAKEN
                 : "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused");
       }
