@@ -137,6 +137,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Closing 200,000 inherited effects](closing-a-large-take-over.md). *Replaced* by [logged answers](logged-answers.md).
 - [An answer is logged even if its handler cannot run yet](logged-answers.md)
 - [Draining a backlog with what is left](drain.md)
+- [A drain at its floor, and late follow-ons](drain-at-its-floor.md)
 - [How a call ends, and connections that go bad](how-a-call-ends.md)
 - [One write a turn for a third party's calls](one-write-a-turn.md). *Reverted, and [built again](a-call-as-two-objects.md).*
 - [Noticing every restore of a receiver](noticing-every-restore.md)

@@ -37,6 +37,8 @@ Five nodes in `ModelCluster` are offered twice the limit for 60 s.
 
 The earlier figures are those of the earlier pages. After an outage, 20,000 calls a second are back in 5 s as before. If a tenth of the calls always fail, that takes 8 s where it took 17, and with a fifth 36 where it took 60.
 
+A quota that is renewed each second is now used to 99%, where it was 89%. On real nodes, the 2,000 good retries among 20,000 bad ones were all done in 74 s. Before, 197 were left after 100.
+
 ## Options
 
 The first five rows are the backlog at a limit of 50, which may get 1.45 times its limit and must use 90%.
@@ -60,4 +62,6 @@ The first five rows are the backlog at a limit of 50, which may get 1.45 times i
 ## What is left
 
 - A burst can leave as many failed effects as `concurrency` allows. Once no untried effect waits, 4,096 of them are owed 68 calls a second, even if the limit is ten.
+- An outage that begins during a drain gets 23,000 calls in the model, where it got 6,300. Late answers to earlier calls make the effects seem at fault for three seconds. The old design had a rule for that.
+- Nodes still share an undeclared limit unevenly, from 0.2 to 2 times the mean.
 - The shorter round of 10 s, while nothing is answered, is the one rule that the principle does not give. Three tests pin it.

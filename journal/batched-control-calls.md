@@ -17,6 +17,8 @@ fenced URL each second. By arithmetic, 1,000 nodes with 1,024 groups and 50 dest
 
 A fence waits only for the end of the loop's turn, since an idle group's first effect waits for it. Renewals already fell on multiples of their period. Reports now do too, and wait 50 ms for others.
 
+With 64 groups on five small JVMs at 1,500 orders a second, each service got its 256 control calls a second in 50 to 90 requests. Groups that tick in different turns still send apart.
+
 ## Probes
 
 A node hands its groups over when it cannot reach what a peer can, so the peers' probes must be newer than its own failure.
