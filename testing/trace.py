@@ -36,7 +36,7 @@ SUMMARY = re.compile(r"Orders|Wait|Dispatch|An order|Threads|Views|Audit|At ")
 
 
 def read(path: Path) -> str:
-    """A file of /proc, or nothing if its thread has ended."""
+    """Nothing if the file is gone, as when its thread has ended."""
     try:
         return path.read_text()
     except OSError:
@@ -123,7 +123,7 @@ def main(options: list[str], folder: Path) -> int:
         else:
             totals.append(machine.totals())
             dirty.append(0)
-    if not (folder / "report.json").exists():
+    if not read(folder / "report.json"):
         print("".join(output[-20:]))
         return bench.wait()
 
