@@ -40,9 +40,6 @@ public interface Disk {
 
   void delete(String name) throws IOException;
 
-  /** Cuts a file short. A power cut may undo that, until a {@link #sync} of the file covers it. */
-  void truncate(String name, long size) throws IOException;
-
   long freeBytes() throws IOException;
 
   /**

@@ -160,11 +160,6 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public void truncate(String name, long size) throws IOException {
-    use(name, file -> file.truncate(size));
-  }
-
-  @Override
   public void delete(String name) throws IOException {
     Files.delete(folder.resolve(name));
     forget(name);

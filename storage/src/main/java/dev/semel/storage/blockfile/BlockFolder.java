@@ -11,6 +11,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -21,8 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The store's files, and how long each lives. A group, a snapshot or an install <i>holds</i> the
- * files that it uses. One that nobody holds is {@link Garbage}, but only once a later flush has
- * made it certain that no crash brings back a checkpoint that lists it. Thread-safe.
+ * files that it uses. One that nobody holds is deleted, but only once a later flush has made it
+ * certain that no crash brings back a checkpoint that lists it. Thread-safe.
  */
 public final class BlockFolder implements FileBytes {
   private interface Call<T> {
@@ -37,32 +38,43 @@ public final class BlockFolder implements FileBytes {
     void run(Runnable whenDurable) throws IOException;
   }
 
+  /** One file on the disk. */
+  public static final class Usage {
+    private final long id;
+    private long bytes;
+    private int holders;
+
+    private Usage(long id, long bytes) {
+      this.id = id;
+      this.bytes = bytes;
+    }
+  }
+
   /** Each writer uses one for every bucket that a checkpoint adds to. */
   private static final int KEPT_BUFFERS = 16;
 
   private final Disk disk;
-  private final Long2ObjectOpenHashMap<FileUsage> files = new Long2ObjectOpenHashMap<>();
-  private final List<FileUsage> released = new ArrayList<>();
-  private final Garbage garbage;
+  private final Long2ObjectOpenHashMap<Usage> files = new Long2ObjectOpenHashMap<>();
+  private final List<Usage> released = new ArrayList<>();
+  private final ArrayDeque<Usage> garbage = new ArrayDeque<>();
   private final Deque<ByteWriter> buffers = new LinkedBlockingDeque<>(KEPT_BUFFERS);
   private long nextId;
-  private final AtomicLong bytes = new AtomicLong();
+  private volatile long bytes;
 
-  /**
-   * Starts with no file held. Call {@link #releaseUnheld} once the groups hold theirs.
-   *
-   * @param fileBytes the length of a full file
-   */
-  public BlockFolder(Disk disk, int fileBytes) {
+  /** Starts with no file held. Call {@link #releaseUnheld} once the groups hold theirs. */
+  public BlockFolder(Disk disk) {
     this.disk = disk;
-    garbage = new Garbage(disk, fileBytes);
+    long found = 0;
     for (String name : call(disk::list)) {
       long id = BlockFile.idOf(name);
       if (id >= 0) {
-        files.put(id, new FileUsage(disk, bytes, id, call(() -> disk.size(name))));
+        Usage usage = new Usage(id, call(() -> disk.size(name)));
+        files.put(id, usage);
+        found += usage.bytes;
         nextId = Math.max(nextId, id + 1);
       }
     }
+    bytes = found;
   }
 
   public static CorruptStore damage(BlockFile file, String what) {
@@ -70,31 +82,18 @@ public final class BlockFolder implements FileBytes {
   }
 
   public long bytes() {
-    return bytes.get();
+    return bytes;
   }
 
-  /**
-   * Begins a file, which the caller holds. Its name is durable after {@link #syncNames}.
-   *
-   * @param recycledBytes it may be written over an old file of up to this length. Give 0 unless a
-   *     digest covers the contents, since old bytes have valid checksums.
-   */
-  public BlockFile create(long bucket, RowHash rowHash, long recycledBytes) {
+  /** Makes an empty file, which the caller holds. Its name is durable after {@link #syncNames}. */
+  public BlockFile create(long bucket, RowHash rowHash) {
     BlockFile file;
     synchronized (this) {
       file = BlockFile.empty(nextId++, bucket, rowHash);
-    }
-    FileUsage old = garbage.takeFile(recycledBytes);
-    if (old == null) {
-      change(() -> disk.create(file.name(), 0));
-    } else {
-      change(() -> old.recycle(file.id()));
-      garbage.addTailOf(old);
-    }
-    synchronized (this) {
-      files.put(file.id(), old == null ? new FileUsage(disk, bytes, file.id(), 0) : old);
+      files.put(file.id(), new Usage(file.id(), 0));
       hold(List.of(file));
     }
+    change(() -> disk.create(file.name(), 0));
     return file;
   }
 
@@ -138,12 +137,13 @@ public final class BlockFolder implements FileBytes {
   }
 
   private void write(long id, int offset, byte[] array, int length) {
-    FileUsage usage;
+    String name = BlockFile.nameOf(id);
+    change(() -> disk.write(name, offset, array, length));
+    await(done -> disk.sync(name, done));
     synchronized (this) {
-      usage = files.get(id);
+      Usage usage = files.get(id);
+      resize(usage, Math.max(usage.bytes, (long) offset + length));
     }
-    change(() -> usage.write(offset, array, length));
-    await(done -> disk.sync(BlockFile.nameOf(id), done));
   }
 
   /** Adds bytes that are no frames to a file, durably, and describes it with the given figures. */
@@ -188,18 +188,17 @@ public final class BlockFolder implements FileBytes {
 
   public synchronized void hold(List<BlockFile> held) {
     for (BlockFile file : held) {
-      FileUsage usage = files.get(file.id());
-      if (usage == null || usage.bytes() < file.bytes()) {
+      Usage usage = files.get(file.id());
+      if (usage == null || usage.bytes < file.bytes()) {
         throw damage(file, "is missing or cut short");
       }
-      usage.keep(file.bytes());
       usage.holders++;
     }
   }
 
   /** Holds a file unless it is on its way out, and returns whether it did. */
   public synchronized boolean tryHold(BlockFile file) {
-    FileUsage usage = files.get(file.id());
+    Usage usage = files.get(file.id());
     if (usage == null || usage.holders == 0) {
       return false;
     }
@@ -209,7 +208,7 @@ public final class BlockFolder implements FileBytes {
 
   public synchronized void release(List<BlockFile> held) {
     for (BlockFile file : held) {
-      FileUsage usage = files.get(file.id());
+      Usage usage = files.get(file.id());
       if (--usage.holders == 0) {
         released.add(usage);
       }
@@ -217,35 +216,41 @@ public final class BlockFolder implements FileBytes {
   }
 
   public synchronized void releaseUnheld() {
-    for (FileUsage usage : files.values()) {
-      if (usage.holders == 0) {
-        released.add(usage);
-      } else {
-        garbage.addTailOf(usage);
-      }
-    }
+    files.values().stream().filter(usage -> usage.holders == 0).forEach(released::add);
   }
 
   /** The files that were released since the last call. A flush takes them before it syncs. */
-  public synchronized List<FileUsage> takeReleased() {
-    List<FileUsage> taken = List.copyOf(released);
+  public synchronized List<Usage> takeReleased() {
+    List<Usage> taken = List.copyOf(released);
     released.clear();
     return taken;
   }
 
-  /** The flush that took these files has ended. */
-  public synchronized void discard(List<FileUsage> taken) {
-    taken.forEach(usage -> files.remove(usage.id()));
-    garbage.addFiles(taken);
+  public synchronized void allowDeleting(List<Usage> taken) {
+    garbage.addAll(taken);
   }
 
-  /** Frees about this much of the garbage that is due. One thread at a time may call. */
-  public void freeGarbage(long nowNanos, long mostBytes) {
-    change(() -> garbage.free(nowNanos, mostBytes));
+  /** Deletes garbage until about this much is freed. One thread at a time may call. */
+  public void deleteGarbage(long mostBytes) {
+    for (long freed = 0; freed < mostBytes; ) {
+      Usage usage;
+      synchronized (this) {
+        usage = garbage.poll();
+        if (usage == null) {
+          return;
+        }
+        freed += usage.bytes;
+        files.remove(usage.id);
+        resize(usage, 0);
+      }
+      change(() -> disk.delete(BlockFile.nameOf(usage.id)));
+    }
   }
 
-  public void freeAllGarbage() {
-    change(garbage::freeAll);
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The caller has the lock.
+  private void resize(Usage usage, long size) {
+    bytes += size - usage.bytes;
+    usage.bytes = size;
   }
 
   private static void await(Sync sync) {

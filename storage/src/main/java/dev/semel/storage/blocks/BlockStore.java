@@ -110,7 +110,7 @@ public final class BlockStore implements StateStore {
     this.settings = settings;
     this.ordered = ordered;
     lastFlush = stored;
-    folder = new BlockFolder(disk, settings.fileBytes());
+    folder = new BlockFolder(disk);
     permanent = new PermanentRows(ordered);
     spares = new SpareFiles(folder);
     keyMaps = new KeyMapBudget(settings.keyMapBytes());
@@ -160,7 +160,7 @@ public final class BlockStore implements StateStore {
       }
       store.flush();
       // The log may need this space before it can start.
-      store.folder.freeAllGarbage();
+      store.folder.deleteGarbage(Long.MAX_VALUE);
       return store;
     } catch (CorruptStore | ByteReader.Malformed damage) {
       throw new DamagedDisk(String.valueOf(damage.getMessage()), damage);
@@ -291,7 +291,7 @@ public final class BlockStore implements StateStore {
       if (keyMaps.review(groups.values(), nowNanos)) {
         return true;
       }
-      folder.freeGarbage(nowNanos, DELETED_BYTES_A_STEP);
+      folder.deleteGarbage(DELETED_BYTES_A_STEP);
       scrubber.step(nowNanos, SCRUBBED_BYTES_A_STEP);
     } catch (RuntimeException cause) {
       fail(cause);
@@ -350,14 +350,14 @@ public final class BlockStore implements StateStore {
     change(
         () -> {
           // Both are taken before the sync, so it covers the batches that they stand on.
-          List<FileUsage> released = folder.takeReleased();
+          List<BlockFolder.Usage> released = folder.takeReleased();
           FlushRecord next = recordWithout(omitted);
           ordered.sync();
           if (!next.equals(lastFlush)) {
             folder.replace(FlushRecord.NAME, next.encode());
             lastFlush = next;
           }
-          folder.discard(released);
+          folder.allowDeleting(released);
           orderedBytes = ordered.bytesOnDisk();
         });
   }

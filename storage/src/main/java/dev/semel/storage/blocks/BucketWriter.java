@@ -126,7 +126,7 @@ final class BucketWriter {
       FileAppender open = resume();
       if (open == null || !open.rowHash().equals(block.rowHash())) {
         seal();
-        BlockFile file = folder.create(block.bucket(), block.rowHash(), Long.MAX_VALUE);
+        BlockFile file = folder.create(block.bucket(), block.rowHash());
         createdFiles = true;
         open = new FileAppender(folder, file, new OpenIndex());
         appender = open;

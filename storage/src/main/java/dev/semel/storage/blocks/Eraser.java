@@ -103,7 +103,7 @@ final class Eraser {
       return false;
     }
     FileAppender copy =
-        new FileAppender(folder, folder.create(file.bucket(), file.rowHash(), 0), new OpenIndex());
+        new FileAppender(folder, folder.create(file.bucket(), file.rowHash()), new OpenIndex());
     for (FrameCursor frames = new FrameCursor(folder, file); frames.hasNext(); ) {
       int offset = frames.offset();
       Frame frame = frames.next();

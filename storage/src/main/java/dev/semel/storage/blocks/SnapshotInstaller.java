@@ -119,7 +119,7 @@ final class SnapshotInstaller {
 
   private void beginFile(BlockFile expected, long startId) {
     expect(arriving == null, "begins a file inside another");
-    BlockFile file = folder.create(expected.bucket(), expected.rowHash(), Long.MAX_VALUE);
+    BlockFile file = folder.create(expected.bucket(), expected.rowHash());
     held.add(file);
     FileAppender appender = new FileAppender(folder, file, new OpenIndex());
     arriving = new Arriving(appender, expected);

@@ -108,7 +108,7 @@ public final class HotRows {
     }
     ByteWriter kept = live.copy();
     int keys = live.rows().size();
-    BlockFile file = folder.append(newRowLog(folder), kept.array(), kept.size(), 0, keys);
+    BlockFile file = folder.append(newFile(folder), kept.array(), kept.size(), 0, keys);
     return new HotRows(
         RowLog.of(file, new RowBytes(kept.array()), log.index().emptyCopy(keys)),
         files.transientRow(),
@@ -153,7 +153,7 @@ public final class HotRows {
               folder.append(
                   last != null && room > 0 && last.length() < logBytes / 16
                       ? last
-                      : folder.create(Row.PERMANENT, RowHash.UNKEYED, logBytes / 8L + value.length),
+                      : newFile(folder),
                   value,
                   value.length,
                   sum,
@@ -167,7 +167,7 @@ public final class HotRows {
     if (out.size() == 0) {
       return new Next(new HotRows(log, transientRow, tagMask), ordered, () -> {});
     }
-    RowLog before = log == null ? new RowLog(newRowLog(folder), new RowLogIndex(0, tagMask)) : log;
+    RowLog before = log == null ? new RowLog(newFile(folder), new RowLogIndex(0, tagMask)) : log;
     RowLogIndex index = before.index();
     BlockFile longer = folder.append(before.file(), out.array(), out.size(), 0, index.liveRows());
     return new Next(
@@ -176,7 +176,7 @@ public final class HotRows {
         () -> index.add(new RowBytes(out.array()), out.size(), before.file().length()));
   }
 
-  private static BlockFile newRowLog(BlockFolder folder) {
-    return folder.create(Row.PERMANENT, RowHash.UNKEYED, /* recycledBytes= */ 0);
+  private static BlockFile newFile(BlockFolder folder) {
+    return folder.create(Row.PERMANENT, RowHash.UNKEYED);
   }
 }

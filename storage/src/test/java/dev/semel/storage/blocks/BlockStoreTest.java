@@ -250,59 +250,12 @@ class BlockStoreTest {
     StoreRig rig = filled(200);
     rig.store.write(0, Model.checkpoint(201), new GroupChanges(List.of(), List.of(), BUCKET));
     assertThat(rig.store.rows(0).get(key(1))).isNull();
-    rig.maintainAfter(60);
-    assertThat(rig.blockFiles()).isNotEmpty();
-
-    rig.store.flush();
-    rig.maintainAfter(30);
-    assertThat(rig.blockFiles()).isEmpty();
-  }
-
-  @Test
-  void aDiskThatIsShortOfRoomKeepsNoExpiredFile() throws Exception {
-    StoreRig rig = expired(200);
     rig.maintain();
     assertThat(rig.blockFiles()).isNotEmpty();
 
-    rig.disk.freeBytes = 100L * FILE_BYTES;
+    rig.store.flush();
     rig.maintain();
     assertThat(rig.blockFiles()).isEmpty();
-  }
-
-  @Test
-  void newBlocksAreWrittenOverExpiredFiles() throws Exception {
-    StoreRig rig = expired(200);
-    int files = rig.blockFiles().size();
-
-    write(rig, 1, 200, 400);
-    rig.store.flush();
-    rig.cutPower(new Random(1));
-    assertThat(rig.blockFiles()).hasSize(files);
-
-    rig.reopen();
-    assertThat(rig.store.allRows(1)).hasSize(200 * ROWS_A_BLOCK);
-    assertThat(rig.store.rows(1).get(key(1))).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theOldBytesOfARecycledFileGoAtABootOrWithinHalfAMinute(boolean boots) throws Exception {
-    StoreRig rig = expired(30);
-    rig.maintain();
-    write(rig, 1, 30, 31);
-    rig.store.flush();
-    String name = rig.blockFiles().getFirst();
-    long recycled = rig.disk.size(name);
-
-    if (boots) {
-      rig.reopen();
-    } else {
-      rig.maintainAfter(30);
-    }
-
-    assertThat(rig.disk.size(name)).isLessThan(recycled / 25);
-    write(rig, 1, 31, 32);
-    assertThat(rig.store.allRows(1)).hasSize(2 * ROWS_A_BLOCK);
   }
 
   @Test
@@ -465,14 +418,6 @@ class BlockStoreTest {
   private static StoreRig modelled() throws Exception {
     StoreRig rig = new StoreRig(300, PLENTY);
     new Model(4).write(rig.store, 0, 4);
-    rig.store.flush();
-    return rig;
-  }
-
-  private static StoreRig expired(int blocks) throws Exception {
-    StoreRig rig = filled(blocks);
-    rig.store.write(
-        0, Model.checkpoint(blocks + 1), new GroupChanges(List.of(), List.of(), BUCKET));
     rig.store.flush();
     return rig;
   }

@@ -21,7 +21,7 @@ class KeyMapTest {
   private static final RowHash HASH = new RowHash(9, -1);
 
   private final FakeDisk disk = new FakeDisk(Runnable::run);
-  private final BlockFolder folder = new BlockFolder(disk, 1 << 20);
+  private final BlockFolder folder = new BlockFolder(disk);
 
   @Test
   void aLookUpTriesJustTheFilesThatHaveItsKey() {
@@ -76,7 +76,7 @@ class KeyMapTest {
   private IndexedFile fileOf(IntStream keys) {
     BlockWriter block = new BlockWriter(HASH);
     keys.forEach(key -> block.add(bytesOf(key), new byte[0]));
-    FileAppender file = new FileAppender(folder, folder.create(1, HASH, 0), new OpenIndex());
+    FileAppender file = new FileAppender(folder, folder.create(1, HASH), new OpenIndex());
     file.add(block.seal(1, 1, BlockCompressor.PLAIN));
     return file.seal();
   }

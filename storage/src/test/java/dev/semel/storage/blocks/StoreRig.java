@@ -62,21 +62,18 @@ final class StoreRig {
 
   /** Lets a second pass, and does all the background work that is due. */
   void maintain() {
-    maintainAfter(1);
-  }
-
-  void maintainAfter(int seconds) {
-    nowNanos += seconds * 1_000_000_000L;
+    nowNanos += 1_000_000_000;
     for (boolean again = true; again; ) {
       again = store.maintain(nowNanos);
     }
   }
 
-  /** Lets time pass, and deletes every file that is no longer needed. */
+  /** Lets a minute pass, and deletes every file that is no longer needed. */
   void letSparesGo() {
-    maintainAfter(60);
+    nowNanos += 60_000_000_000L;
+    maintain();
     store.flush();
-    maintainAfter(30);
+    maintain();
   }
 
   List<String> blockFiles() {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HotRowsTest {
   private static final int KEYS = 60;
 
-  private final BlockFolder folder = new BlockFolder(new FakeDisk(Runnable::run), 1 << 20);
+  private final BlockFolder folder = new BlockFolder(new FakeDisk(Runnable::run));
   private final Map<Byte, String> ordered = new HashMap<>();
   private HotRows rows = HotRows.NONE;
   private int orderedWrites;

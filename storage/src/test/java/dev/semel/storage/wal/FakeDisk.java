@@ -43,8 +43,6 @@ public final class FakeDisk implements Disk {
   /** Whether the page cache holds every file, or none. */
   public boolean cached;
 
-  public long freeBytes = Long.MAX_VALUE;
-
   public FakeDisk(Executor completions) {
     this.completions = completions;
   }
@@ -86,11 +84,8 @@ public final class FakeDisk implements Disk {
     }
   }
 
-  @Override
-  public void truncate(String name, long size) throws IOException {
-    change();
-    file(name).current = Arrays.copyOf(contents(name), (int) size);
-    file(name).dropped.clear((int) size, Integer.MAX_VALUE);
+  public void truncate(String name, int size) {
+    names.get(name).current = Arrays.copyOf(contents(name), size);
   }
 
   /** Each unsynced sector and each unsynced name is kept with this probability. */
@@ -113,10 +108,9 @@ public final class FakeDisk implements Disk {
     byte[] written = file.forDisk();
     File torn = new File();
     torn.current = Arrays.copyOf(file.durable, size);
-    int end = Math.min(size, written.length);
-    for (int at = 0; at < end; at += SECTOR_BYTES) {
+    for (int at = 0; at < size; at += SECTOR_BYTES) {
       if (random.nextDouble() < kept) {
-        System.arraycopy(written, at, torn.current, at, Math.min(SECTOR_BYTES, end - at));
+        System.arraycopy(written, at, torn.current, at, Math.min(SECTOR_BYTES, size - at));
       }
     }
     torn.durable = torn.current.clone();
@@ -187,7 +181,7 @@ public final class FakeDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return freeBytes;
+    return Long.MAX_VALUE;
   }
 
   @Override

@@ -132,11 +132,6 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
-  public void truncate(String name, long size) throws IOException {
-    real.truncate(name, size);
-  }
-
-  @Override
   public void delete(String name) throws IOException {
     real.delete(name);
   }

@@ -37,14 +37,6 @@ final class FakeFile {
     unsynced.add(new Write(++writes, offset, bytes));
   }
 
-  /** The bytes are gone at once, which is the worse case for whoever still needed them. */
-  void truncate(int size) {
-    syncThrough(writes);
-    visible = Arrays.copyOf(visible, size);
-    durable = visible.clone();
-    unreadable = unreadable < size ? unreadable : -1;
-  }
-
   /** The number of the latest write. */
   long writes() {
     return writes;

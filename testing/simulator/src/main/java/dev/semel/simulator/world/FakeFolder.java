@@ -1,7 +1,6 @@
 package dev.semel.simulator.world;
 
 import dev.semel.storage.Disk;
-import dev.semel.storage.blockfile.BlockFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -187,16 +186,6 @@ public final class FakeFolder {
       drive.beginChange(fakeProcess);
       drive.take(visible.containsKey(to) ? -size(to) : 0);
       relink(from, to, file(from));
-      if (BlockFile.idOf(from) >= 0) {
-        world.reached(Rare.STORE_FILE_RECYCLED);
-      }
-    }
-
-    @Override
-    public void truncate(String name, long size) throws IOException {
-      drive.beginChange(fakeProcess);
-      drive.take(size - size(name));
-      file(name).truncate(Math.toIntExact(size));
     }
 
     @Override
