@@ -17,7 +17,6 @@ import dev.semel.storage.StateStore;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileAppender;
-import dev.semel.storage.blockfile.FileUsage;
 import dev.semel.storage.blockfile.FrameCursor;
 import dev.semel.storage.blockfile.SortedIndex;
 import dev.semel.storage.hot.HotFiles;

@@ -4,15 +4,15 @@ import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.ShortHash;
 import dev.semel.storage.blockfile.SortedIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which of up to 64 sealed files may list a hash, in just over three bytes a key, so that a
+ * Says which of up to 64 sealed files may list a hash, in three to five bytes a key, so that a
  * primary knows a key to be absent without reading anything. A hash chooses a slot. For each file
  * that lists the hash, that slot has a cell with 16 other bits of it and the file's place. An
- * absent hash matches once in 700 times if all the files are full, and less often if not.
+ * absent hash matches once in 2,800 times if all the files are full, and less often if not.
  *
  * <p>A map never changes. The next one copies its cells and reads only the new files' indexes, so
  * sealing a file costs no more in a large bucket. See journal/large-stores.md.
@@ -21,10 +21,10 @@ final class KeyMap {
   static final int MOST_FILES = Long.SIZE;
 
   private static final int CELL_BYTES = Character.BYTES + Byte.BYTES;
-  private static final int MOST_SLOTS = 1 << Character.SIZE;
+  private static final int MOST_SLOTS = 1 << 18;
 
   /** A small map gets four times the slots when they hold more than this, and is read again. */
-  private static final int CELLS_A_SLOT = 16;
+  private static final int CELLS_A_SLOT = 8;
 
   private final List<BlockFile> files;
 
@@ -40,14 +40,14 @@ final class KeyMap {
   private KeyMap(List<IndexedFile> sealed, int slots, @Nullable KeyMap earlier) {
     files = sealed.stream().map(IndexedFile::file).toList();
     int known = earlier == null ? 0 : earlier.files.size();
-    List<int[]> added = sealed.stream().skip(known).map(file -> cellsOf(file, slots)).toList();
+    List<long[]> added = sealed.stream().skip(known).map(KeyMap::hashesOf).toList();
 
     int[] next = new int[slots];
     int cells = earlier == null ? 0 : earlier.places.length;
-    for (int[] ofFile : added) {
+    for (long[] ofFile : added) {
       cells += ofFile.length;
-      for (int cell : ofFile) {
-        next[cell >>> Character.SIZE]++;
+      for (long hash : ofFile) {
+        next[ShortHash.slot(hash, slots)]++;
       }
     }
     starts = new int[slots + 1];
@@ -59,9 +59,9 @@ final class KeyMap {
       next[slot] = starts[slot] + kept;
     }
     for (int i = 0; i < added.size(); i++) {
-      for (int cell : added.get(i)) {
-        int at = next[cell >>> Character.SIZE]++;
-        marks[at] = (char) cell;
+      for (long hash : added.get(i)) {
+        int at = next[ShortHash.slot(hash, slots)]++;
+        marks[at] = (char) hash;
         places[at] = (byte) (known + i);
       }
     }
@@ -120,17 +120,10 @@ final class KeyMap {
     return slots;
   }
 
-  /** For each of a file's hashes, its slot in the high half of an int and its mark in the low. */
-  private static int[] cellsOf(IndexedFile sealed, int slots) {
-    IntArrayList cells = new IntArrayList(sealed.file().keys());
-    ((SortedIndex) sealed.index())
-        .forEachPage(
-            hashes -> {
-              for (long hash : hashes) {
-                cells.add(ShortHash.slot(hash, slots) << Character.SIZE | (char) hash);
-              }
-            });
-    cells.trim();
-    return cells.elements();
+  private static long[] hashesOf(IndexedFile sealed) {
+    LongArrayList hashes = new LongArrayList(sealed.file().keys());
+    ((SortedIndex) sealed.index()).forEachPage(page -> hashes.addElements(hashes.size(), page));
+    hashes.trim();
+    return hashes.elements();
   }
 }

@@ -283,10 +283,7 @@ final class StoredGroup implements Rows {
     }
   }
 
-  /**
-   * Reading from the page cache costs less than waking a reader. Every doubt is left to {@link
-   * #get}, and that includes a row that is not found, which is rare.
-   */
+  /** Reading from the page cache costs less than waking a reader, and holds up no busy key. */
   private @Nullable Row peekAt(GroupState seen, byte[] key) {
     // The filter is asked first, so that its cache miss overlaps with that of the hot rows.
     boolean mayBeOrdered = keys.mayContain(key);
@@ -299,8 +296,7 @@ final class StoredGroup implements Rows {
     if (row != null || (blocks == null ? seen.buckets().isEmpty() : !blocks.mayName(key))) {
       return row;
     }
-    row = blocks == null ? null : cachedSearch.find(seen, key);
-    return row == null ? NOT_IN_MEMORY : row;
+    return blocks == null ? NOT_IN_MEMORY : cachedSearch.find(seen, key);
   }
 
   /** A row that moves between a block and the permanent rows may be in neither for a moment. */

@@ -28,8 +28,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockStoreTest {
@@ -139,6 +137,20 @@ class BlockStoreTest {
     rig.disk.cached = true;
     assertThat(keys)
         .allSatisfy(key -> assertThat(rows.peek(key).value()).isEqualTo(rows.get(key).value()));
+  }
+
+  @Test
+  void aKeyThatOnlyCollidesIsShownAbsentFromThePageCache() throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
+    BlockWriter writer = new BlockWriter(new RowHash(9, 0));
+    writer.add(key(1), key(1));
+    List<Block> blocks = List.of(writer.seal(1, BUCKET, BlockCompressor.PLAIN));
+    rig.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
+    rig.maintain();
+    assertThat(coldPeeks(rig, 0)).isEqualTo(5_000);
+
+    rig.disk.cached = true;
+    assertThat(coldPeeks(rig, 0)).isZero();
   }
 
   @Test

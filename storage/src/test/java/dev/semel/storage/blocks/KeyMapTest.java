@@ -44,14 +44,14 @@ class KeyMapTest {
     while (files.size() < 10) {
       files.add(fileOf(IntStream.range(0, 90_000).map(key -> key * 10 + files.size())));
     }
-    Bucket bucket = new Bucket(1, files.subList(0, 3), null).mapped();
+    Bucket bucket = new Bucket(1, files.subList(0, 6), null).mapped();
     disk.failReads("0.blocks", Integer.MAX_VALUE);
 
     bucket = bucket.with(files);
 
     assertThat(filesTriedFor(770, bucket)).containsExactly(0);
     assertThat(filesTriedFor(779, bucket)).containsExactly(9);
-    assertThat(bucket.mapBytes()).isLessThan(3_000_000);
+    assertThat(bucket.mapBytes()).isLessThan(4_000_000);
   }
 
   @Test
