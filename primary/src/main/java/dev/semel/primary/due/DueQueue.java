@@ -28,6 +28,12 @@ public final class DueQueue {
   /** The head is read this far ahead of the clock, once it reaches less than half as far. */
   private static final long AHEAD_MILLIS = 4_000;
 
+  /**
+   * While no row is found, added or removed, each read looks twice as far, so that the group can
+   * sleep.
+   */
+  private static final long FURTHEST_MILLIS = 64_000;
+
   private final byte[] prefix;
   private final byte[] summaryKey;
   private final OrderedRows rows;
@@ -41,6 +47,7 @@ public final class DueQueue {
 
   private long headBytes;
   private long size;
+  private long aheadMillis = AHEAD_MILLIS;
   private boolean reading;
   private boolean summaryOwed;
 
@@ -169,7 +176,8 @@ public final class DueQueue {
       return;
     }
     DueRow from = bound;
-    DueRow until = DueRow.firstAt(Math.min(now, Long.MAX_VALUE - AHEAD_MILLIS) + AHEAD_MILLIS);
+    DueRow until = DueRow.firstAt(Math.min(now, Long.MAX_VALUE - aheadMillis) + aheadMillis);
+    aheadMillis = head.isEmpty() ? Math.min(2 * aheadMillis, FURTHEST_MILLIS) : AHEAD_MILLIS;
     reading = true;
     rows.scan(
         keyOf(from),
@@ -230,6 +238,7 @@ public final class DueQueue {
 
   private void resize(int change) {
     size += change;
+    aheadMillis = AHEAD_MILLIS;
     if (!summaryOwed) {
       summaryOwed = true;
       log.addAtSeal(this::writeSummary);

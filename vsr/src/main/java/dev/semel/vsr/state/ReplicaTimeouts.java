@@ -32,7 +32,7 @@ public final class ReplicaTimeouts {
   /** Without a pulse for this long, sleeping backups wake in order to time the silence. */
   public static final long LOST_PULSE_NANOS = SILENCE_NANOS / 2;
 
-  /** Silence that ends a sleeping primary's view. It logs its clock over twice as often. */
+  /** Silence that ends a sleeping primary's view. It logs its clock well within that. */
   public static final long SLEEPING_SILENCE_NANOS = MILLISECONDS.toNanos(240_000);
 
   /** For a view change to finish. It doubles with each that fails, twice at most. */
