@@ -9,6 +9,11 @@ final class ProcessorWaits {
   private long waitedNanos;
   private long waits;
 
+  /** As of the last {@link #meanNanos}. */
+  long totalNanos() {
+    return waitedNanos;
+  }
+
   /** The mean wait since the last call, or 0 if the system does not say. */
   long meanNanos() {
     // An interrupt would close a channel, and an application may have interrupted this thread.

@@ -12,7 +12,6 @@ import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,8 +178,8 @@ final class Threads {
     }
 
     @Override
-    public long processorNanos() {
-      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    public long queuedNanos() {
+      return waits.totalNanos();
     }
 
     @Override

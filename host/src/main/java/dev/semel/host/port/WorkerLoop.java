@@ -20,11 +20,6 @@ public interface WorkerLoop extends Loop {
   /** From any thread: the time that the loop has spent working, the present turn included. */
   long busyNanos();
 
-  /** The processor time of the loop's present thread. It must be called on the loop. */
-  default long processorNanos() {
-    return busyNanos();
-  }
-
   /** The share of its time that the loop has lately spent working. Call it on the loop. */
   double busyShare();
 
@@ -33,4 +28,9 @@ public interface WorkerLoop extends Loop {
    * last call; 0 if the system does not say. It must be called on the loop.
    */
   long processorWaitNanos();
+
+  /** The sum of the present thread's waits, up to the last {@link #processorWaitNanos}. */
+  default long queuedNanos() {
+    return 0;
+  }
 }

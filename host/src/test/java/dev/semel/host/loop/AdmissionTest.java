@@ -50,6 +50,16 @@ class AdmissionTest {
   }
 
   @Test
+  void requestsThatCostFarLessThanTheirCallsAreAdmittedEvenly() {
+    cluster.deferredNanos = 100_000;
+    cluster.run(0.8, 5);
+    cluster.run(4, 5);
+    for (int second = 0; second < 10; second++) {
+      assertThat(cluster.run(4, 1).waitMillis.size()).isBetween(CAPACITY * 3 / 4, CAPACITY * 9 / 8);
+    }
+  }
+
+  @Test
   void anOverloadIsNotForgottenWhileTheBackupsStandStill() {
     cluster.run(3, 3);
     for (int second = 0; second < 5; second++) {

@@ -54,6 +54,9 @@ final class ModelCluster {
   /** Further outcomes wait for the next turn, as they do behind a group's slice of time. */
   int outcomesATurn = Integer.MAX_VALUE;
 
+  /** So much of a decision's cost moves to its calls. */
+  long deferredNanos;
+
   long longestTurnNanos;
   long mostBehindNanos;
 
@@ -181,7 +184,7 @@ final class ModelCluster {
     private void runRequests(ModelGroup group, TurnBudget budget) {
       ArrayDeque<Request> queue = group.requests;
       while (!queue.isEmpty() && budget.requests.leftNanos() > 0) {
-        spend(budget.requests, DECISION_COST_NANOS);
+        spend(budget.requests, DECISION_COST_NANOS - deferredNanos);
         budget.onRun(1);
         batch.add(queue.remove().sentNanos());
       }
@@ -236,7 +239,7 @@ final class ModelCluster {
     }
 
     private void call() {
-      work(CALLS_COST_NANOS);
+      work(CALLS_COST_NANOS + deferredNanos);
       double serviceMillis = 300 * Math.exp(0.8 * random.nextGaussian());
       post(nanos + MILLISECONDS.toNanos((long) serviceMillis), () -> outcomes.add(nanos));
     }

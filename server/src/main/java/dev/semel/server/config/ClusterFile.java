@@ -128,7 +128,7 @@ public record ClusterFile(
   }
 
   private static ClusterFile of(SettingsTable top, Path folder) {
-    int defaultLoops = Math.clamp((3L * Runtime.getRuntime().availableProcessors() + 4) / 8, 1, 4);
+    int defaultLoops = Math.clamp(3L * Runtime.getRuntime().availableProcessors() / 4, 1, 8);
     Map<Integer, Address> webhookAddresses = new TreeMap<>();
     return new ClusterFile(
         folder,
