@@ -160,11 +160,11 @@ final class NodesCommand {
 
   private static List<Integer> nodesNamed(
       List<Integer> numbers, @Nullable String place, ClusterMap map) {
-    numbers.forEach(
-        id ->
-            map.node(id)
-                .orElseThrow(
-                    () -> new IllegalArgumentException("node " + id + " is not in the cluster")));
+    for (int id : numbers) {
+      if (map.node(id).isEmpty()) {
+        throw new IllegalArgumentException("node " + id + " is not in the cluster");
+      }
+    }
     List<Integer> placed = place == null ? List.of() : map.nodesIn(NodeEntry.normalize(place));
     return Stream.concat(numbers.stream(), placed.stream()).distinct().sorted().toList();
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class HealingPlan {
   private final Map<Integer, Liveness> reports = new TreeMap<>();
 
   /** The living nodes that gave no report. */
-  private final SortedSet<Integer> absent = new TreeSet<>();
+  private final Set<Integer> absent = new TreeSet<>();
 
   /** The longest that any node is set to. */
   private final long healAfterMillis;

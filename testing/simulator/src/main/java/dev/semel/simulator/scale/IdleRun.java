@@ -11,7 +11,6 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.World;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -26,13 +25,12 @@ public final class IdleRun {
   /** Three entries for the clock, each with two rounds and a notice of sleep, to four backups. */
   private static final int MOST_MESSAGES_IN_TEN_SECONDS = 3 * 7 * 4;
 
-  private final World world;
   private final Prng prng;
   private final Fleet fleet;
   private int messages;
 
   public IdleRun(World world) {
-    this.world = world;
+
     prng = world.prng();
     fleet = new Fleet(world, Collections.nCopies(5, ""), 5, List.of());
   }
@@ -41,8 +39,8 @@ public final class IdleRun {
     fleet.start();
     fleet.run(4 * SECOND);
     // The map's group is read every second.
-    List<Integer> groups = new ArrayList<>(fleet.groups);
-    groups.remove(MapAuthority.groupIn(requireNonNull(fleet.cluster.machine(1).data().map())));
+    int ofMap = MapAuthority.groupIn(requireNonNull(fleet.cluster.machine(1).data().map()));
+    List<Integer> groups = fleet.groups.stream().filter(group -> group != ofMap).toList();
     int quiet = groups.get(QUIET);
     fleet.history.add(
         event ->
