@@ -36,6 +36,10 @@ public final class Export {
   private static final Duration CURSOR_INTERVAL = Duration.ofSeconds(30);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A reader must leave a frozen primary before a busy group's log has passed its cursor. */
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
   private static final int MOST_RESTARTS = 5;
   private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404);
 
@@ -107,7 +111,7 @@ public final class Export {
   }
 
   private int groupCount() throws IOException, InterruptedException {
-    byte[] status = ask("the cluster", "/v1/status", nodes.getFirst().id()).body();
+    byte[] status = ask("the cluster", "/v1/status", nodes.getFirst().id(), POLL_TIMEOUT).body();
     int groups = StatusJson.read(status, JsonNode.class).path("groupCount").asInt();
     if (groups == 0) {
       throw new IOException("the node that answered is in no cluster yet; see `semel status`");
@@ -156,7 +160,7 @@ public final class Export {
               + RouteRequest.encode(app)
               + "&after="
               + RouteRequest.encode(cursor);
-      HttpResponse page = ask("group " + group, target, node);
+      HttpResponse page = ask("group " + group, target, node, isCurrent() ? POLL_TIMEOUT : TIMEOUT);
       if (page.status() == 200) {
         take(page.body());
       } else if (follows || ++restarts <= MOST_RESTARTS) {
@@ -205,15 +209,16 @@ public final class Export {
   }
 
   /** Tries one node and then the others in turn, until one answers with 200 or 410. */
-  private HttpResponse ask(String whom, String target, int node)
+  private HttpResponse ask(String whom, String target, int node, Duration firstTimeout)
       throws IOException, InterruptedException {
+    Duration timeout = firstTimeout;
     long sinceNanos = System.nanoTime();
     for (int turn = Math.max(0, nodes.stream().map(NodeEntry::id).toList().indexOf(node));
         ;
         turn++) {
       String trouble;
       try {
-        HttpResponse response = client.get(nodes.get(turn % nodes.size()), target, TIMEOUT).get();
+        HttpResponse response = client.get(nodes.get(turn % nodes.size()), target, timeout).get();
         if (response.status() == 200 || response.status() == 410) {
           return response;
         }
@@ -224,6 +229,7 @@ public final class Export {
       } catch (ExecutionException e) {
         trouble = OperatorClient.reason(requireNonNull(e.getCause()));
       }
+      timeout = TIMEOUT;
       if (System.nanoTime() - sinceNanos > PATIENCE.toNanos()) {
         if (!follows) {
           throw new IOException(whom + " does not answer: " + trouble);
