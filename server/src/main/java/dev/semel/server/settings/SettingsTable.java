@@ -98,12 +98,12 @@ public final class SettingsTable {
     return duration;
   }
 
-  /** A path. A relative one starts at the cluster file's folder. */
   /** Where relative paths start. */
   public Path folder() {
     return folder;
   }
 
+  /** A path. A relative one starts at the cluster file's folder. */
   public Path path(String name) {
     return parsed(name, folder::resolve);
   }
