@@ -45,6 +45,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Importing data folders](importing-folders.md)
 - [Catching up](catching-up.md)
 - [A window of snapshot chunks](snapshot-window.md)
+- [Where a returning node's time goes](a-returning-node.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)
 - [How a caller finds the primary](finding-the-primary.md)
@@ -76,6 +77,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One index for a primary's rows](rows-in-memory.md)
 - [Recent effects stay in their tails](recent-effects.md)
 - [Hot rows stay out of RocksDB](hot-rows.md)
+- [What the disk does at the peak, and two designs that did not help](the-disk-at-the-peak.md)
+- [What grows with a store](large-stores.md)
 - [Expiry without deletes](expiry.md). *Its rule for open effects was replaced* by the next page's.
 - [Keeping only what a chain has used](kept-records.md)
 - [Disks that fill, and sectors that cannot be read](full-disks.md)

@@ -79,3 +79,5 @@ The compiler still took half of the processor, so only these columns mean anythi
 Waiting costs about 20 ms for each stage of calls, and no processor time that shows. Uploading costs a node about 6% of a core at this rate.
 At the peak, on five nodes, three runs with a folder took 302, 309 and 323 µs an order, against 303, 295 and 300 with none: 1.04 times. Dispatch p50 rose by 35 ms. That build refused 5 to 7% even with no archive, so it gave no p99 to judge by.
 Effects may be late and must never be doubled, so waiting is the default.
+
+A later pair of runs held its rate, 25,000 orders a second in 24 groups on 16 cores. With a folder an order took 295 µs against 291, and dispatch p99 was 53 ms against 32. The archive added 910 bytes an order to the disk's writes.

@@ -16,6 +16,7 @@ because of writes or [a slow link](bug-snapshot-over-a-slow-link.md). None of th
 **Tried and failed.** Letting the member acknowledge entries after a gap was worked through on paper, and not built. Its acknowledgement of one entry
 would no longer cover the earlier ones, and a view change could choose a log whose beginning no running member holds. That changes the log's format
 and the argument for safety. So does [a detached tail](snapshot-window.md#acknowledging-before-the-snapshot-is-whole).
+[A member with a log and no rows](a-returning-node.md#acknowledging-before-the-snapshot-is-whole-a-third-time) could lose entries.
 
 **What is left.** The 11 to 18 s of silence after a power cut of all five is still unexplained. The protocol takes about 2 s of it in the simulator.
 

@@ -28,7 +28,7 @@ The replay ends before a log is first cleaned. `StoreBench permanent` ran 240 ro
 Opening a store with 9 million customers took 0.6 s before and 2.5 s after. Groups now load side by side, which makes it 1.2 s on four cores.
 
 One group was given 2 million orders that never expired, more than its share of 100 million. After the first fifth, each took 4.8, 4.3, 3.5 and 4.2 µs an order, against 6.5, 6.0, 6.7 and 6.7 before.
-So writing does not grow with the store. A whole node of that size was not run, nor was a short page cache. The cliff is at about 100 to 150 million orders for a heap of 4 GB, where a primary's key maps no longer fit.
+So writing does not grow with the store. A whole node of that size was not run, nor was a short page cache. The cliff is at about 100 to 150 million orders for a heap of 4 GB, where a primary's key maps no longer fit. [Large stores](large-stores.md) has later figures.
 
 ## At the peak
 

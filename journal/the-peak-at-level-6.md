@@ -22,7 +22,7 @@ These runs end before records expire, so they cannot show what [keeping fewer re
 In five of the first six runs the median wait rose from 20 ms to over 80 within about ten seconds, around second 50, and then fell again. Two later calm runs also sampled the disk that the five nodes share.
 It took 670 to 800 MB/s, or 9 KB an order. When the waits rose it was 99% busy and took less, 440 to 620 MB/s. That looks like a limit of the host's, but was not shown to be one.
 
-Each replica writes an order's blocks twice: into the log, and then into the store's files.
+Each replica writes an order's blocks twice: into the log, and then into the store's files. [A later trace](the-disk-at-the-peak.md) accounts for all the bytes, and tries the first idea below.
 
 ## What to try next
 
