@@ -47,6 +47,7 @@ class AdmissionTest {
     assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 9 / 10);
     assertThat(tally.p99Millis()).isLessThan(50);
     assertThat(tally.quietRefused).isZero();
+    assertThat(cluster.everyLoopSaysThatItRefused()).isTrue();
   }
 
   @Test
@@ -76,6 +77,17 @@ class AdmissionTest {
       cluster.run(0.8, 2);
       assertThat(cluster.run(0.8, 5).refused).isZero();
     }
+  }
+
+  @Test
+  void anOverloadThatEndsInSilenceIsForgotten() {
+    Admission admission = new Admission(0);
+    for (long millis = 0; millis < 500; millis += 10) {
+      admission.beforeHandlers(0, MILLISECONDS.toNanos(millis)).onLeftOver(100, 0, 0);
+      admission.afterHandlers(0, 1, MILLISECONDS.toNanos(millis));
+    }
+    assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(500)).refuses()).isTrue();
+    assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(5_000)).refuses()).isFalse();
   }
 
   @Test

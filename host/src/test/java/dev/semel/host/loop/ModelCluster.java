@@ -100,6 +100,10 @@ final class ModelCluster {
     loops.forEach(loop -> loop.admission.onNewPrimary(now));
   }
 
+  boolean everyLoopSaysThatItRefused() {
+    return loops.stream().allMatch(loop -> loop.admission.takeHasRefused());
+  }
+
   private void at(long nanos, Runnable action) {
     events.add(new Event(nanos, order++, action));
   }
@@ -160,7 +164,7 @@ final class ModelCluster {
       while (nanos < endNanos && calls.poll() != null) {
         call();
       }
-      TurnBudget budget = admission.beforeHandlers(behindNanos);
+      TurnBudget budget = admission.beforeHandlers(behindNanos, nanos);
       for (int left = outcomesATurn;
           left > 0 && budget.outcomes.leftNanos() > 0 && outcomes.poll() != null;
           left--) {
