@@ -163,7 +163,7 @@ public final class Export {
       HttpResponse page = ask("group " + group, target, node, isCurrent() ? POLL_TIMEOUT : TIMEOUT);
       if (page.status() == 200) {
         take(page.body());
-      } else if (follows || ++restarts <= MOST_RESTARTS) {
+      } else if (++restarts <= MOST_RESTARTS) {
         warnings.accept(
             "Copying group "
                 + group
@@ -172,7 +172,10 @@ public final class Export {
         cursor = "";
         state = "";
       } else {
-        throw new IOException("group " + group + " changes faster than this export is written");
+        throw new IOException(
+            "group "
+                + group
+                + " changes faster than this export is written; give it a faster consumer, or narrow it with --app");
       }
     }
 
@@ -188,6 +191,7 @@ public final class Export {
       state = mark.path("state").asText();
       cursor = mark.path("cursor").asText();
       node = mark.path("node").asInt();
+      restarts = isCurrent() ? 0 : restarts;
       if (lastLine > 0 || (isDue && isCurrent())) {
         write(page);
         writtenNanos = System.nanoTime();
