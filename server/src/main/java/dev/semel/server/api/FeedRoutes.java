@@ -29,7 +29,7 @@ final class FeedRoutes {
           1,
           TimeUnit.MINUTES,
           new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("feed", true));
+          new DefaultThreadFactory("feed", true, Thread.MIN_PRIORITY));
 
   FeedRoutes(ClusterAccess cluster, Gateway gateway) {
     this.cluster = cluster;
