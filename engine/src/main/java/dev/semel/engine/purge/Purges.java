@@ -22,6 +22,7 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -262,11 +263,11 @@ public final class Purges {
         return;
       }
       byte[] value = pending.read(ref);
+      byte[] next = value != null && foundKind == KeyRows.ANSWERS ? blankAnswer.apply(value) : null;
       if (foundKind == KeyRows.TIMERS) {
         timers.set(ref, 0, null);
-      } else if (value != null) {
-        pending.write(
-            ref, foundKind == KeyRows.ANSWERS ? blankAnswer.apply(value) : null, ref.bucket());
+      } else if (!Arrays.equals(value, next)) { // Otherwise the list could chase its own writes.
+        pending.write(ref, next, ref.bucket());
       }
       log.sealIfFull();
     }

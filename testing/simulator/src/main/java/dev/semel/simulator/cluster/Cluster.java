@@ -10,6 +10,8 @@ import dev.semel.host.Host;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Network;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.Liveness;
@@ -151,6 +153,16 @@ public final class Cluster {
 
   public FakeHttp http() {
     return http;
+  }
+
+  /** Hands a request to each node that takes itself for the group's primary. */
+  public void askPrimaries(int group, GroupRequest request, Consumer<GroupReply> then) {
+    for (Machine machine : machines()) {
+      var host = machine.process() == null ? null : machine.process().host();
+      if (host != null && host.primary(group) == machine.node()) {
+        machine.withHandler(handler -> handler.submit(group, request, then));
+      }
+    }
   }
 
   public List<Machine> machines() {

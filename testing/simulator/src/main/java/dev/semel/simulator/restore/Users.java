@@ -7,7 +7,6 @@ import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.Cluster;
-import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;
@@ -141,20 +140,13 @@ final class Users {
 
   /** Asks every node that takes itself for the group's primary. */
   void ask(int group, GroupRequest request, Consumer<GroupReply> then) {
-    for (Machine machine : cluster.machines()) {
-      var host = machine.process() == null ? null : machine.process().host();
-      if (host != null && host.primary(group) == machine.node()) {
-        machine.withHandler(
-            handler ->
-                handler.submit(
-                    group,
-                    request,
-                    reply -> {
-                      if (!superseded) {
-                        then.accept(reply);
-                      }
-                    }));
-      }
-    }
+    cluster.askPrimaries(
+        group,
+        request,
+        reply -> {
+          if (!superseded) {
+            then.accept(reply);
+          }
+        });
   }
 }

@@ -117,11 +117,14 @@ public final class FakeStore {
     }
   }
 
-  private static void maintain(BlockStore store, FakeProcess fakeProcess, Loop thread) {
+  private void maintain(BlockStore store, FakeProcess fakeProcess, Loop thread) {
     thread.schedule(
         BlockStore.MAINTAIN_NANOS,
         () -> {
           store.maintain(fakeProcess.nanos());
+          if (world.erases()) {
+            store.erase(0, 0);
+          }
           maintain(store, fakeProcess, thread);
         });
   }

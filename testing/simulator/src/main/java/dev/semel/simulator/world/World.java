@@ -29,6 +29,7 @@ public final class World {
   private final Prng prng;
   private final StuckRuns stuckRuns;
   private final @Nullable PrintWriter trace;
+  private boolean erases;
   private long now;
   private long scheduled;
   private long steps;
@@ -44,6 +45,15 @@ public final class World {
   /** Nanoseconds since the run began. */
   public long now() {
     return now;
+  }
+
+  /** Has stores erase with no delay, and logs replace their files within seconds. */
+  public void startErasing() {
+    erases = true;
+  }
+
+  public boolean erases() {
+    return erases;
   }
 
   public Prng prng() {

@@ -1,0 +1,169 @@
+package dev.semel.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.semel.backup.store.Vault;
+import dev.semel.client.Call;
+import dev.semel.client.SemelClient;
+import dev.semel.processes.LocalCluster;
+import dev.semel.server.config.FreePorts;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Searches every byte of the data folders and the archive, knowing none of their formats. */
+class ErasureTest extends ProcessTest {
+  private static final Pattern SECRET = Pattern.compile("(ann|bob)-secret-[a-z]{5}");
+  private static final byte[] ZSTD_MAGIC = HexFormat.of().parseHex("28b52ffd");
+  private static final String TRANSACT =
+      """
+      {"put": {"a": "KEY-secret-small", "b": "KEY-secret-large PADDING"},
+       "schedule": {"t": {"after": "1d", "transact": {"put": {"c": "KEY-secret-timer"}}}},
+       "effects": [{"destination": "down", "body": "KEY-secret-calls PADDING"}]}
+      """;
+
+  @Test
+  void aPurgedKeysBytesLeaveEveryDiskAndTheArchive() throws Exception {
+    Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
+    cluster.configure(
+        """
+        groups = 1
+        loops = 1
+        erasure-delay = "1s"
+        settings.outbox.destinations = "down"
+        destinations.down = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d" }
+        backup = { url = "archive", key = "${file:backup.key}", retention = "2s" }
+        """
+            .formatted(FreePorts.next()),
+        3);
+    cluster.startAll();
+    try (SemelClient client =
+        SemelClient.builder(cluster.urls()).deadline(LocalCluster.PATIENCE).build()) {
+      for (String key : List.of("ann", "bob")) {
+        client.send(command("outbox", key, "transact", TRANSACT)).join();
+        client.send(command("notes", key, "keep", "\"KEY-secret-\"")).join();
+      }
+      eventually(
+          () ->
+              assertThat(findings())
+                  .contains(
+                      "blocks ann-secret-small",
+                      "blocks ann-secret-years",
+                      "blocks ann-secret-reply",
+                      "permanent ann-secret-large",
+                      "permanent ann-secret-timer",
+                      "permanent ann-secret-calls",
+                      "archive ann-secret-large",
+                      "archive ann-secret-years"));
+
+      client.send(command("outbox", "ann", "transact", "{\"purge\": true}")).join();
+      client.send(command("notes", "ann", "keep", "\"ann-secret-later\"")).join();
+      client.send(command("notes", "ann", "purge", "{}")).join();
+      eventually(
+          () ->
+              assertThat(findings())
+                  .noneMatch(found -> found.contains("ann-"))
+                  .contains("blocks bob-secret-years", "archive bob-secret-years"));
+
+      assertThat(client.send(Call.query("notes", "bob", "note")).join().body())
+          .asString()
+          .contains("bob-secret-years");
+      assertThatThrownBy(client.send(command("outbox", "ann", "transact", TRANSACT))::join)
+          .hasMessageContaining("purged");
+    }
+  }
+
+  private static Call command(String app, String key, String name, String json) {
+    String body = json.replace("KEY", key).replace("PADDING", "so that it compresses ".repeat(30));
+    return Call.command(app, key, name, "once" + body.hashCode(), body.getBytes(UTF_8));
+  }
+
+  /** Each secret, after the name of a folder that has it. */
+  private Set<String> findings() {
+    Set<String> found = new TreeSet<>();
+    contents()
+        .forEach(
+            (file, bytes) -> {
+              String place =
+                  file.startsWith("archive") ? "archive" : file.getParent().getFileName() + "";
+              SECRET
+                  .matcher(allText(bytes))
+                  .results()
+                  .forEach(it -> found.add(place + " " + it.group()));
+            });
+    return found;
+  }
+
+  /** Every file below the test's folder at about one moment, decrypted if it is in the archive. */
+  private Map<Path, byte[]> contents() {
+    Map<Path, byte[]> contents = new HashMap<>();
+    Path archive = folder.resolve("archive");
+    try (Stream<Path> files = Files.walk(folder)) {
+      Vault vault = cluster.file().backup().open().vault();
+      for (Path file :
+          files.filter(it -> Files.isRegularFile(it) && !it.getParent().equals(folder)).toList()) {
+        contents.put(
+            folder.relativize(file),
+            file.startsWith(archive)
+                ? vault.get(archive.relativize(file).toString())
+                : Files.readAllBytes(file));
+      }
+    } catch (IOException | UncheckedIOException changed) {
+      throw new AssertionError("a file went while the others were read", changed);
+    }
+    return contents;
+  }
+
+  /** The bytes, and whatever unpacks from any offset as a zstd frame with no magic number. */
+  private static StringBuilder allText(byte[] bytes) {
+    StringBuilder text = new StringBuilder(new String(bytes, ISO_8859_1));
+    for (int at = 0; at < bytes.length - 16; at++) {
+      if (mayStartFrame(bytes, at)) {
+        unpack(new ByteArrayInputStream(bytes, at, Math.min(bytes.length - at, 1 << 15)), text);
+      }
+    }
+    return text;
+  }
+
+  /**
+   * Whether a frame's header with no dictionary is there, and then that of a block below 32 KiB.
+   */
+  private static boolean mayStartFrame(byte[] bytes, int at) {
+    int sizeFlag = bytes[at] >> 6 & 3;
+    int block = at + 2 + (sizeFlag == 0 ? 0 : (1 << sizeFlag) - (bytes[at] >> 5 & 1));
+    int size =
+        (bytes[block] & 0xFF) >> 3
+            | (bytes[block + 1] & 0xFF) << 5
+            | (bytes[block + 2] & 0xFF) << 13;
+    return (bytes[at] & 0x1B) == 0 && size > 0 && size < 1 << 15;
+  }
+
+  private static void unpack(InputStream frame, StringBuilder text) {
+    InputStream whole = new SequenceInputStream(new ByteArrayInputStream(ZSTD_MAGIC), frame);
+    try (InputStream plain = new ZstdInputStreamNoFinalizer(whole, RecyclingBufferPool.INSTANCE)) {
+      for (int next = plain.read(), left = 1 << 16; next >= 0 && left-- > 0; next = plain.read()) {
+        text.append((char) next);
+      }
+    } catch (IOException noMore) {
+      // Most offsets start no frame, and a stored block lacks its frame's end.
+    }
+  }
+}
