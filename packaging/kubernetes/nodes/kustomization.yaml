@@ -1,0 +1,1 @@
+resources: [statefulset.yaml]
