@@ -21,6 +21,9 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One index by due time](due-index.md)
 - [Timers](timers.md)
 - [Messages between keys](messages.md)
+- [Handlers in a worker](workers.md)
+- [Erasing a key](erasure.md)
+- [Kubernetes](kubernetes.md)
 - [Deadlines and cancelling](deadlines-and-cancelling.md)
 - [Returning to a withdrawal](returning-to-a-withdrawal.md)
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.

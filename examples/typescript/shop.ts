@@ -1,0 +1,101 @@
+// The tutorial's order flow. Each order is a key, and so is each item's stock.
+import assert from "node:assert";
+import { readFileSync } from "node:fs";
+import { Application, type Duration, type Records, Refusal, serve, type Transaction } from "@semel/sdk";
+
+const patience = (process.env.PATIENCE ?? "2m") as Duration;
+const destinations = ["payments", "courier"];
+const shop = new Application("shop");
+
+shop.command("place", { input: basket }, (tx, { item, count }) => {
+  expect(tx, "new");
+  if (count < 1) throw Refusal.invalid("order at least one");
+  tx.put("basket", { item, count });
+  tx.send({ key: item, command: "take", input: count, handler: "held" });
+  return enter(tx, "holding");
+});
+
+shop.command("take", { input: integer }, (tx, count) => {
+  if (stock(tx) < count) throw Refusal.conflict("sold out");
+  tx.put("stock", stock(tx) - count);
+  return stock(tx);
+});
+
+shop.outcome("held", (tx, hold) => {
+  enter(tx, hold.state === "succeeded" ? "held" : "sold out");
+  if (hold.state === "succeeded") tx.schedule("wait", patience, "cancel", "unpaid");
+});
+
+shop.command("pay", { input: (payment) => text(field(payment, "card")), destinations }, (tx, card) => {
+  expect(tx, "held");
+  tx.unschedule("wait");
+  tx.call({ destination: "payments", path: "/charges", body: { order: tx.key, card }, handler: "charged" });
+  return enter(tx, "charging");
+});
+
+shop.outcome("charged", (tx, charge) => {
+  const paid = charge.state === "succeeded";
+  enter(tx, paid ? "paid" : "held");
+  tx.schedule("wait", patience, "cancel", paid ? "refunded" : "unpaid");
+  if (paid) tx.call({ destination: "courier", path: "/deliveries", body: { order: tx.key }, name: "book" });
+});
+
+shop.command("delivered", { input: (event) => text(field(event, "signedBy")) }, (tx, signedBy) => {
+  expect(tx, "paid", "refunded");
+  tx.unschedule("wait");
+  tx.put("delivery", { signedBy });
+  return enter(tx, state(tx) === "paid" ? "delivered" : "delivered late");
+});
+
+shop.command("cancel", { input: text, destinations }, (tx, why) => {
+  expect(tx, "held", "paid");
+  const { item, count } = basket(tx.get("basket"));
+  tx.send({ key: item, command: "take", input: -count });
+  if (state(tx) === "paid") {
+    tx.cancel("book");
+    tx.call({ destination: "payments", path: "/refunds", body: { order: tx.key } });
+  }
+  return enter(tx, why);
+});
+
+shop.query("state", state).query("stock", stock);
+
+await serve(shop, { port: Number(process.env.PORT ?? 8080), token: readFileSync("worker-token", "utf8") });
+
+function stock(records: Records): number {
+  return records.get<number>("stock") ?? 10;
+}
+
+function state(records: Records): string {
+  return records.get<string>("state") ?? "new";
+}
+
+function expect(tx: Transaction, ...states: string[]): void {
+  if (!states.includes(state(tx))) throw Refusal.conflict(`the order is ${state(tx)}`);
+}
+
+function enter(tx: Transaction, next: string): string {
+  tx.put("state", next);
+  return next;
+}
+
+// These check the inputs. The `parse` of a library for schemas fits in their place.
+
+function basket(value: unknown): { item: string; count: number } {
+  return { item: text(field(value, "item")), count: integer(field(value, "count")) };
+}
+
+function field(value: unknown, name: string): unknown {
+  assert(value instanceof Object && name in value, `${name} is missing`);
+  return Reflect.get(value, name);
+}
+
+function text(value: unknown): string {
+  assert(typeof value === "string", `${value} is not text`);
+  return value;
+}
+
+function integer(value: unknown): number {
+  assert(typeof value === "number" && Number.isSafeInteger(value), `${value} is not a whole number`);
+  return value;
+}
