@@ -42,7 +42,6 @@ public final class EndedCalls {
 
   private final DecisionLog log;
   private final List<Ended> ended = new ArrayList<>();
-  private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   public EndedCalls(DecisionLog log) {
     this.log = log;
@@ -64,11 +63,7 @@ public final class EndedCalls {
           each.effect.stage() == Stage.IN_FLIGHT && each.effect.sequence == each.sequence,
           "a result belongs to a call in flight");
     }
-    for (Ended each : ended) {
-      if (each.effect.hasHandler) {
-        prefetcher.fetch(each.effect);
-      }
-    }
+
     for (Ended each : ended) {
       each.caller.judge(each.effect, each.result);
     }
