@@ -146,6 +146,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A drain at its floor, and late follow-ons](drain-at-its-floor.md)
 - [How a call ends, and connections that go bad](how-a-call-ends.md)
 - [One write a turn for a third party's calls](one-write-a-turn.md). *Reverted, and [built again](a-call-as-two-objects.md).*
+- [Calls on a beat](calls-on-a-beat.md)
 - [Noticing every restore of a receiver](noticing-every-restore.md)
 - [A reservation acts only once it is counted](counted-reservations.md)
 - [Three refusals in place of three guesses](three-refusals.md)

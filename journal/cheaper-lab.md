@@ -121,3 +121,21 @@ No run at peak was made. Offered 35,000 a second on 16 cores of a slow host, the
 and showed 147. Both filled the cores and met refusals, so the two figures cannot be compared with each other or with the 81 at peak. The send lag was 0.7 ms at the median and 26 ms at p99.
 
 Preloading 9 million customers took 39 s on 16 shared cores. One earlier preload ended at a refusal, so a registration is now repeated for as long as its idempotency key makes that safe.
+
+## A fourth attempt
+
+The aim was half of 75 µs, and was missed. At peak the lab took 76, 76 and 70 µs an order before, and [61, 63 and 64 after](calls-on-a-beat.md#at-the-full-peak).
+
+| Change | By itself, in profiles at 35,000 orders a second |
+|---|---|
+| A busy shopper steps every 1.5 ms, not every 0.5 | The load went from 23 µs to 14, of which its writes went from 7.6 to 2.5. At peak it went from 24 or 27 to 19. |
+| The client no longer flushes a second time with nothing to send | 0.9 of that |
+| Services compile in smaller units, as nodes do | Their compilers went from 11 µs to 3.6. The second profile began 12 s later in its run, which explains some of it. |
+| Bodies are matched a word at a time, and a token is compared once for each run of calls | Nothing that shows: the services' loops took 34 µs before and 37 after |
+
+A shopper had written nearly every request by itself, since it has a connection to each loop of each node. The arrivals are as before, and a wait still runs from the scheduled send.
+So the longer step counts against Semel: the median send lag rose from 0.7 ms to 1.3. **It also saves the nodes about 3 µs in TLS records, which is the lab's gain and not theirs.**
+
+One shopper for 40,000 orders a second was tried too. On a starved host it fell 8 s behind, so a shopper still takes 30,000.
+
+A service's call still costs 4.5 µs without TLS, and no method has more than 0.3. Services with their own HTTP/2 would save about 9 µs an order, by estimate.

@@ -87,3 +87,38 @@ client loop and one server loop over five connections, in two runs each:
 
 It takes a third to two thirds off TLS's own cost, which would be about 3% of a node's. The JDK stays. A native library would need
 its own security updates, and the proof that a rejected handshake sent nothing rests on how the JDK reports alerts.
+
+## With the outbox, and with 50 destinations
+
+These are single runs of `ways --rate 8000 --duration 3` on 16 quiet cores, with no failures, before and after [the beat](calls-on-a-beat.md) and other changes.
+The compilers were still at work, so only the loops' time is given.
+
+| Request | Way | p50 ms | p99 ms | Loops' µs | Before |
+|---|---|---|---|---|---|
+| Order | Java client, HTTP/2 | 9.1 | 14.4 | 294 | 305 |
+| Order | HTTP/1.1 at the primary | 9.3 | 14.4 | 388 | 392 |
+| Order | HTTP/1.1, forwarded | 10.7 | 17.0 | 425 | 434 |
+| Order | HTTP/2, forwarded | 9.9 | 15.9 | 345 | 360 |
+| Order with `?wait=settled` | Java client | 66.6 | 193 | 312 | 328 |
+| Order of the built-in outbox, with six calls | Java client | 11.2 | 19.5 | 323 | 339 |
+| Order of ten times the size | Java client | 15.5 | 24.6 | 425 | 527 |
+| Order of ten times the size | HTTP/1.1, forwarded | 12.6 | 23.5 | 671 | 712 |
+| Read | Java client | 0.3 | 1.3 | 337 | 345 |
+| Read | HTTP/1.1, forwarded | 1.3 | 4.6 | 320 | 331 |
+| Read | HTTP/2, forwarded | 1.1 | 3.9 | 264 | 266 |
+
+A read looks as dear as an order because its loops are too idle to pace themselves, so nearly each has a round of its own. A settled order waits for three commits, and twice for
+the lab's services to sync. Its median was 68 ms before, and its p99 84; the later run's tail was not traced.
+
+**The worst gap was 50 destinations,** which doubled the cost of an outbox order. Each tick and each turn of a group visited every queue. Of 676 µs in a profile, the queues' ticks took 57,
+and the searches for outcomes and for calls about 15. Turns now visit only queues that have work, and an idle queue's ticks slow to five a second.
+
+| Loops' µs, with `--destinations 45 --duration 7` | Before | After |
+|---|---|---|
+| Order, which uses five of them: Java client | 439 | 413 |
+| The same by HTTP/1.1 at the primary | 434 | 403 |
+| By HTTP/1.1, forwarded | 576 | 454 |
+| By HTTP/2, forwarded | 579 | 396 |
+| Outbox order, whose calls go to any of the 45 | 660 | 440 |
+
+These are single runs, and the second has the beat too. It does not have the batched control calls, and a destination's reports of status still cost about 5 µs.
