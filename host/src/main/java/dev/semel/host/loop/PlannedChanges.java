@@ -40,6 +40,11 @@ final class PlannedChanges {
 
   private boolean isEnding;
 
+  /** The view and the news at which the group was last found to be in place. */
+  private long inPlaceView = -1;
+
+  private long inPlaceNews;
+
   /**
    * @param running the replica's engine, while it leads
    * @param onChange called when a change begins
@@ -108,12 +113,19 @@ final class PlannedChanges {
     if (engine == null || primaryRole == null || !primaryRole.isServing()) {
       return false;
     }
+    long news = cluster.news.get();
+    if (replica.view() == inPlaceView && news == inPlaceNews) {
+      cooldown.whileInPlace();
+      return true;
+    }
     ReconfigurationPlanner planner =
         new ReconfigurationPlanner(
             executor.group, primaryRole, replica.members(), cluster.assignment(), cluster.health());
-    Reconfiguration change =
-        planner.nextReconfiguration(engine.offerFeatureLevel(planner.supportedFeatureLevel()));
+    int level = engine.offerFeatureLevel(planner.supportedFeatureLevel());
+    Reconfiguration change = planner.nextReconfiguration(level);
     if (change == null) {
+      inPlaceView = level == Integer.MAX_VALUE ? -1 : replica.view();
+      inPlaceNews = news;
       cooldown.whileInPlace();
     } else if (primaryRole.isCaughtUp(change.leaver())
         && !cooldown.isOver(engine.report().commands())) {
