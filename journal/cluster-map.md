@@ -46,3 +46,8 @@ looks like, and the two nodes that do not answer may hold the only data.
 Status first showed a group as serving whenever its primary reported an opened view. With two of three
 nodes dead, the survivor went on reporting its six views. A view is
 now shown only while its primary hears a majority.
+
+## A map that is larger than a request
+
+That of 1,300 nodes with long names and 1,024 groups is 359 KB, and got 413. Sending only changes would not have helped the first map, or a node that has none. In gzip it is 39 KB, and one of 5,120 nodes,
+the most that can hold a replica, fits too. Smaller maps stay plain, so earlier releases read them. Three processes took such a map of 1,300 nodes, changed it, and restarted with it.

@@ -49,3 +49,18 @@ sockets. A connection is now closed after a minute without a frame.
 A short `grow` once failed its claim that the kills came during moves. Only the first victim had learnt the new map, and the others learnt it
 after both kills; the change was kept, the moves finished and the audit was clean. The scenario was wrong, so it now waits until three nodes have the map.
 Its claims are the same. A second reader showed that our first wait, for any node, left the race open. The case that this run hit by accident is no longer played.
+
+## Growing one node at a time
+
+Equal loads force a new node to take replicas from every other, and so to have them all as peers. With many groups, loads may now differ from their mean by an eighth.
+These are computed placements of 1,024 groups, grown singly from 5 to 80 nodes with no zones.
+
+| A new node takes a replica | Mean; most peers | Moves, against the least |
+|---|---|---|
+| From the fullest node, with no slack | 35; 52 | 1.00 |
+| Where it gains the fewest peers | 14; 29 | 1.01 |
+| From a peer's group, or else from the fullest node | 15; 27 | 1.01 |
+| Where that ends a thin tie between two nodes, and thickens its own (chosen) | 11; 19 | 1.11 |
+
+With three zones the chosen rule gives 14 and 26. Growing from 5 to 20, 80 and 320 at once gives means of 4 to 4.4. The same tie-break left 64 groups on ten nodes in three zones
+two replicas apart, so small clusters keep the earlier one.
