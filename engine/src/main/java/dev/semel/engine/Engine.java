@@ -98,6 +98,11 @@ public final class Engine {
     return applications.isBehind();
   }
 
+  /** A value that changes whenever the node installs other jars. */
+  public Object installedJars() {
+    return applications.installed();
+  }
+
   public NodeApplications applications() {
     return applications;
   }

@@ -12,7 +12,7 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.ClusterMap;
-import dev.semel.server.map.Liveness;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.peer.PeerNetwork;
 import dev.semel.vsr.log.Member;
@@ -66,7 +66,7 @@ final class StatusReporter {
       NodeStatus.State state,
       @Nullable ClusterMap map,
       Deployment deployment,
-      Liveness liveness,
+      LivenessReport liveness,
       List<String> ofJars) {
     Host host = supervisor.host();
     HostStatus now =

@@ -26,7 +26,7 @@ record Surroundings(List<Node> up, long assignment, Object jars, @Nullable Objec
     return new Surroundings(
         up,
         cluster.assignment().version(),
-        engine.applications().installed(),
+        engine.installedJars(),
         archiver == null ? null : archiver.condition());
   }
 }

@@ -11,7 +11,7 @@ import dev.semel.server.api.Router;
 import dev.semel.server.api.SharedResponse;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.HealingPlan;
-import dev.semel.server.map.Liveness;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.ArrayDeque;
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the map when a node stays dead, and when it is back. Only the primary of the map's group
- * acts. It asks every node for its {@link Liveness}, and proposes what the {@link HealingPlan}
- * says. It keeps no state, so the next primary goes on where this one stopped.
+ * acts. It asks every node for its {@link LivenessReport}, and proposes what the {@link
+ * HealingPlan} says. It keeps no state, so the next primary goes on where this one stopped.
  */
 public final class Healer {
   private static final String PATH = AdminRoutes.MAP + "/liveness";
@@ -70,22 +70,22 @@ public final class Healer {
   }
 
   public void start() {
-    if (healAfterMillis != Liveness.NEVER) {
+    if (healAfterMillis != LivenessReport.NEVER) {
       loop.schedule(
           TimeUnit.MILLISECONDS.toNanos(healAfterMillis) / SURVEYS_IN_HEAL_AFTER, this::survey);
     }
   }
 
-  public Liveness liveness() {
+  public LivenessReport liveness() {
     ClusterMap map = maps.map();
     Host host = hosts.get();
     if (map == null || host == null) {
-      return new Liveness(
+      return new LivenessReport(
           map == null ? "" : map.cluster(), self, Hearing.NONE, healAfterMillis, 0, 0, 0, 0);
     }
     HostStatus status = host.status();
     long rebuilding = status.groups().stream().filter(it -> isRebuilding(it, map)).count();
-    return new Liveness(
+    return new LivenessReport(
         map.cluster(),
         self,
         host.hearing(),
@@ -114,7 +114,7 @@ public final class Healer {
   private final class Survey {
     private final ClusterMap map;
     private final Queue<NodeEntry> unasked;
-    private final List<Liveness> answers = new ArrayList<>();
+    private final List<LivenessReport> answers = new ArrayList<>();
     private int open;
 
     Survey(ClusterMap map) {
@@ -127,7 +127,7 @@ public final class Healer {
         var _ =
             client
                 .ask(unasked.remove(), "GET", PATH, new byte[0])
-                .thenApply(json -> Optional.of(StatusJson.read(json, Liveness.class)))
+                .thenApply(json -> Optional.of(StatusJson.read(json, LivenessReport.class)))
                 .exceptionally(_ -> Optional.empty())
                 .thenAccept(answer -> loop.execute(() -> onAnswer(answer)));
       }
@@ -142,7 +142,7 @@ public final class Healer {
       }
     }
 
-    private void onAnswer(Optional<Liveness> answer) {
+    private void onAnswer(Optional<LivenessReport> answer) {
       answer.ifPresent(answers::add);
       open--;
       proceed();

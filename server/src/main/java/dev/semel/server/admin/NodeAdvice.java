@@ -1,7 +1,7 @@
 package dev.semel.server.admin;
 
 import dev.semel.server.map.HealingPlan;
-import dev.semel.server.map.Liveness;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,7 +25,7 @@ public record NodeAdvice(ClusterStatus status) {
                   : "Node %d is dead, so others have been given its replicas.\nStart it again, or run `semel nodes remove %<d`.")
               .formatted(node));
     }
-    List<Liveness> reports =
+    List<LivenessReport> reports =
         status.answers().values().stream().flatMap(it -> Stream.ofNullable(it.liveness())).toList();
     if (reports.size() == status.answers().size()) {
       Map<String, List<Integer>> nodesByReason = new LinkedHashMap<>();

@@ -9,7 +9,7 @@ import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
-import dev.semel.server.map.Liveness;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
 import java.util.List;
@@ -54,7 +54,7 @@ public record NodeStatus(
     List<String> warnings,
     int barredHandlers,
     int handlersBarredOnEveryKey,
-    @Nullable Liveness liveness) {
+    @Nullable LivenessReport liveness) {
 
   /** A node of an earlier release says nothing of an archive. */
   public NodeStatus {

@@ -9,7 +9,7 @@ import dev.semel.server.apps.remote.RemoteSettings;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
-import dev.semel.server.map.Liveness;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder where the file lies, and where its relative paths start
  * @param listedGroups null unless the file says how many groups there are
- * @param healAfterMillis how long a node may be silent before it is dead, or {@link Liveness#NEVER}
+ * @param healAfterMillis how long a node may be silent before it is dead, or {@link
+ *     LivenessReport#NEVER}
  * @param nodes where nodes listen and find each other. The cluster map decides which nodes are
  *     members.
  * @param hostNames other names under which a node without tokens answers
@@ -137,7 +138,9 @@ public record ClusterFile(
         limits(top),
         erasureDelay(top),
         replicaSettings(top),
-        wait(top, "heal-after", DEFAULT_HEAL_AFTER).map(Duration::toMillis).orElse(Liveness.NEVER),
+        wait(top, "heal-after", DEFAULT_HEAL_AFTER)
+            .map(Duration::toMillis)
+            .orElse(LivenessReport.NEVER),
         nodes(top, webhookAddresses),
         top.texts("host-names"),
         top.paths("applications"),

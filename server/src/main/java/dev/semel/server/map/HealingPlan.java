@@ -22,7 +22,7 @@ public final class HealingPlan {
   private static final int PARTS_ABSENT = 5;
 
   private final ClusterMap map;
-  private final Map<Integer, Liveness> reports = new TreeMap<>();
+  private final Map<Integer, LivenessReport> reports = new TreeMap<>();
 
   /** The living nodes that gave no report. */
   private final Set<Integer> absent = new TreeSet<>();
@@ -30,7 +30,7 @@ public final class HealingPlan {
   /** The longest that any node is set to. */
   private final long healAfterMillis;
 
-  public HealingPlan(ClusterMap map, Collection<Liveness> answers) {
+  public HealingPlan(ClusterMap map, Collection<LivenessReport> answers) {
     this.map = map;
     answers.stream()
         .filter(it -> it.cluster().equals(map.cluster()))
@@ -43,7 +43,9 @@ public final class HealingPlan {
         reports.values().stream()
             .mapToLong(
                 it ->
-                    it.healAfterMillis() == Liveness.NEVER ? Long.MAX_VALUE : it.healAfterMillis())
+                    it.healAfterMillis() == LivenessReport.NEVER
+                        ? Long.MAX_VALUE
+                        : it.healAfterMillis())
             .max()
             .orElse(Long.MAX_VALUE);
   }
@@ -84,7 +86,7 @@ public final class HealingPlan {
   }
 
   private boolean hasStayedUp(int node) {
-    Liveness report = reports.get(node);
+    LivenessReport report = reports.get(node);
     return report != null && report.hearing().upMillis() >= healAfterMillis;
   }
 
@@ -92,7 +94,7 @@ public final class HealingPlan {
     if (healAfterMillis == Long.MAX_VALUE) {
       return "heal-after is \"forever\"";
     }
-    for (Liveness report : reports.values()) {
+    for (LivenessReport report : reports.values()) {
       int level = report.hearing().featureLevel();
       if (level > 0 && level < FeatureLevel.CALL_SHAPES) {
         return "some nodes run an earlier version";
@@ -137,7 +139,7 @@ public final class HealingPlan {
   private boolean isMissedByItsGroups(int node) {
     boolean heard =
         reports.values().stream()
-            .map(Liveness::hearing)
+            .map(LivenessReport::hearing)
             .anyMatch(
                 it ->
                     it.unheardMillis().getOrDefault(node, Long.MAX_VALUE)
@@ -162,7 +164,7 @@ public final class HealingPlan {
           before.stream()
               .map(reports::get)
               .filter(Objects::nonNull)
-              .mapToLong(Liveness::replicaBytes)
+              .mapToLong(LivenessReport::replicaBytes)
               .max()
               .orElse(0);
       healed.placement().get(group).stream()
@@ -172,13 +174,13 @@ public final class HealingPlan {
     List<Integer> full =
         reports.values().stream()
             .filter(it -> gainedBytes.getOrDefault(it.node(), 0L) * 3 / 2 > it.roomBytes())
-            .map(Liveness::node)
+            .map(LivenessReport::node)
             .toList();
     return full.isEmpty() ? null : "nodes " + full + " have too little free disk space for them";
   }
 
   private boolean misses(int peer, int node) {
-    Liveness report = reports.get(peer);
+    LivenessReport report = reports.get(peer);
     return report != null
         && report.hearing().unheardMillis().getOrDefault(node, 0L) >= healAfterMillis;
   }

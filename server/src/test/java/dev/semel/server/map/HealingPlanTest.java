@@ -54,7 +54,7 @@ class HealingPlanTest {
     unheardMillis++;
     featureLevel = FeatureLevel.DUE_INDEX;
     assertWaits(plan(map, 1), "an earlier version");
-    healAfterMillis = Liveness.NEVER;
+    healAfterMillis = LivenessReport.NEVER;
     assertWaits(plan(map, 1), "forever");
   }
 
@@ -78,7 +78,7 @@ class HealingPlanTest {
                               toMap(
                                   NodeEntry::id,
                                   it -> absent.contains(it.id()) ? unheardMillis : 0));
-                  return new Liveness(
+                  return new LivenessReport(
                       map.cluster(),
                       id,
                       new Hearing(10 * HEAL_AFTER, unheard, featureLevel),

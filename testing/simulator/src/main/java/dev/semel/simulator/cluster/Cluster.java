@@ -14,7 +14,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
-import dev.semel.server.map.Liveness;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
@@ -69,7 +69,7 @@ public final class Cluster {
   private boolean mayDiverge;
 
   /** Most runs have an operator, who decides alone where replicas go. */
-  long healAfterMillis = Liveness.NEVER;
+  long healAfterMillis = LivenessReport.NEVER;
 
   /** Makes the application of a jar. Null if nodes have only built-in ones. */
   @Nullable BiFunction<Engine, Deployment.Jar, Application> jarLoader;

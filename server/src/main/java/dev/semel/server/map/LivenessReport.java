@@ -11,7 +11,7 @@ import dev.semel.host.status.Hearing;
  * @param replicaBytes the mean size of its replicas
  * @param roomBytes what its disk may take before commands are refused
  */
-public record Liveness(
+public record LivenessReport(
     String cluster,
     int node,
     Hearing hearing,
