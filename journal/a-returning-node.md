@@ -13,7 +13,7 @@ Five machines of 8 cores ran `8ebad482` at the peak, with every thread sampled e
 The start is 2 s of touching the heap, 2 s of loading classes, and over 1 s of opening the store. The log then comes at 300 MB/s while the loops are a quarter busy.
 It slows once, to as little as 92 MB/s, at about the time when the checkpoints fall behind and get their high priority. Six groups needed a snapshot once, after two changes of primary.
 
-**So the protocol is not what takes 21 to 37 s.** On 16 cores at 35,000 orders a second a return took 23 s, with no snapshot. The cluster was then refusing a third of its orders, and its compilers took a quarter of its CPU.
+**So the protocol is not what takes 21 to 37 s.** On 16 cores at 35,000 orders a second a return took 23 s, with no snapshot. The cluster was then refusing a third of its orders, its compilers took a quarter of its CPU, and the host withheld a tenth of the cores.
 
 ## What changed
 

@@ -16,8 +16,8 @@ In [most earlier runs at the peak](the-peak-at-level-6.md) the waits jumped arou
 **No run collapsed or refused an order, here or in the six runs below, so the collapse itself was not traced.** What the runs show is this:
 
 - The peak is not held even with no disk. The loops take 15 to 17 cores, and the median wait is theirs. The comparison is not quite fair, since tmpfs sends every read to a reader's thread, for 12 µs an order.
-- The disk adds about 25 ms to the p99. It is 82 to 92% busy, and in the rows of one run where it reached 92% the median rose from 21 to about 30 ms. A host with a slower disk remains the likely cause of the collapse.
-- It is not write-back, since dirty pages stay level. The nodes' collectors pause for at most 8 ms, and nothing is stolen. Nothing in the store's threads grows around second 50.
+- The disk adds about 25 ms to the p99. It is 82 to 92% busy, and in the rows of one run where it reached 92% the median rose from 21 to about 30 ms. Later runs reached 92% with no such rise. A host with a slower disk remains the likely cause of the collapse.
+- It is not write-back, since dirty pages stay level. The nodes' collectors pause for at most 8 ms, and the host takes at most 0.2 cores. Nothing in the store's threads grows around second 50.
 - The first run on a new machine pays 5 to 10 µs more in the writers, probably for memory that the virtual machine has never touched.
 - The lab's own processes pause for 10 to 50 ms in most rows, and once for 373.
 - In one run, loops waited in `expand_files`, while Linux doubled the table of descriptors. That was left alone.
@@ -72,3 +72,5 @@ That build had the first form of [the new key maps](large-stores.md) too, which 
 
 The writers take 20 µs and the log 6, against a budget of 15 together. Without any disk they take 21, so the rest is in Java. In a profile at 35,000 orders a second, applying entries took 9,
 indexing blocks 4, writing them 3, and hot rows 2.
+
+Reading varints was the largest item of applying, so those of one or two bytes were read without a branch. In a replay of captured entries, with builds taking turns, that took 1.01 times as long. It is not kept.
