@@ -122,6 +122,9 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Answers go to a spool, and calls reserve nothing](spooled-answers.md)
 - [Turns among keys](turns-among-keys.md)
 - [Keys that name actions](action-keys.md)
+- [A call's method, headers, signature and token](call-shapes.md)
+- [Webhooks](webhooks.md)
+- [Tracing](tracing.md)
 - [Claiming chosen keys, and knowing whose they are](claiming-chosen-keys.md)
 - [Holds, full restarts and silent primaries](holds.md)
 - [What a primary spends on an order](a-primarys-work.md)

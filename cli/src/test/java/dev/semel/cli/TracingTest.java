@@ -33,7 +33,10 @@ class TracingTest extends OnHarness {
               assertThat(nodes.send(nodes.backupOf("order"), true, command).status())
                   .isEqualTo(200));
     }
-    eventually(() -> assertThat(nodes.exportedHex).contains(TRACE, CALLER, hex("outbox/transact")));
+    eventually(
+        () ->
+            assertThat(String.join("", nodes.exportedHex))
+                .contains(TRACE, CALLER, hex("outbox/transact")));
     nodes.cluster.start(nodes.primaryOf("stock"));
     nodes.cluster.await(ClusterStatus::healthy);
     Run.on(nodes.cluster, "destinations", "resume", "sms").succeeded();
@@ -45,7 +48,9 @@ class TracingTest extends OnHarness {
     for (String sent : traced) {
       assertThat(sent).matches("00-" + TRACE + "-[0-9a-f]{16}-01");
       eventually(
-          () -> assertThat(nodes.exportedHex).contains(sent.substring(36, 52), hex("POST sms")));
+          () ->
+              assertThat(String.join("", nodes.exportedHex))
+                  .contains(sent.substring(36, 52), hex("POST sms")));
     }
   }
 

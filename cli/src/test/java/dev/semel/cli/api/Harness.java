@@ -59,7 +59,7 @@ public final class Harness implements AutoCloseable {
   public final List<String> traceparents = new CopyOnWriteArrayList<>();
 
   /** All that the nodes have sent to their collector of spans. */
-  public final StringBuffer exportedHex = new StringBuffer();
+  public final List<String> exportedHex = new CopyOnWriteArrayList<>();
 
   private final EventLoopGroup loops = Transport.loops("harness", 1);
   private final Map<String, HttpClient> clients = new HashMap<>();
@@ -99,7 +99,7 @@ public final class Harness implements AutoCloseable {
 
   private void serve(HttpRequest request, Responder responder) {
     if (request.path().equals("/v1/traces")) {
-      exportedHex.append(HexFormat.of().formatHex(request.body()));
+      exportedHex.add(HexFormat.of().formatHex(request.body()));
       responder.respond(HttpResponse.of(200, "application/x-protobuf", new byte[0]));
       return;
     } else if (request.method().equals("POST")) {
