@@ -42,3 +42,4 @@ The archive takes a new checkpoint only after a decision, so an idle group would
 ## Checks
 
 `ErasureTest` searches every file of three nodes and of the decrypted archive, unpacking whatever looks like zstd at any offset. It first finds each kind of secret, and afterwards still finds a neighbour's.
+Seed 10 catches the planted mistakes 96c to 96e: timers that stay, rows that are not hidden, and live values that are erased.

@@ -69,3 +69,16 @@ test("a worker runs nothing for a caller without one of its tokens", async (cont
   }
   assert.deepEqual([statuses, runs], [[401, 401, 200, 200], 2]);
 });
+
+test("a purge hides the stored records, and drops the writes and timers before it", () => {
+  const { transact } = answerOf((tx) => {
+    tx.put("before", 1, "1d");
+    tx.schedule("t", "1s", "run");
+    tx.purge();
+    tx.put("after", tx.get("order") ?? "gone");
+  });
+  assert.deepEqual(
+    [transact.purge, transact.put, transact.lifetimes, transact.schedule],
+    [true, { after: "gone" }, {}, {}],
+  );
+});
