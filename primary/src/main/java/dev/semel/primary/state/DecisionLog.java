@@ -20,7 +20,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,24 +32,6 @@ public final class DecisionLog {
 
   /** An entry this large gains little from more company, and a drain must not wait for ticks. */
   private static final int PROMPT_ENTRY_BYTES = 8 << 10;
-
-  /**
-   * A group that has appended nothing for a whole period appends an empty entry, to log its clock.
-   * A view change therefore loses at most two periods of its running time. A node's groups have the
-   * same periods, so their entries share a sync.
-   */
-  private static final long IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
-
-  /**
-   * After this long with no work, it appends one only when a bucket may expire. Buckets that have
-   * lasted so long are wide, so that is ever more seldom.
-   */
-  private static final long LONG_IDLE_SECONDS = 20;
-
-  /**
-   * It appends one about this often all the same, and a view change may then lose that much time.
-   */
-  private static final long LONGEST_UNLOGGED_SECONDS = 64;
 
   /** However small its part of the memory, a primary may decide this much between checkpoints. */
   private static final long LEAST_UNSTORED_BYTES = 4 << 20;
@@ -66,6 +47,7 @@ public final class DecisionLog {
   private final Counters counters;
   private final MemoryBudget memory;
   private final GroupClock clock;
+  private final IdleEntries idleEntries;
   private final EntryWriter writer;
   private final long secret;
   private final ArrayDeque<Sealed> sealed = new ArrayDeque<>();
@@ -99,9 +81,6 @@ public final class DecisionLog {
   private boolean stopped;
   private int featureLevel;
   private Fields<GroupField> groupFields;
-  private long loggedSeconds;
-  private long period;
-  private long periodStartOp = -1;
 
   public DecisionLog(
       PrimaryLog primaryLog,
@@ -118,6 +97,7 @@ public final class DecisionLog {
     this.counters = counters;
     this.memory = memory;
     this.clock = clock;
+    this.idleEntries = new IdleEntries(clock);
     this.featureLevel = metadata.featureLevel();
     RowHash rowHash = rowHash(metadata);
     this.secret = rowHash.secret();
@@ -306,34 +286,14 @@ public final class DecisionLog {
   /** {@code idleNanos} is how long the group has had no work. */
   public void tick(long idleNanos) {
     clock.setRunning(primaryLog.inContact());
-    long idleSeconds = TimeUnit.NANOSECONDS.toSeconds(idleNanos);
+
     if (primaryLog.inContact()
-        && (idleSeconds < LONG_IDLE_SECONDS ? endsIdlePeriod() : mayHaveExpired(idleSeconds))
+        && idleEntries.isDue(idleNanos, ports.nanos(), tipOp())
         && !entryOpen) {
       entry();
       entryDecides = false;
       clock.advanceWatermark();
     }
-  }
-
-  private boolean endsIdlePeriod() {
-    long current = Math.floorDiv(ports.nanos(), IDLE_PERIOD_NANOS);
-    if (current == period) {
-      return false;
-    }
-    boolean idle = tipOp() == periodStartOp;
-    period = current;
-    periodStartOp = tipOp();
-    return idle;
-  }
-
-  private boolean mayHaveExpired(long idleSeconds) {
-    long unloggedSeconds = clock.seconds() - loggedSeconds;
-    long width =
-        Math.clamp(
-            GroupClock.leastWidthAfter(idleSeconds - unloggedSeconds), 1, LONGEST_UNLOGGED_SECONDS);
-    return clock.nextWatermarkSeconds() / width > clock.watermarkSeconds() / width
-        || unloggedSeconds > 2 * width;
   }
 
   public @Nullable Urgency flushWanted() {
@@ -369,7 +329,7 @@ public final class DecisionLog {
       lastSteps.clear();
       int plainBytes = writer.size();
       long clockMillis = clock.millis();
-      loggedSeconds = clockMillis / 1000;
+      idleEntries.onSealed(clockMillis);
       byte[] body = writer.seal(ports.wallMillis(), clockMillis, clock.advanceWatermark());
       unstored.enqueue(plainBytes);
       unstoredBytes += plainBytes;
