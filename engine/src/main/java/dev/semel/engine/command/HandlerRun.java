@@ -127,6 +127,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       return new ActionKeys(pending, outbox, roots, appKey, chain, live, followsOutcome, decision);
     }
 
+    boolean canLogShapes() {
+      return log.featureLevel() >= FeatureLevel.CALL_SHAPES;
+    }
+
     Lineage chainOf(EffectRow effect) {
       return ActionKeys.chainOf(log.secret(), effect);
     }
@@ -309,7 +313,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   /** A trace is no reason to refuse a command, so it is dropped until the group can log it. */
   void continuesTrace(String traceparent) {
-    if (!traceparent.isEmpty() && primary.log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+    if (!traceparent.isEmpty() && primary.canLogShapes()) {
       trace = traceparent;
     }
   }
@@ -464,7 +468,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   @Override
   protected void admitCallShapes() {
-    if (primary.log.featureLevel() < FeatureLevel.CALL_SHAPES) {
+    if (!primary.canLogShapes()) {
       throw new NotReady(
           "a purge, and a call's method, headers or fill, need every node of its group to be upgraded");
     }

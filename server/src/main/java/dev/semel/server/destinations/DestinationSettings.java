@@ -34,8 +34,6 @@ public final class DestinationSettings {
   /** A service must take the keys that Semel draws. */
   private static final int DRAWN_KEY_LENGTH = 36;
 
-  static final AsciiString USER_AGENT = AsciiString.cached("Semel");
-
   final Destination destination;
 
   /** Without trailing slashes. Group g uses the one at g modulo their number. */
@@ -157,7 +155,7 @@ public final class DestinationSettings {
   Headers defaultHeaders() {
     return headers.containsKey(HttpHeaderNames.USER_AGENT)
         ? new Headers()
-        : Headers.of(HttpHeaderNames.USER_AGENT, USER_AGENT);
+        : Headers.of(HttpHeaderNames.USER_AGENT, HeaderSettings.USER_AGENT);
   }
 
   public DestinationKind kind() {

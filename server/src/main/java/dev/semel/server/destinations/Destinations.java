@@ -48,7 +48,7 @@ public final class Destinations implements AutoCloseable {
   }
 
   public void traceWith(Tracing tracing) {
-    endpoints.forEach(endpoint -> endpoint.tracing = tracing);
+    endpoints.forEach(endpoint -> endpoint.traceWith(tracing));
   }
 
   /** What the engine needs to know of them. */

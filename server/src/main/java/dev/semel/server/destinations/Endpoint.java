@@ -40,11 +40,11 @@ final class Endpoint {
 
   final DestinationSettings settings;
   final @Nullable AccessTokens tokens;
-  volatile @Nullable Tracing tracing;
   final SecretMask mask = new SecretMask();
 
   private final Secrets secrets;
   private volatile Headers headers;
+  private volatile @Nullable Tracing tracing;
   private volatile @Nullable SecretKeySpec signingKey;
 
   /** Written before {@link #headers}, so no call takes new credentials for the old account's. */
@@ -114,6 +114,16 @@ final class Endpoint {
   /** The configured headers. Never modified; a refresh replaces them. */
   Headers headers() {
     return headers;
+  }
+
+  void traceWith(Tracing nodes) {
+    tracing = nodes;
+  }
+
+  /** The span of one attempt, or null if this node does not trace. */
+  Tracing.@Nullable OpenSpan startSpan(String method, String effect, String traceparent) {
+    Tracing on = tracing;
+    return on == null ? null : on.startCall(settings.name(), method, effect, traceparent);
   }
 
   /** Adds a signature's headers, if the destination signs its calls. */

@@ -8,6 +8,8 @@ import java.util.regex.Pattern;
 
 /** Checks configured header names and values. No message shows a value, which may be a secret. */
 final class HeaderSettings {
+  static final AsciiString USER_AGENT = AsciiString.cached("Semel");
+
   private static final Pattern NAME = Pattern.compile("[a-z0-9!#$%&'*+.^_`|~-]+");
   private static final Set<String> RESERVED =
       Set.of(

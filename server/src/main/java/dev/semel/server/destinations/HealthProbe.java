@@ -49,7 +49,7 @@ record HealthProbe(DestinationSettings settings, URI url, HttpClient client) {
 
   private CompletableFuture<HttpResponse> get(String target) {
     return client.send(
-        HttpRequest.get(target, Headers.of("user-agent", DestinationSettings.USER_AGENT)),
+        HttpRequest.get(target, Headers.of("user-agent", HeaderSettings.USER_AGENT)),
         TIMEOUT_MILLIS);
   }
 

@@ -63,7 +63,7 @@ record OAuthSettings(
     Headers headers =
         Headers.of(
                 "content-type", "application/x-www-form-urlencoded", "accept", "application/json")
-            .add("user-agent", DestinationSettings.USER_AGENT);
+            .add("user-agent", HeaderSettings.USER_AGENT);
     if (inBody) {
       form += "&client_id=" + id + "&client_secret=" + secret;
     } else {

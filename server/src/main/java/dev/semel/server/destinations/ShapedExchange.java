@@ -48,13 +48,14 @@ final class ShapedExchange extends EffectExchange {
     Attempt attempt = new Attempt(endpoint, call, token);
     Shape shape = call.shape();
     String parent = shape == null ? null : shape.headers().get(Shape.TRACEPARENT);
-    Tracing tracing = endpoint.tracing;
-    if (parent == null || tracing == null) {
+    Tracing.OpenSpan span =
+        parent == null
+            ? null
+            : endpoint.startSpan(
+                attempt.method(), head.idPrefix().toString() + call.sequence(), parent);
+    if (span == null) {
       return new ShapedExchange(head, target, attempt, parent, listener);
     }
-    String effect = head.idPrefix().toString() + call.sequence();
-    Tracing.OpenSpan span =
-        tracing.startCall(endpoint.settings.name(), attempt.method(), effect, parent);
     return new ShapedExchange(
         head,
         target,

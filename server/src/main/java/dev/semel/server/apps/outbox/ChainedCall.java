@@ -102,11 +102,12 @@ public record ChainedCall(
 
   /** Refuses text that UTF-8 cannot hold. Calls that release 1.0.0 stored may have some. */
   public void checkText() {
-    Transact.require(
-        text == null || Unicode.isWellFormed(text),
-        "an effect's text has half of a surrogate pair");
-    Transact.require(
-        name == null || Unicode.isWellFormed(name), "a name has half of a surrogate pair");
+    if (text != null && !Unicode.isWellFormed(text)) {
+      throw new IllegalArgumentException("an effect's text has half of a surrogate pair");
+    }
+    if (name != null && !Unicode.isWellFormed(name)) {
+      throw new IllegalArgumentException("a name has half of a surrogate pair");
+    }
   }
 
   public Effect effect() {
