@@ -4,6 +4,7 @@ import static dev.semel.host.loop.ModelCluster.CAPACITY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.TurnBudget;
 import dev.semel.host.loop.ModelCluster.Tally;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,20 @@ class AdmissionTest {
     }
     assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(500)).refuses()).isTrue();
     assertThat(admission.beforeHandlers(0, MILLISECONDS.toNanos(5_000)).refuses()).isFalse();
+  }
+
+  @Test
+  void aGroupThatMovesToAnIdleLoopHasCreditThere() {
+    Admission admission = new Admission(0);
+    long behindNanos = MILLISECONDS.toNanos(200);
+    long nowNanos = MILLISECONDS.toNanos(60_010);
+    admission.expect(5_000, MILLISECONDS.toNanos(60_000));
+    TurnBudget first = admission.beforeHandlers(behindNanos, nowNanos);
+    first.onRun(1);
+    first.requests.spend(1_000);
+    admission.afterHandlers(behindNanos, 1, nowNanos);
+    assertThat(admission.beforeHandlers(behindNanos, nowNanos).requests.leftNanos())
+        .isGreaterThan(50 * 1_000);
   }
 
   @Test

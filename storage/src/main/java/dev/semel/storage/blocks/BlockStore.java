@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -114,13 +116,28 @@ public final class BlockStore implements StateStore {
     spares = new SpareFiles(folder);
     keyMaps = new KeyMapBudget(settings.keyMapBytes());
     Map<Integer, GroupState> states = new ConcurrentSkipListMap<>();
-    StreamSupport.stream(List.copyOf(permanent.readRecords().entrySet()).spliterator(), inParallel)
-        .forEach(
-            record -> {
-              GroupState state = GroupState.load(record.getValue(), folder);
-              states.put(record.getKey(), state);
-              groups.put(record.getKey(), newGroup(record.getKey(), state));
-            });
+    Runnable load =
+        () ->
+            StreamSupport.stream(
+                    List.copyOf(permanent.readRecords().entrySet()).spliterator(), inParallel)
+                .forEach(
+                    record -> {
+                      GroupState state = GroupState.load(record.getValue(), folder);
+                      states.put(record.getKey(), state);
+                      groups.put(record.getKey(), newGroup(record.getKey(), state));
+                    });
+    if (inParallel) {
+      try (ForkJoinPool pool =
+          new ForkJoinPool(
+              Runtime.getRuntime().availableProcessors(),
+              BlockStore::yieldingThread,
+              null,
+              false)) {
+        pool.submit(load).join();
+      }
+    } else {
+      load.run();
+    }
     stored.checkReachedBy(states);
     scrubber = new Scrubber(this::checks, settings.scrubPauseNanos());
     scrubber.check(settings.bootCheckBytes(), inParallel);
@@ -139,6 +156,14 @@ public final class BlockStore implements StateStore {
   public static BlockStore open(Disk disk, OrderedStore ordered, Settings settings)
       throws DamagedDisk, IOException {
     return open(disk, ordered, settings, /* inParallel= */ false);
+  }
+
+  /** Opening takes every core for a moment, and other nodes on the machine may be serving. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  private static ForkJoinWorkerThread yieldingThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setPriority(Thread.MIN_PRIORITY);
+    return thread;
   }
 
   /** The same, and it may read, check and index several groups' files at once. */
