@@ -25,3 +25,7 @@ An order cost 190 µs, against 260 on the shared machine. So **most of the secon
 
 The last row is the design's. A node with eight cores used at most three loops. They were 75% busy with no fault, and full with one node down, while a third of each machine was idle.
 The node whose disk had recovered was still resting, so the three others took nearly all groups. Refused clients then retried 50,000 times a second, which kept one node's loops full.
+
+## With more loops
+
+A node now takes up to three quarters of its cores for loops, and admits requests by a budget of time. One machine has no idle cores at the peak, so it cannot show what either gains. Do they end the refusals above, and shorten the waits?
