@@ -34,6 +34,12 @@ The log's segments are recycled, and the end of one may never be written over. A
 
 The archive takes a new checkpoint only after a decision, so an idle group would have kept its old one for ever. An empty decision follows each time that the last purge's age doubles.
 
+## What it costs
+
+By `testing/primary-cost/run`, an order that purges nothing took 0.91 of its time before, which is a busy machine's noise, and allocated and logged no more.
+On three real nodes, a purge of 20,000 records was answered in 10 ms, and the key's next command in 2.7 s. After that of an empty key it took 3.8 s, so the checkpoint sets that wait.
+Erasing from a large store under load was not measured.
+
 ## What went wrong
 
 - The sweep blanked answers that were blank already. Each write went to the end of the bucket that it was listing, so with quick checkpoints it never ended. The simulator found it in its fourth seed.

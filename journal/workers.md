@@ -46,9 +46,12 @@ Five nodes on 10 cores, 64 groups, five clients, and the worker on one core. Eac
 | 64 at once on one key | 900 | 288 | 79 ms, 105 ms |
 | One at a time | 320 | 346 | 2.8 ms, 6.4 ms |
 
-A run that has a request to itself costs the worker six times as much, so without shared requests it would have missed the aim. The p99 is probably the busiest keys' queues: at 12% of 3,100 a second, each needs a round trip every 2.7 ms.
+A run that has a request to itself costs the worker six times as much, though part of that is waking an idle process. The p99 is probably the busiest keys' queues: at 12% of 3,100 a second, each needs a round trip every 2.7 ms.
 Sending a key's waiting runs together would lift that, but every worker would have to chain their writes. It was not built.
+
+By `testing/primary-cost/run` on a busy machine, a jar's order took 1.003 times as long after this change as before it, and allocated and logged no more.
 
 ## Checks
 
 The simulator runs its usual application in a `FakeWorker`, under all its checkers. Seed 6 catches planted mistake 96a, no check of what was read, as a lost command, and 96b, a turn that is not passed on, as a stall.
+Sixty more seeds of that, and 24 of messages through restores, were clean.

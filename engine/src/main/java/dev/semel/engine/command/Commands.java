@@ -8,7 +8,6 @@ import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.Lineage;
-import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.Limits;
@@ -320,21 +319,6 @@ final class Commands {
     if (log.isAheadOfCheckpoints()) {
       return "too many rows and effects of this group wait for a checkpoint";
     }
-    return overQuota(outbox, declared.destinations());
-  }
-
-  /** Why one of the command's destinations can take no more, or null. */
-  static @Nullable String overQuota(Outbox outbox, List<String> destinations) {
-    for (String destination : destinations) {
-      DestinationQueue queue = outbox.queue(destination);
-      if (queue != null && queue.isFullOfRefusals()) {
-        return "this group keeps too many refusals of "
-            + destination
-            + " that no operator has discarded";
-      } else if (queue != null && queue.isOverQuota()) {
-        return "too many effects of this group wait for " + destination;
-      }
-    }
-    return null;
+    return BacklogQuotas.overQuota(outbox, declared.destinations());
   }
 }

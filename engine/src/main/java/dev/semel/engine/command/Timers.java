@@ -226,7 +226,7 @@ public final class Timers {
         }
         return;
       }
-      String backlog = Commands.overQuota(outbox, declared.destinations());
+      String backlog = BacklogQuotas.overQuota(outbox, declared.destinations());
       if (backlog != null) {
         postpone(backlog);
         return;

@@ -146,7 +146,9 @@ final class WorkerRuns {
 
   private Object take(Worker.Ran ran, Worker.Task task, Transaction tx) {
     String backlog =
-        task instanceof Worker.OfCommand ? Commands.overQuota(outbox, ran.destinations()) : null;
+        task instanceof Worker.OfCommand
+            ? BacklogQuotas.overQuota(outbox, ran.destinations())
+            : null;
     if (backlog != null) {
       throw new NotReady(backlog);
     }

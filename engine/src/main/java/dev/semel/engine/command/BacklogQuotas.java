@@ -1,0 +1,26 @@
+package dev.semel.engine.command;
+
+import dev.semel.outbox.DestinationQueue;
+import dev.semel.outbox.Outbox;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back the commands that can lead to a destination whose backlog is full. */
+final class BacklogQuotas {
+  private BacklogQuotas() {}
+
+  /** Why one of the command's destinations can take no more, or null. */
+  static @Nullable String overQuota(Outbox outbox, List<String> destinations) {
+    for (String destination : destinations) {
+      DestinationQueue queue = outbox.queue(destination);
+      if (queue != null && queue.isFullOfRefusals()) {
+        return "this group keeps too many refusals of "
+            + destination
+            + " that no operator has discarded";
+      } else if (queue != null && queue.isOverQuota()) {
+        return "too many effects of this group wait for " + destination;
+      }
+    }
+    return null;
+  }
+}
