@@ -56,6 +56,9 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One turn for each loop, and idle groups that rest](one-turn.md)
 - [Few loops, one pace, and groups that move](few-loops.md)
 - [What a nearly idle cluster costs](idle-cost.md)
+- [Sleeping groups](sleeping-groups.md)
+- [Healing without an operator](healing.md)
+- [Regions and lossy links](regions.md)
 - [Serving a request on its group's loop](aimed-connections.md)
 - [One budget of memory and file descriptors](memory-budget.md)
 - [Refusing work that a loop has no time for](overload.md). *Replaced* by [admission by queueing delay](admission-by-delay.md).

@@ -49,5 +49,5 @@ peers' durable positions. On 18 cores of a larger machine, 1,000 orders a second
 
 ## Not tried
 
-Lazy seals and heartbeats at multiples of the wall clock would let all nodes share syncs, and might save a third of them. Reading services' answers only every 10 ms might save 0.2 cores at 1,000 orders a second, but would slow every destination whose rate is bound by
+Lazy seals and heartbeats at multiples of the wall clock were [tried later](sleeping-groups.md), and saved 4%. Reading services' answers only every 10 ms might save 0.2 cores at 1,000 orders a second, but would slow every destination whose rate is bound by
 its concurrency. Sending promptly to only two backups would save syncs, but a commit would wait for the slowest of three disks and not the third of five.
