@@ -20,6 +20,9 @@ With that mended, the drain did go too fast. It speeds up slowly and slows down 
 
 It is now 12 ms beyond twice the view's quickest commit, which comes to about the last row. The factor is for slow disks, where a commit that just misses a sync takes twice as long with no queue at all.
 
+With both kills, 958,000 charges then drained in 86 s. Nothing was refused, no view changed falsely, and the audit was clean. Most seconds of the drain had a p99 of 25 to 55 ms.
+**The claim of 50 ms still failed,** with 73. The worst seconds came early in the outage, and were not traced. The peak was not run.
+
 ## Follow-ons
 
 In `in-doubt` one loop has all the work, and on this host it could settle only 8,700 to 10,000 whole orders a second. Its profile was flat. New orders took a quarter of it, and their outcomes took turns with the inherited ones.
@@ -35,5 +38,5 @@ The loop was also slow in its first four seconds, while the compiler worked on t
 
 ## The outbox's size
 
-It should have had under 8,300 lines, and has about 10,500. Passing a queue's parts as one value saved only 100. Each larger mechanism that we looked at, such as the search of a backlog, the reserve for new effects
+It should have had under 8,300 lines, and has about 10,800, with other features that came meanwhile. Passing a queue's parts as one value saved only 100. Each larger mechanism that we looked at, such as the search of a backlog, the reserve for new effects
 and the search for a command's stored effects, keeps a promise of the manual that a test pins. Nothing was deleted for size alone.

@@ -39,4 +39,13 @@ several writes if they must. So nothing is predicted, and no tail is opened. The
 | Have each entry state what its effects unpack to | Older entries would still need the measure. |
 | Keep a page open while its effects share a body | Reading one effect of such a page could unpack any number. |
 
+At the peak, three runs of 30 s were taken in turn on 32 cores, with clean audits. The later build has many other changes too.
+
+| | Settled a second | p99 wait, ms | CPU an order, µs | The writers | The collector |
+|---|---|---|---|---|---|
+| 8ebad482 | 73,000; 80,100; 79,800 | 1,990; 188; 186 | 295; 266; 265 | 55; 42; 41 | 36; 31; 30 |
+| fff2a9ca | 73,200; 80,200; 80,300 | 2,940; 132; 130 | 320; 255; 258 | 52; 30; 31 | 50; 28; 29 |
+
+The host withheld processor time from each first run, which refused 8% of its requests. So the first fix already settles the peak, and neither build holds it. The collector is now the largest cost that slow calls add.
+
 A node of level 6 that is given such a row still moves it in one write. That matters only if thousands of slow calls share one large body that does not compress, during an upgrade.
