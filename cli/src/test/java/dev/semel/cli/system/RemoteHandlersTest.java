@@ -37,20 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RemoteHandlersTest {
   private static final Path SCRIPTS = Program.CHECKOUT.resolve("typescript/dist/test");
-  private static final String SETTINGS =
-      """
-      groups = 4
-      loops = 1
-      [remote.probe]
-      url = "http://127.0.0.1:%d"
-      token = "secret"
-      timeout = "10s"
-      [destinations.shop]
-      kind = "idempotency-key"
-      provider = "http-status"
-      key-lifetime = "24h"
-      url = "http://127.0.0.1:%d"
-      """;
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final List<String> ACTIONS = new CopyOnWriteArrayList<>();
 
@@ -77,7 +63,24 @@ class RemoteHandlersTest {
     port = FreePorts.next();
     startWorker();
     cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
-    cluster.configure(SETTINGS.formatted(port, shop.getAddress().getPort()), 3).startAll();
+    cluster
+        .configure(
+            """
+      groups = 4
+      loops = 1
+      [remote.probe]
+      url = "http://127.0.0.1:%d"
+      token = "secret"
+      timeout = "10s"
+      [destinations.shop]
+      kind = "idempotency-key"
+      provider = "http-status"
+      key-lifetime = "24h"
+      url = "http://127.0.0.1:%d"
+      """
+                .formatted(port, shop.getAddress().getPort()),
+            3)
+        .startAll();
   }
 
   @AfterAll

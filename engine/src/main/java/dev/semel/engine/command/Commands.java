@@ -155,7 +155,7 @@ final class Commands {
               ? null
               : IdempotencyRecord.decode(idempotencyRecord, outbox.destinations()::effectId);
       if (stored != null && !clock.hasExpired(stored.answerBucket())) {
-        Purge purge = runs.purges().of(appKey);
+        Purge purge = runs.purgeOf(appKey);
         repeat(
             stored, stored.isPurged() || (purge != null && purge.hides(recordRefs.getFirst().key)));
         return;

@@ -96,6 +96,26 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
           : new FollowOns(outbox.doubts(), clock, pending, null, null, wallMillis);
     }
 
+    WorkerRuns runsAt(Worker worker) {
+      return workers.apply(worker);
+    }
+
+    @Nullable Purge purgeOf(AppKey appKey) {
+      return purges.of(appKey);
+    }
+
+    RowRef whenSwept(Purge purge) {
+      return purges.whenSwept(purge);
+    }
+
+    @Nullable String whyNoPurge() {
+      return purges.whyNot();
+    }
+
+    Purge addPurge(AppKey appKey, Decision<RowRef> decision, @Nullable RowRef answerRow) {
+      return purges.add(appKey, decision, answerRow);
+    }
+
     boolean hasCommand(String app, String name) {
       return Objects.requireNonNull(apps.get(app)).command(name) != null;
     }
@@ -216,7 +236,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     super(appKey, input, allowedDestinations);
     this.restarts = restarts;
     this.primary = primary;
-    purge = primary.purges.of(appKey);
+    purge = primary.purgeOf(appKey);
     this.timers = timers;
     beganNanos = primary.pending.nanosLessWaits();
     waitedBeforeNanos = primary.pending.waitedNanos();
@@ -234,7 +254,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       Function<Transaction, Object> handler,
       Consumer<Throwable> ifStuck) {
     if (purge != null && !purge.isSwept() && !kind.equals("query")) {
-      return new NeedsRow(primary.purges.whenSwept(purge));
+      return new NeedsRow(primary.whenSwept(purge));
     }
     Supplier<String> which = () -> kind + " " + name + " of " + appKey.app();
     String whyNot = primary.bars.mayRefuse() ? primary.bars.whyNot(which.get(), key()) : null;
@@ -259,7 +279,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   private End withRowsChecked(End end) {
     if (end instanceof Returned(Decision<RowRef> decision)) {
-      String whyNot = decision.purges() ? primary.purges.whyNot() : null;
+      String whyNot = decision.purges() ? primary.whyNoPurge() : null;
       if (whyNot != null) {
         return new Threw(new NotReady(whyNot));
       }
@@ -298,7 +318,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   public Object runAt(Worker worker, Worker.Task task) {
     allowEveryDestination();
     List<String> kept = parent == null ? List.of() : KeptNames.of(parent).recordNames();
-    return primary.workers.apply(worker).run(task, this, restarts.visit(), kept);
+    return primary.runsAt(worker).run(task, this, restarts.visit(), kept);
   }
 
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
@@ -372,7 +392,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   /** Adds its purge to the open entry, which must not have its effects yet. */
   void writePurge(Decision<RowRef> decision) {
-    purge = primary.purges.add(appKey, decision, answerRow);
+    purge = primary.addPurge(appKey, decision, answerRow);
   }
 
   /** Adds its timers to the open entry. The keys must have been committed. */

@@ -52,6 +52,7 @@ public final class HandlerRunner {
   private final Outcomes outcomes;
   private final MessageRuns messageRuns;
   private final Timers timers;
+  private final Purges purges;
 
   public HandlerRunner(
       GroupId group,
@@ -75,6 +76,7 @@ public final class HandlerRunner {
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
+    this.purges = purges;
     TimerWriter timerWriter =
         new TimerWriter(ports, limits, log, clock, pending, outbox, timerTable);
     Map<Worker, WorkerRuns> atWorkers = new HashMap<>();
@@ -180,7 +182,7 @@ public final class HandlerRunner {
   }
 
   public Purges purges() {
-    return runs.purges();
+    return purges;
   }
 
   public Bars bars() {
@@ -192,7 +194,7 @@ public final class HandlerRunner {
     apps.follow();
     settlements.tick();
     timers.tick();
-    purges().tick();
+    purges.tick();
   }
 
   /** See {@link GroupApplications#running}. */

@@ -160,7 +160,7 @@ final class Outcomes {
       @Nullable LiveChain chain,
       Restarts restarts,
       Ending ending) {
-    Purge purge = runs.purges().of(row.appKey());
+    Purge purge = runs.purgeOf(row.appKey());
     if (purge != null && purge.orphans(row)) {
       if (chain != null) {
         chain.onHandled();
