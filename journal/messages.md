@@ -71,6 +71,9 @@ The compilers were still busy in all of them, and the first two did not hold the
 A later, profiled run at 20,000 refused 8%. In it the messages' own code and both handlers took 6% of the nodes' CPU. Applying entries for checkpoints took 6%,
 sending frames 5% and sealing entries 5%, each for orders and messages together. Every replica follows six steps on permanent rows for each message, so look there first.
 
+At level 7 the first two rows were run again, once each, for 15 s after a warm-up of 30. Nothing in the messages' own way had been tuned. They took 355 and 447 µs, or 1.26 times, and refused none.
+The last eight samples of 20,000 round trips had a median of 26 ms and a p99 of 38 to 41. The fifteen before, which took in the warm-up, had p99s of 530 to 870. So the 600 ms above were probably those of cold, overloaded nodes.
+
 **Not run:** a comparison in turn on 32 cores, anything at the peak, the round trip with an archive, 1,024 groups, and the price for an order that sends nothing.
 That order meets one more check in each turn, and one more field and object for each outcome. Its logged bytes are unchanged.
 

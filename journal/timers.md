@@ -63,6 +63,8 @@ That is 1.79 times as measured, and 1.33 by the lab's CPU. A second pair, with n
 In a profile with 5 million just set, RocksDB's compactions took 9.6% of the nodes, pins 3.3%, the replicas' map of permanent changes 1.7%, and scheduling, the index and the clock under 2%.
 So the index was the wrong thing to fear. The next things to try are a column family of its own for rows that only wait, and one pin row for a run in place of one for each record.
 
+At level 7, one more pair with none waiting gave 355 and 441 µs, or 1.24 times. Of the 86 more, the loops took 44, the store's writers 25 and the compilers 13.
+
 Half a million timers that were due at one instant fired within 3.2 s, or 158,000 a second, beside 25,000 orders a second. None was early, lost or doubled. The orders' p99 rose from 28 ms to between 150 and 350 for five seconds.
 Setting 5 million took 36 s.
 
