@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -201,6 +202,21 @@ public final class Purges {
     log.sealIfFull();
   }
 
+  private void list(KeyRows kind, AppKey appKey, byte @Nullable [] cursor, Consumer<KeyPage> then) {
+    ports.background(() -> kind.page(rows, appKey, cursor), then);
+  }
+
+  private void removeLoaded(KeyRows kind, RowRef ref) {
+    byte[] value = pending.read(ref);
+    byte[] next = value != null && kind == KeyRows.ANSWERS ? blankAnswer.apply(value) : null;
+    if (kind == KeyRows.TIMERS) {
+      timers.set(ref, 0, null);
+    } else if (!Arrays.equals(value, next)) { // Otherwise the list could chase its own writes.
+      pending.write(ref, next, ref.bucket());
+    }
+    log.sealIfFull();
+  }
+
   /** A later primary starts it afresh, which is safe since nothing else writes to the key. */
   private final class Sweep {
     /** The store has all of the key's rows once it has reached this op. */
@@ -226,10 +242,8 @@ public final class Purges {
       if (!found.isEmpty() || readsUnderWay > 0 || !log.hasRoomForFreeing()) {
         return false;
       } else if (!kinds.isEmpty()) {
-        KeyRows kind = kinds.element();
-        byte[] from = cursor;
         readsUnderWay++;
-        ports.background(() -> kind.page(rows, purge.appKey(), from), this::onListed);
+        list(kinds.element(), purge.appKey(), cursor, this::onListed);
         return false;
       }
       store(purge.swept());
@@ -262,14 +276,7 @@ public final class Purges {
         pending.whenLoaded(ref, List.of(), () -> onLoaded(key), null);
         return;
       }
-      byte[] value = pending.read(ref);
-      byte[] next = value != null && foundKind == KeyRows.ANSWERS ? blankAnswer.apply(value) : null;
-      if (foundKind == KeyRows.TIMERS) {
-        timers.set(ref, 0, null);
-      } else if (!Arrays.equals(value, next)) { // Otherwise the list could chase its own writes.
-        pending.write(ref, next, ref.bucket());
-      }
-      log.sealIfFull();
+      removeLoaded(foundKind, ref);
     }
 
     private void onLoaded(byte[] key) {
