@@ -29,3 +29,19 @@ The node whose disk had recovered was still resting, so the three others took ne
 ## With more loops
 
 A node now takes up to three quarters of its cores for loops, and admits requests by a budget of time. One machine has no idle cores at the peak, so it cannot show what either gains. Do they end the refusals above, and shorten the waits?
+
+One run of build `1e3bde37` with the same faults, and a clean audit of 25 million orders. These were other machines: a fixed loop took 3.7 ms on them, against 2.9. So the two runs were not in turn, and only large differences count.
+
+| | Median wait, ms | Longest wait, ms | Refused |
+|---|---|---|---|
+| No fault | 26 to 39 | 180 to 640 | None |
+| A kill, while two other machines were 90% busy because their hosts withheld cores | | 4,030 | None |
+| A node stays down | 32 to 57 | 470 | None |
+| It returns | 38 to 55 | 721; 532 | None |
+| A pause | | 643 | None |
+| A disk takes 500 ms to sync | | 1,556 | None |
+| A second kill | 37 | 389 | None |
+| 120,000 and 160,000 offered | 290 to 590 | 8,782 | 105,000 to 111,000 settle, on machines that are 92% busy |
+
+An order cost 205 µs. The refusals at the peak are gone, and an overload now uses every core. A first kill and a slow disk still cost over a second.
+One node found its disk slow with no fault injected, and then led nothing for 30 s, even when the others began to refuse.

@@ -34,3 +34,8 @@ Loss was tried only in the simulator, where each group moves once. The machine's
 `semel nodes may-stop` only reads statuses. It takes no lock, since an operator who dies holding one would block the next.
 
 Five small JVMs grew to fifteen in 36 s under 1,000 commands a second, with a p99 of 19 ms and a longest wait of 279 ms. A zone of six then stopped at once: the longest wait was 168 ms, and 144 ms at its return. That is one run, far below the peak.
+
+## A question for separate machines
+
+A lossy link is judged by TCP's count of retransmissions, and a loopback link loses nothing. Does 10% loss at one site move its groups once, does 1% everywhere move none, and does a preferred region give the stated waits over real links?
+Seven small machines answer that: five nodes in three regions, the services and the load.
