@@ -104,10 +104,10 @@ final class MemoryRows implements Rows {
             .filter(row -> row.bucket() != Row.PERMANENT && wanted.test(row.key()))
             .filter(
                 row ->
-                    row.bucket() > bucket
+                    row.bucket() < bucket
                         || (row.bucket() == bucket
                             && Arrays.compareUnsigned(row.key(), position) >= 0))
-            .sorted(Comparator.comparingLong(Row::bucket))
+            .sorted(Comparator.comparingLong(Row::bucket).reversed())
             .limit(8)
             .toList();
     return left.size() < 8

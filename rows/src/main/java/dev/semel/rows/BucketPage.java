@@ -11,6 +11,9 @@ import java.util.List;
 public record BucketPage(List<Row> rows, long bucket, byte[] position) {
   public static final long END = Long.MAX_VALUE;
 
+  /** Above every bucket. */
+  public static final long FIRST = END - 1;
+
   public static BucketPage last(List<Row> rows) {
     return new BucketPage(rows, END, new byte[0]);
   }

@@ -49,8 +49,9 @@ public interface Rows {
   KeyPage expiringKeys(byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit);
 
   /**
-   * The next rows with a lifetime, bucket by bucket. The pages together hold every wanted row that
-   * was stored throughout, each as it was when its page was read. A page may be empty.
+   * The next rows with a lifetime, from the latest bucket down. The pages together hold every
+   * wanted row that was stored throughout, each as it was when its page was read. A page may be
+   * empty.
    *
    * @param position from the page that named this bucket, or empty to start at the bucket
    */

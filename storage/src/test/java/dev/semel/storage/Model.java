@@ -231,7 +231,7 @@ public final class Model {
 
   private static List<Row> expiringRows(Rows stored) {
     List<Row> found = new ArrayList<>();
-    for (BucketPage page = new BucketPage(List.of(), 0, new byte[0]);
+    for (BucketPage page = new BucketPage(List.of(), BucketPage.FIRST, new byte[0]);
         page.bucket() != BucketPage.END; ) {
       page = stored.expiringRows(page.bucket(), page.position(), _ -> true);
       found.addAll(page.rows());

@@ -56,7 +56,7 @@ public final class Export {
   private final Consumer<String> warnings;
 
   /** Groups that are not current take turns, so that their full pages pass a slow link in time. */
-  private final Semaphore fullPages = new Semaphore(12, true);
+  private final Semaphore fullPages = new Semaphore(6, true);
 
   private volatile boolean hasRecords;
 
@@ -124,7 +124,8 @@ public final class Export {
       if (reader.isCurrent() || reader.state.equals("waiting")) {
         Thread.sleep(POLL);
       }
-      if (reader.isCurrent()) {
+      // A busy group that waited for its turn would lose the log that it is following.
+      if (reader.isCurrent() || reader.followsLog) {
         reader.readPage();
       } else {
         fullPages.acquire();
@@ -140,6 +141,8 @@ public final class Export {
     private String state = "";
     private int node;
     private int restarts;
+    private long op = Long.MAX_VALUE;
+    private boolean followsLog;
     private long writtenNanos;
 
     GroupReader(int group, String cursor) {
@@ -191,6 +194,8 @@ public final class Export {
       state = mark.path("state").asText();
       cursor = mark.path("cursor").asText();
       node = mark.path("node").asInt();
+      followsLog = mark.path("op").asLong() > op;
+      op = cursor.isEmpty() ? Long.MAX_VALUE : mark.path("op").asLong();
       restarts = isCurrent() ? 0 : restarts;
       if (lastLine > 0 || (isDue && isCurrent())) {
         write(page);

@@ -107,7 +107,7 @@ final class FeedPage {
       copy(at.op(), rows.get(taken++));
     }
     return rows.isEmpty()
-        ? new FeedCursor(at.op(), 0, Row.PERMANENT + 1, FeedCursor.START)
+        ? new FeedCursor(at.op(), 0, BucketPage.FIRST, FeedCursor.START)
         : new FeedCursor(at.op(), 0, Row.PERMANENT, RowKey.after(rows.get(taken - 1).key()));
   }
 
