@@ -158,6 +158,8 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Three refusals in place of three guesses](three-refusals.md)
 - [Going on after the cluster is restored](going-on-after-a-restore.md)
 - [A release is checked for the whole cluster](release-for-the-cluster.md)
+- [A feed that keeps nothing for its readers](the-feed.md)
+- [Listing a key's records, at no cost to writes](listing-a-keys-records.md)
 - [Restoring into a new history](restoring-into-a-new-history.md)
 
 ## Measuring and checking
