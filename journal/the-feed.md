@@ -34,6 +34,11 @@ In the first two runs the export began after about a million orders. CPU is in Â
 **The second has two causes, both read from the code.** The copy went through buckets upwards and to their present ends, so it chased blocks that its reader already had from the log. It now goes downwards, and stops where a bucket ended when it was entered.
 And a busy group's pages of log queued behind other groups' pages of rows. They now skip that queue, and only six groups copy at once.
 
+**The target, a reader within 1 s at the peak, is still not shown.** A third run had both changes, 30,000 orders a second, and an export that began with the load. While the cold nodes were overloaded it got about 10 MB/s and 27 answers of 410,
+probably since the feed's threads yield to the loops. It then moved 66 MB/s, but was still copying 20 s later, with a lag of 3.4 s at the median and 6.4 s at most. A copying reader is held at the checkpoint, which accounts for that lag.
+So no run at such a rate had a reader that only followed. At 300 orders a second on busy shared cores, one lagged by 0.3 s at the median and 1.4 s at most.
+To try next: begin a reader on warm, empty nodes; let a block's hashes show that a row is old, without opening the later block; and give a busy group more than an equal share of the kept log.
+
 A copy is still dear. An old version of a row is known to be old only by opening the later block, since two keys may share a hash.
 
 Three processes under uneven writes, with a node killed, the export killed for 10 s and a node frozen for 13 s, gave 9,266 changes and no 410. The file's last lines equalled what the clients had written.
