@@ -38,6 +38,7 @@ Five nodes in `ModelCluster` are offered twice the limit for 60 s.
 The earlier figures are those of the earlier pages. After an outage, 20,000 calls a second are back in 5 s as before. If a tenth of the calls always fail, that takes 8 s where it took 17, and with a fifth 36 where it took 60.
 
 A quota that is renewed each second is now used to 99%, where it was 89%. On real nodes, the 2,000 good retries among 20,000 bad ones were all done in 74 s. Before, 197 were left after 100.
+One run of `slow-429s` at 12,000 orders a second sent 1.13 times the limit and used all of it, with a clean audit.
 
 ## Options
 

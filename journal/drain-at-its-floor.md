@@ -33,7 +33,8 @@ In `in-doubt` one loop has all the work, and on this host it could settle only 8
 | Before | 1.7 s | 14.1 s | About 2,700 a second |
 | Inherited answers count as late after 2 s | 1.6 s | 8.8 s | About 120 a second, for five seconds |
 
-The second run's host was about a fifth faster, and both had the earlier admission, by rounds. The 2 s keep an ordinary take-over from slowing anybody.
+The second run's host was about a fifth faster, and both had the earlier admission, by rounds. With admission on credit, the follow-ons took 9.4 s. All three runs ended after that take-over, with no audit.
+The 2 s keep an ordinary take-over from slowing anybody.
 The loop was also slow in its first four seconds, while the compiler worked on the paths of inherited effects and reader threads opened each block once for every record in it.
 
 ## The outbox's size
