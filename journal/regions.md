@@ -39,3 +39,14 @@ Five small JVMs grew to fifteen in 36 s under 1,000 commands a second, with a p9
 
 A lossy link is judged by TCP's count of retransmissions, and a loopback link loses nothing. Does 10% loss at one site move its groups once, does 1% everywhere move none, and does a preferred region give the stated waits over real links?
 Seven small machines answer that: five nodes in three regions, the services and the load.
+
+One run of build `1e3bde37` answered it: the headline set-up at 100 orders a second, nodes of two cores, regions 30, 50 and 70 ms apart, and a clean audit. No order was refused.
+
+| | Median wait, ms | Longest wait, ms | View changes |
+|---|---|---|---|
+| No preference | 65 | 180 | |
+| 1% loss at every node, for 30 s | 65 | 270 | One, the last of a balancing that had begun before |
+| 10% loss at the far node, for 40 s | 65 | 399 | Its 13 groups, once, after 5 to 10 s |
+| The clients' region is preferred | 36 to 44 | 172 | 32 |
+| Its two nodes are cut off | 86 | 848 | 65 |
+| They return | 70 | 217 | 64 |
