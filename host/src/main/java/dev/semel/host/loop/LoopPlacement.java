@@ -97,8 +97,9 @@ final class LoopPlacement {
 
   /** Loops that wait for processors look busy, but many more of them would only wait longer. */
   private boolean areEnough(int count, double sharedWork) {
-    double counted = count < Placement.FEW_LOOPS ? 1 : processorShare.value();
-    return counted * sharedWork <= Placement.FULL_SHARE * count;
+    return count < Placement.FEW_LOOPS
+        ? sharedWork <= Placement.FULL_SHARE * count
+        : sharedWork * processorShare.value() <= Placement.MANY_FULL_SHARE * count;
   }
 
   private void findHot(double workATask) {
