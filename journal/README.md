@@ -63,7 +63,9 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [One budget of memory and file descriptors](memory-budget.md)
 - [Refusing work that a loop has no time for](overload.md). *Replaced* by [admission by queueing delay](admission-by-delay.md).
 - [Admission by queueing delay](admission-by-delay.md). *Replaced* by the next page.
-- [Admission by rounds](admission-by-rounds.md)
+- [Admission by rounds](admission-by-rounds.md). *Replaced* by the next page.
+- [Admission on credit](admission-on-credit.md)
+- [Where a fault's time goes on a nearly full machine](faults-near-the-peak.md)
 - [Balance by loop time, and health by comparison](balance-by-loop-time.md). *Its exceptions were replaced* by [balance by room](balance-by-room.md).
 - [Balance by room](balance-by-room.md). *Replaced* by the next page.
 - [One probe, and no estimate of capacity](one-probe.md)

@@ -11,9 +11,9 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
 **Cause.** There are several.
 
 - `starved-node`, fixed: the control loop's lag was the wrong signal, and [the loops' wait for a processor](one-probe.md) has replaced it.
-- `overload`: [only its first second](admission-by-rounds.md) is still slow.
+- `overload`: [its first seconds](admission-on-credit.md) are still slow.
 - `zone-loss`: only the first zone's loss missed, 20 s into the run, when nine cold JVMs already had waits of up to 1 s with no fault. Compilers took 46% of the nodes' processor time.
-- `rolling-restart`: a returning node's code was cold. With [the warm-up](warming-up.md#a-rolling-restart), one return of five still missed, for another cause.
+- `rolling-restart`: a returning node's code was cold. With [the warm-up](warming-up.md#a-rolling-restart), one return of five still missed, for another cause. [A later run](faults-near-the-peak.md) met every claim.
 - `in-doubt`: the successor makes no call for seconds because `SendGate.recovering` holds new calls while inherited outcomes wait. A build that logged the queues, on eight cores, showed them closing
   at 9,000 a second, with room in memory and in the log. So it is the loop's speed, and no stall. Build 02020fa took 3.7 s on 32 cores; the likely difference is that [handlers now run on a spare thread](bug-stuck-handler-halts-nodes.md).
   In the third take-over the loop stayed full, so by the code the backlog got only `Drain.LEAST_SHARE`, and it had not drained after 120 s. The report agrees: unsettled orders fell

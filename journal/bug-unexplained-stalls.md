@@ -20,4 +20,6 @@ Nothing shows that any of them was the cause.
 The logs showed processes that stood still for up to 440 ms, with no pause of the collector and at most 70 ms of processor time. Five loops were stuck for over 1.6 s, and the tops of their stacks were mostly in the JVM's loading and linking.
 So want of processor time is enough to silence groups. In five runs on 16 cores, no safepoint took 100 ms. The original stalls were not repeated, since that takes the peak load and several machines.
 
+Three later runs on 16 cores logged every safepoint through a silence and a return. The longest took 49 and 73 ms, and 141 ms while the host withheld a tenth of the cores, mostly in reaching it. No node logged a stall, and none of the three stalls came back.
+
 **Test.** None shows these stalls, and no deterministic one can until a cause is known. `StallLogTest` shows what the next one will leave in the log.
