@@ -14,14 +14,14 @@ import dev.semel.storage.wal.FakeDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeyMapTest {
-  private static final RowHash HASH = new RowHash(9, -1);
-
   private final FakeDisk disk = new FakeDisk(Runnable::run);
   private final BlockFolder folder = new BlockFolder(disk);
+  private RowHash hash = new RowHash(9, -1);
 
   @Test
   void aLookUpTriesJustTheFilesThatHaveItsKey() {
@@ -35,6 +35,27 @@ class KeyMapTest {
     for (int key : IntStream.range(1, 300).toArray()) {
       assertThat(filesTriedFor(key, bucket).reversed())
           .isEqualTo(IntStream.range(1, 200).filter(at -> at % key == 0).boxed().toList());
+    }
+  }
+
+  @Test
+  void noFileIsRuledOutForAKeyThatItListsWhateverCollides() {
+    // The hashes have only four marks, and the maps outgrow their slots several times.
+    hash = new RowHash(9, ~0xFFFCL);
+    Random random = new Random(1);
+    int[][] keys = new int[500][];
+    List<IndexedFile> files = new ArrayList<>();
+    Bucket bucket = new Bucket(1, List.of(), List.of());
+    for (int at = 0; at < keys.length; at++) {
+      keys[at] = random.ints(5, 0, 2_000).distinct().toArray();
+      files.add(fileOf(IntStream.of(keys[at])));
+      bucket = bucket.with(List.copyOf(files));
+    }
+
+    for (int at = 0; at < keys.length; at++) {
+      for (int key : keys[at]) {
+        assertThat(filesTriedFor(key, bucket)).contains(at);
+      }
     }
   }
 
@@ -65,8 +86,8 @@ class KeyMapTest {
     assertThat(filesTriedFor(3, bucket)).containsExactly(0);
   }
 
-  private static List<Integer> filesTriedFor(int key, Bucket bucket) {
-    long[] hashes = {ShortHash.of(HASH.of(bytesOf(key)))};
+  private List<Integer> filesTriedFor(int key, Bucket bucket) {
+    long[] hashes = {ShortHash.of(hash.of(bytesOf(key)))};
     int last = bucket.lastThatMayName(hashes, bucket.files().size());
     return IntStream.iterate(last, at -> at >= 0, at -> bucket.lastThatMayName(hashes, at))
         .boxed()
@@ -74,9 +95,9 @@ class KeyMapTest {
   }
 
   private IndexedFile fileOf(IntStream keys) {
-    BlockWriter block = new BlockWriter(HASH);
+    BlockWriter block = new BlockWriter(hash);
     keys.forEach(key -> block.add(bytesOf(key), new byte[0]));
-    FileAppender file = new FileAppender(folder, folder.create(1, HASH), new OpenIndex());
+    FileAppender file = new FileAppender(folder, folder.create(1, hash), new OpenIndex());
     file.add(block.seal(1, 1, BlockCompressor.PLAIN));
     return file.seal();
   }

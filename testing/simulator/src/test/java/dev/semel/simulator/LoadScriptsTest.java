@@ -182,9 +182,29 @@ class LoadScriptsTest {
     assertThat(semel.count(0) - 1).isBetween(done, OVERLOAD_COMMANDS - refused);
   }
 
+  /** Only reading a request takes time here, so a refusal would cost as much as an answer. */
+  @Test
+  void aFloodOfCommandsThatCostNothingToRunIsServedWithoutAViewChange() {
+    load.setRate(1);
+    load.sendOnlyTo(1);
+    Machine primary = semel.primary(0);
+    List<GroupReply> replies = flood(primary);
+    for (int step = 0; step < 100; step++) {
+      load.run(100 * MILLI);
+      assertThat(forwardsTo(primary, 0)).isEqualTo(primary.node());
+    }
+
+    assertThat(replies).hasSize(OVERLOAD_COMMANDS).hasOnlyElementsOfType(GroupReply.Done.class);
+    assertThat(semel.count(0)).isEqualTo(OVERLOAD_COMMANDS + 1L);
+  }
+
   private List<GroupReply> overload(Machine primary) {
-    requireNonNull(primary.process()).slowDown(400 * MICRO, 8 * SECOND);
     semel.onCount = requireNonNull(primary.process())::chargeRun;
+    return flood(primary);
+  }
+
+  private List<GroupReply> flood(Machine primary) {
+    requireNonNull(primary.process()).slowDown(400 * MICRO, 8 * SECOND);
     List<GroupReply> replies = new ArrayList<>();
     for (int sent = 0; sent < OVERLOAD_COMMANDS; sent++) {
       GroupRequest command =
