@@ -178,6 +178,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Checking level 6 from outside](checking-level-6.md), which found [a dry run that was taken](bug-dry-run-is-taken.md), [a timer's expired records](bug-slow-clock-expires-a-timers-records.md) and [a checker that was too strict](bug-refusal-across-three-histories.md)
 - [Checking changed tests](checking-changed-tests.md)
 - [Checking the tests that level 5 changed](checking-the-tests-of-level-5.md)
+- [Checking the tests that level 7 changed](checking-the-tests-of-level-7.md)
 - [A scenario that counted twice](counted-twice.md)
 - [What the code assumes of Netty, RocksDB, HTTP and files](assumptions.md)
 - [An audit that follows the run](audit.md)

@@ -49,3 +49,4 @@ At the peak, three runs of 30 s were taken in turn on 32 cores, with clean audit
 The host withheld processor time from each first run, which refused 8% of its requests. So the first fix already settles the peak, and neither build holds it. The collector is now the largest cost that slow calls add.
 
 A node of level 6 that is given such a row still moves it in one write. That matters only if thousands of slow calls share one large body that does not compress, during an upgrade.
+It could exhaust that node's heap, so a group below level 7 still measures its rows.
