@@ -10,6 +10,7 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +141,31 @@ class ChosenKeyTest {
     assertThat(List.of(claim("a", 1), claim("a", 2), claim("b", 1), claim("b", 2), claim("a", 3)))
         .containsExactly(
             Standing.SOLE, Standing.SOLE, Standing.TAKEN, Standing.SHARED, Standing.TAKEN);
+  }
+
+  @Test
+  void aCallWaitsIfTheArchiveHasFailedWhileItsKeyWasClaimed() {
+    AtomicBoolean fails = new AtomicBoolean();
+    group.archive =
+        () ->
+            new ArchiveProgress(
+                ArchiveProgress.Use.EFFECTS_WAIT, 1, true, group.commit, false, fails.get());
+    List<Runnable> answers = new ArrayList<>();
+    group.claimAnswers = answers::add;
+    start();
+    group.ask(ORDER);
+    group.runSeconds(1);
+    fails.set(true);
+    group.runSeconds(1);
+    group.claimAnswers = Runnable::run;
+    answers.getFirst().run();
+    group.runSeconds(5);
+    assertThat(pay.sent).isEmpty();
+
+    fails.set(false);
+    group.runSeconds(5);
+    assertThat(keys()).containsExactly("order%207");
+    assertThat(group.read("7")).isEqualTo("\"paid\"");
   }
 
   private Standing claim(String effect, long call) {

@@ -90,6 +90,12 @@ final class TestGroup {
   /** Whether the node archives, with no effect waiting for that. */
   boolean isArchived;
 
+  /** What the node reports of its archive otherwise. */
+  Supplier<ArchiveProgress> archive = () -> ArchiveProgress.NONE;
+
+  /** Passes on the answer to a claim. */
+  Consumer<Runnable> claimAnswers = Runnable::run;
+
   DiskRoom diskRoom = DiskRoom.AMPLE;
 
   /** The share of each tick for which the loop counts as working. */
@@ -501,12 +507,15 @@ final class TestGroup {
     public ArchiveProgress archive() {
       return isArchived
           ? new ArchiveProgress(ArchiveProgress.Use.EFFECTS_GO_ON, 1, true, commit, false, false)
-          : ArchiveProgress.NONE;
+          : archive.get();
     }
 
     @Override
     public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
-      tasks.add(() -> primary.submit(claim, reply -> tasks.add(() -> then.accept(reply))));
+      tasks.add(
+          () ->
+              primary.submit(
+                  claim, reply -> claimAnswers.accept(() -> tasks.add(() -> then.accept(reply)))));
     }
 
     @Override

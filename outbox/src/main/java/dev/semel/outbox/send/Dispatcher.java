@@ -322,16 +322,18 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     memory.addActive(effect.bytes());
     if (effect.choosesKey) {
       chosenKeys.beforeCall(
-          effect, () -> callUnlessCancelled(effect), result -> accept(effect.sequence, result));
+          effect, () -> callOnceClaimed(effect), result -> accept(effect.sequence, result));
     } else {
       call(effect);
     }
   }
 
-  /** Claiming a key takes time, in which the effect may have been cancelled. */
-  private void callUnlessCancelled(OpenEffect effect) {
+  /** Claiming a key takes time, in which the effect may be cancelled or the archive's gate shut. */
+  private void callOnceClaimed(OpenEffect effect) {
     if (scheduler.mustWait(effect)) {
       accept(effect.sequence, new Result.Unclaimed("it is cancelled", false));
+    } else if (!log.mayLeave(effect.op())) {
+      accept(effect.sequence, new Result.Unclaimed("it waits for the archive", false));
     } else {
       call(effect);
     }
