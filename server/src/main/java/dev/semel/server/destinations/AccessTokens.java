@@ -40,8 +40,7 @@ final class AccessTokens {
     private final long lifeMillis;
     private final CountDownLatch refusal = new CountDownLatch(1);
 
-    private Token(
-        AsciiString authorization, long askedNanos, long askedWallMillis, long lifeMillis) {
+    Token(AsciiString authorization, long askedNanos, long askedWallMillis, long lifeMillis) {
       this.authorization = authorization;
       this.askedNanos = askedNanos;
       this.askedWallMillis = askedWallMillis;
@@ -61,6 +60,13 @@ final class AccessTokens {
       refusal.countDown();
     }
 
+    /** Returns at half of its life, or once it is refused. Its age can jump meanwhile. */
+    void awaitRenewal() throws InterruptedException {
+      for (long left; !isRefused() && (left = lifeMillis / 2 - ageMillis()) > 0; ) {
+        var _ = refusal.await(Math.min(left, 1000), MILLISECONDS);
+      }
+    }
+
     /** The monotonic clock stops while a machine is suspended, so it is not enough alone. */
     private long ageMillis() {
       return Math.max(
@@ -75,6 +81,7 @@ final class AccessTokens {
   private final ClientOptions options;
   private volatile @Nullable Token token;
   private volatile String lastFailure = "";
+  private volatile boolean issuerNamesLives;
 
   /** Throws an {@link IllegalArgumentException} if a secret or a certificate cannot be read. */
   AccessTokens(OAuthSettings settings, Secrets secrets, SecretMask mask) {
@@ -110,8 +117,9 @@ final class AccessTokens {
       for (int inARow = 0; ; inARow++) {
         Token fresh = fetch(client);
         if (fresh != null) {
-          boolean refused = fresh.refusal.await(fresh.lifeMillis / 2, MILLISECONDS);
-          inARow = refused && fresh.ageMillis() < 2 * LONGEST_PAUSE.toMillis() ? inARow : 0;
+          fresh.awaitRenewal();
+          inARow =
+              fresh.isRefused() && fresh.ageMillis() < 2 * LONGEST_PAUSE.toMillis() ? inARow : 0;
         }
         NANOSECONDS.sleep(PAUSES.nanos(inARow + 1));
       }
@@ -141,10 +149,15 @@ final class AccessTokens {
     }
   }
 
-  private static long lifeMillis(JsonDocument answer) {
+  /** Zero means "expired" from an issuer that counts a token's life down, and else "unlimited". */
+  private long lifeMillis(JsonDocument answer) {
     String seconds = answer.hasText("expires_in") ? answer.text("expires_in") : "";
-    return seconds.matches("[1-9][0-9]*(\\.[0-9]+)?")
-        ? (long) (1000 * Double.parseDouble(seconds))
-        : ASSUMED_LIFE.toMillis();
+    if (seconds.matches("[1-9][0-9]*(\\.[0-9]+)?")) {
+      issuerNamesLives = true;
+      return (long) (1000 * Double.parseDouble(seconds));
+    } else if (issuerNamesLives && !seconds.isEmpty()) {
+      throw new IllegalArgumentException("the one that it gave has expired");
+    }
+    return ASSUMED_LIFE.toMillis();
   }
 }

@@ -10,6 +10,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -19,6 +20,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +104,26 @@ class ShapedCallsTest {
 
     issuerIsUp = true;
     await().until(() -> rig.send("/act") instanceof Result.Response);
+  }
+
+  @Test
+  @Timeout(60)
+  void aTokenThatAgedWhileTheMachineWasSuspendedIsRenewedAtOnce() throws InterruptedException {
+    long hour = 3_600_000;
+    var token =
+        new AccessTokens.Token(
+            AsciiString.of("t"), System.nanoTime(), System.currentTimeMillis() - hour, hour);
+    token.awaitRenewal();
+    assertThat(token.isSpent()).isTrue();
+  }
+
+  /** Some issuers give the same token until it expires, with the whole seconds that it has left. */
+  @Test
+  void aTokenWithNoLifeLeftIsNotUsed() throws IOException {
+    lifeSeconds = 1;
+    startWithTokens("");
+    lifeSeconds = 0;
+    await().untilAsserted(() -> assertNotTaken(rig.send("/act"), "has expired"));
   }
 
   @ParameterizedTest
