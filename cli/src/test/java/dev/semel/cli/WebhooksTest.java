@@ -43,6 +43,18 @@ class WebhooksTest extends OnHarness {
   }
 
   @Test
+  void aClientCannotPassForTheProviderWhichMayNameItsOrigin() throws Exception {
+    Headers headers = nodes.asClient().add("semel-event", "sms:e1");
+    HttpRequest posing = HttpRequest.post("/v1/apps/outbox/posed/transact", headers, new byte[0]);
+    assertThat(nodes.send(1, true, posing).status()).isEqualTo(403);
+
+    HttpRequest real = event("a secret", "posed", 1);
+    real.headers().add("origin", "events.example");
+    eventually(
+        () -> assertThat(nodes.deliver(1, real).join().bodyText()).contains("the version is 0"));
+  }
+
+  @Test
   void withoutAMajorityNoEventIsAcceptedAndAFloodIsTurnedAway() throws Exception {
     nodes.cluster.node(2).kill();
     nodes.cluster.node(3).kill();

@@ -30,6 +30,10 @@ final class AppRoutes {
 
   private void command(RouteRequest request, Responder responder) {
     boolean isEvent = request.http().headers().contains(ApiNames.EVENT);
+    if (isEvent && !request.granted().includes(Access.NODE)) {
+      throw Problem.FORBIDDEN.raise(
+          "Semel-Event needs the node token, since handlers take an event for the provider's word");
+    }
     String idempotencyKey =
         idempotencyKey(
             request.http().headers(), isEvent ? ApiNames.EVENT : ApiNames.IDEMPOTENCY_KEY);

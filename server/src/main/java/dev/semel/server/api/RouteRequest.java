@@ -16,8 +16,9 @@ import java.util.function.Supplier;
  * A request that matched a route.
  *
  * @param variables the decoded segments that stand where the route's path has braces, in order
+ * @param granted the most that its token allows
  */
-public record RouteRequest(HttpRequest http, List<String> variables) {
+public record RouteRequest(HttpRequest http, List<String> variables, Access granted) {
   public String variable(int index) {
     return variables.get(index);
   }

@@ -58,11 +58,12 @@ public final class Router implements HttpHandler {
       for (Route route : routes) {
         String[] variables = route.method.equals(method) ? route.path.match(path) : null;
         if (variables != null) {
-          admit(route, request);
+          Access granted = admit(route, request);
           for (int i = 0; i < variables.length; i++) {
             variables[i] = RouteRequest.decode(variables[i]);
           }
-          route.handler.handle(new RouteRequest(request, Arrays.asList(variables)), responder);
+          route.handler.handle(
+              new RouteRequest(request, Arrays.asList(variables), granted), responder);
           return;
         }
       }
@@ -83,9 +84,11 @@ public final class Router implements HttpHandler {
     };
   }
 
-  private void admit(Route route, HttpRequest request) {
+  private Access admit(Route route, HttpRequest request) {
     // Browsers add Origin. Without this, any page could post to a tokenless node on loopback.
-    if (!route.method.equals("GET") && request.headers().contains(HttpHeaderNames.ORIGIN)) {
+    if (!route.method.equals("GET")
+        && route.access != Access.OPEN
+        && request.headers().contains(HttpHeaderNames.ORIGIN)) {
       throw Problem.FORBIDDEN.raise("changes from a web page (with an Origin header) are refused");
     }
     // A node without tokens has no TLS, so browsers reach it by HTTP/1.1, which has this header.
@@ -107,6 +110,7 @@ public final class Router implements HttpHandler {
                   + name(granted)
                   + " token");
     }
+    return granted;
   }
 
   private static String name(Access access) {
