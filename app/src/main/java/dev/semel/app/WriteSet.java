@@ -611,7 +611,7 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   /** Returns what to throw. The handler gets a wrapper, so it can add nothing to what is logged. */
-  private RuntimeException violated(RuntimeException rule) {
+  protected final RuntimeException violated(RuntimeException rule) {
     if (violation == null) {
       violation = rule;
     }

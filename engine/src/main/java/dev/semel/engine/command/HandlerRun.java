@@ -489,15 +489,16 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected void admitCallShapes() {
     if (!primary.canLogShapes()) {
-      throw new NotReady(
-          "a purge, and a call's method, headers or fill, need every node of its group to be upgraded");
+      throw violated(
+          new NotReady(
+              "a purge, and a call's method, headers or fill, need every node of its group to be upgraded"));
     }
   }
 
   @Override
   protected void admitShape(String destination, Shape shape) {
     DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(destination));
-    String whyNot = queue.declared().allowed().whyNot(destination, shape);
+    String whyNot = queue.declared().allowed().whyNot(destination, shape, /* asSent= */ false);
     if (whyNot != null) {
       throw new MalformedInput(whyNot);
     }

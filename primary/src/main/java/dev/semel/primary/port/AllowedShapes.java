@@ -8,13 +8,17 @@ import org.jspecify.annotations.Nullable;
 public record AllowedShapes(Set<String> methods, Set<String> headers) {
   public static final AllowedShapes NONE = new AllowedShapes(Set.of(), Set.of());
 
-  /** Names the setting that keeps a call of this shape from its destination, or returns null. */
-  public @Nullable String whyNot(String destination, Shape shape) {
+  /**
+   * Names the setting that keeps a call of this shape from its destination, or returns null.
+   *
+   * @param asSent whether the shape may hold the trace that Semel adds
+   */
+  public @Nullable String whyNot(String destination, Shape shape, boolean asSent) {
     if (!shape.method().isEmpty() && !methods.contains(shape.method())) {
       return lacks(destination, "methods", shape.method());
     }
     for (String name : shape.headers().keySet()) {
-      if (!headers.contains(name) && !name.equals(Shape.TRACEPARENT)) {
+      if (!headers.contains(name) && !(asSent && name.equals(Shape.TRACEPARENT))) {
         return lacks(destination, "headers", name);
       }
     }

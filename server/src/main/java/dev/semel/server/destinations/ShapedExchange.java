@@ -114,7 +114,9 @@ final class ShapedExchange extends EffectExchange {
             endpoint.tokens.failure(), "it waits for a new OAuth token");
       }
       Shape shape = call.shape();
-      return shape == null ? null : settings.destination.allowed().whyNot(settings.name(), shape);
+      return shape == null
+          ? null
+          : settings.destination.allowed().whyNot(settings.name(), shape, /* asSent= */ true);
     }
 
     /** A reply that refuses the token says nothing of the action, whatever rule it matches. */

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
+import java.util.regex.Pattern;
 
 /**
  * JSON whose fields are named as in {@code data.items.0.id}, or {@code .} for the whole. Numbers
@@ -29,6 +30,12 @@ public final class JsonDocument {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(DEEPEST).build())
           .build();
+
+  /** What the parser makes of bytes that are not UTF-8. */
+  private static final int UNDECODABLE = 0xFFFD;
+
+  /** JSON can escape half of a surrogate pair, but UTF-8 cannot hold one. */
+  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
   private JsonNode root;
 
@@ -62,7 +69,11 @@ public final class JsonDocument {
     if (!hasText(field)) {
       throw new IllegalArgumentException("its field " + field + " holds no text or number");
     }
-    return value.isTextual() ? value.textValue() : value.toString();
+    String text = value.isTextual() ? value.textValue() : value.toString();
+    if (text.indexOf(UNDECODABLE) >= 0 || HALF_A_PAIR.matcher(text).find()) {
+      throw new IllegalArgumentException("its field " + field + " is not valid Unicode");
+    }
+    return text;
   }
 
   /** Adds or replaces a field, and adds the objects that lead to it. */
@@ -89,7 +100,9 @@ public final class JsonDocument {
 
   @Override
   public String toString() {
-    return root.toString();
+    return HALF_A_PAIR
+        .matcher(root.toString())
+        .replaceAll(half -> "\\\\u" + Integer.toHexString(half.group().charAt(0)));
   }
 
   private static JsonPointer pointer(String field) {

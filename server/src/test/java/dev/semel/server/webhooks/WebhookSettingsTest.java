@@ -1,5 +1,6 @@
 package dev.semel.server.webhooks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WebhookSettingsTest {
   private static final String ROUTE = "app = 'shop', command = 'c', key = 'k', ";
@@ -79,6 +81,16 @@ class WebhookSettingsTest {
       """)
   void aBadSettingIsNamed(String settings, String words) {
     assertThatThrownBy(() -> read(ROUTE + settings)).hasMessageContaining(words);
+  }
+
+  /** Either would become a stand-in for any character, so two events or keys would become one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\\ud800", "é"})
+  void aFieldThatIsNotUnicodeNamesNothing(String id) throws IOException {
+    WebhookSettings webhook = read(ROUTE + "scheme = 'stripe', secret = 's'");
+    byte[] body = ("{\"id\":\"" + id + "\"}").getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> webhook.commandFor(HttpRequest.post("/p", new Headers(), body)))
+        .hasMessageContaining("id is not valid Unicode");
   }
 
   private static HttpRequest request(String body, String... headers) {

@@ -11,6 +11,7 @@ import dev.semel.server.template.Placeholders;
 import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -42,7 +43,8 @@ final class Fills {
     JsonDocument answer = new JsonDocument(json);
     String path = requireNonNullElse(call.path(), "");
     Map<String, String> segments = new HashMap<>();
-    Map<String, String> headers = new HashMap<>(requireNonNullElse(call.headers(), Map.of()));
+    Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    headers.putAll(requireNonNullElse(call.headers(), Map.of()));
     JsonDocument body = null;
     String text = call.text();
     int bytes = 0;

@@ -114,10 +114,27 @@ class OutboxApplicationTest {
     assertThat(semel.call("mail", "").text()).isEqualTo("a=1&to=%C3%A9%26a%3D2");
   }
 
+  @Test
+  void aFilledHeaderReplacesAWrittenOneInAnyCase() {
+    transact(FILLED.replace("X-Shop", "Prefer").replace("if-match", "prefer"));
+    semel.call("bank", "").succeed(200, Map.of("id", "a", "tags", new int[] {7}, "sum", 1));
+    assertThat(semel.call("bank", "/charges/a/take").headers()).isEqualTo(Map.of("prefer", "7"));
+  }
+
+  @Test
+  void halfACharacterIsCopiedAsItWasWritten() {
+    transact(FILLED);
+    semel
+        .call("bank", "")
+        .succeed(200, "{'id': 'a', 'tags': [7], 'sum': '😀\\ud83d'}".replace('\'', '"'));
+    assertThat(semel.call("bank", "/charges/a/take").text()).contains("\"😀\\ud83d\"");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "<html>",
+        "{'id': '\\ud83d', 'tags': [1], 'sum': 1}",
         "{'id': 'a', 'tags': [",
         "{'id': null, 'tags': [1], 'sum': 1}",
         "{'id': '..', 'tags': [1], 'sum': 1}",
