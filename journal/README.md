@@ -176,6 +176,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [A third check from outside](third-outside-check.md)
 - [Checking restores and deploys from outside](checking-restores-and-deploys.md)
 - [Checking level 6 from outside](checking-level-6.md), which found [a dry run that was taken](bug-dry-run-is-taken.md), [a timer's expired records](bug-slow-clock-expires-a-timers-records.md) and [a checker that was too strict](bug-refusal-across-three-histories.md)
+- Checking calls and webhooks from outside found [a client that posed as a provider](bug-client-poses-as-a-provider.md), [changed text](bug-filled-text-is-changed.md), [late tokens](bug-tokens-are-renewed-late.md), [a 500 during upgrades](bug-upgrade-fails-a-shaped-call.md) and [a call past a shut gate](bug-claimed-call-passes-a-shut-gate.md)
 - [Checking changed tests](checking-changed-tests.md)
 - [Checking the tests that level 5 changed](checking-the-tests-of-level-5.md)
 - [Checking the tests that level 7 changed](checking-the-tests-of-level-7.md)
