@@ -37,13 +37,14 @@ with `8ebad482` includes [that change](cheaper-lab.md) as well as the product's.
 
 ## Planted mistakes
 
-All 143 applied and compiled at `9bf46ad1`. Those that had been ported were run.
+All 143 applied and compiled at `9bf46ad1`. Nine were run, among them all that had been ported.
 
-| Mistake | 19 | 45d | 60b, a mark | 71b | 91e | 97b |
-|---|---|---|---|---|---|---|
-| Caught by seed | 3 | 2 | 3 | 8 | 9 | 1 |
+| Mistake | 19 | 23 | 45d | 60b, a mark | 60b, a cut turn | 71b | 91e | 96c | 97b |
+|---|---|---|---|---|---|---|---|---|---|
+| Caught by seed | 3 | 292 | 2 | 3 | 10 | 8 | 9 | 10 | 1 |
 
 ## One run of everything
 
 Two tests of `RestoreCommandTest` failed at `9bf46ad1`, on 16 cores with a load average of up to 70. In each, one group had no primary within reach
 when an operator's command was sent. Such a command is sent only once, and it rightly named the group that had failed. The tests are unchanged.
+One more run of the two passed, which points to starved nodes but does not prove it.
