@@ -76,14 +76,16 @@ class ExportGuideTest {
     }
 
     try (SemelClient client = Requests.client(cluster.urls())) {
-      client.send(Requests.command("outbox", "order-2", "transact", "{'delete':['order']}")).join();
+      client.send(Requests.command("outbox", "order-1", "transact", "{'delete':['order']}")).join();
+      String unfit = "{'put':{'order':{'paid':true,'note':'\\u0000'}}}";
+      client.send(Requests.command("outbox", "order-2", "transact", unfit)).join();
       client
           .send(
               Requests.command(
                   "outbox",
                   "it's \\é",
                   "transact",
-                  "{'put':{'order':{'cents':5,'paid':false},'odd':'\\u0000'}}"))
+                  "{'put':{'order':{'cents':5,'paid':false},'\\u0000':1}}"))
           .join();
     }
     ClusterStatus status = cluster.await(ClusterStatus::serving);
@@ -91,7 +93,12 @@ class ExportGuideTest {
 
     try (Program resumed = start(pipe)) {
       eventually(() -> assertThat(run("psql -XAtf unpaid.sql")).isEqualTo("it's \\é|5\n"));
-      assertThat(run("psql -XAtc 'select count(*) from rejected'")).isEqualTo("1\n");
+      eventually(
+          () -> assertThat(run("psql -XAtc 'select count(*) from rejected'")).isEqualTo("2\n"));
+      eventually(
+          () ->
+              assertThat(run("psql -XAtc 'select key, name from records'"))
+                  .doesNotContain("order-1|rorder"));
       assertThat(resumed.output()).doesNotContain("afresh");
     }
   }
