@@ -17,7 +17,7 @@ configMapGenerator:
     files: [config/cluster.toml]
 secretGenerator:
   - name: semel-shared
-    files: [certs/ca.pem, certs/client.token, certs/monitor.token]
+    files: [certs/ca.pem, certs/client.token, certs/feed.token, certs/monitor.token]
   - name: semel-operator
     files: [certs/operator.token]
   - name: semel-nodes
