@@ -7,9 +7,12 @@ import dev.semel.api.Transaction;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.rows.Erasure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +122,28 @@ class PurgeTest {
     assertThat(group.services.get("pay").actions).containsExactly("2");
     assertThat(heard).containsOnly("own");
     assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void aCallWithNoHandlerThatClosesLongAfterwardsIsErasedThen() {
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    group.services.get("pay").losesReply = _ -> true;
+    app.run(tx -> tx.emit(Effect.call("pay", "/mail", "secret")));
+    group.runSeconds(1);
+    app.run(Transaction::purge);
+    sweep();
+    group.newView();
+    group.runSeconds(60);
+    sweep();
+    int before = Erasure.oldestIn(group.rows, 100).size();
+
+    EffectId id = EffectId.parse("000000c0ffee-0-1-1");
+    ServiceAnswer done = new ServiceAnswer(true, 200, new byte[0]);
+    assertThat(group.ask(new GroupRequest.ResolveEffect(id, done, null, 0)))
+        .isInstanceOf(GroupReply.Effects.class);
+    sweep();
+
+    assertThat(Erasure.oldestIn(group.rows, 100)).hasSize(before + 1);
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
-import dev.semel.rows.Erasure;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -68,7 +67,7 @@ public final class Purges {
   private final TreeMap<Long, Purge> swept = new TreeMap<>();
   private long checkpointOp;
 
-  /** See {@link GroupField#LAST_ERASURE}; or 0. */
+  /** {@link GroupField#LAST_ERASURE} as of the last tick; or 0. */
   private long lastSeconds;
 
   private long nextAgeSeconds = 1;
@@ -93,7 +92,6 @@ public final class Purges {
     this.timers = timers;
     this.blankAnswer = blankAnswer;
     this.oldestMessageSeconds = oldestMessageSeconds;
-    lastSeconds = log.groupFields().number(GroupField.LAST_ERASURE);
     inherited.forEach(row -> keep(Purge.decode(row)));
   }
 
@@ -138,6 +136,11 @@ public final class Purges {
    */
   public void tick() {
     advance();
+    long requestedSeconds = log.groupFields().number(GroupField.LAST_ERASURE);
+    if (requestedSeconds != lastSeconds) {
+      lastSeconds = requestedSeconds;
+      nextAgeSeconds = 1;
+    }
     if (lastSeconds != 0 && clock.seconds() - lastSeconds >= nextAgeSeconds) {
       nextAgeSeconds = 2 * (clock.seconds() - lastSeconds);
       log.entry();
@@ -190,15 +193,8 @@ public final class Purges {
   }
 
   private void requestErasure(AppKey appKey) {
-    for (byte[] family : List.of(appKey.firstRecordKey(), appKey.idempotencyRecord(""))) {
-      byte[] key = new Erasure(Math.max(0, ports.wallMillis()), family).rowKey();
-      log.entry().put(key, new byte[0], Row.PERMANENT, Row.PERMANENT);
-    }
-    nextAgeSeconds = 1;
-    if (lastSeconds <= clock.seconds()) {
-      lastSeconds = clock.seconds() + 1;
-      log.setGroupFields(log.groupFields().with(GroupField.LAST_ERASURE, lastSeconds));
-    }
+    log.requestErasure(appKey.firstRecordKey());
+    log.requestErasure(appKey.idempotencyRecord(""));
     log.sealIfFull();
   }
 

@@ -2,6 +2,8 @@ package dev.semel.outbox.withdraw;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.CommandId;
+import dev.semel.format.GroupField;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectName;
@@ -42,6 +44,9 @@ public record Withdrawals(
     LongSupplier reservedThrough,
     LongConsumer onWithdrawn) {
 
+  /** No row's key starts so. Its erasure covers only permanent rows, as an effect's is. */
+  private static final byte[] NO_FAMILY = {(byte) 0xFF};
+
   /** Adds an effect's rows to the entry that emits it. */
   public void onEmitted(OpenEffect effect) {
     EffectName name = EffectName.of(effect.row());
@@ -53,9 +58,16 @@ public record Withdrawals(
     }
   }
 
-  /** Removes them, in the entry that closes or cancels it. */
+  /**
+   * Removes them, in the entry that closes or cancels it. A purge may have cancelled an effect that
+   * closes only after the stores have erased its key, so they must then erase again.
+   */
   public void removeRows(OpenEffect effect) {
     if (effect.row().isCancelled()) {
+      if (CommandId.seconds(effect.row().commandId())
+          < log.groupFields().number(GroupField.LAST_ERASURE)) {
+        log.requestErasure(NO_FAMILY);
+      }
       return;
     }
     EffectName name = EffectName.of(effect.row());

@@ -13,6 +13,8 @@ import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.Erasure;
+import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.vsr.port.PrimaryLog;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
@@ -162,6 +164,14 @@ public final class DecisionLog {
       }
     }
     groupFields = next;
+  }
+
+  /** Adds an {@link Erasure} to the open entry. A family's requests of one second share a row. */
+  public void requestErasure(byte[] family) {
+    long wallMillis = Math.max(0, ports.wallMillis()) / 1000 * 1000;
+    entry()
+        .put(new Erasure(wallMillis, family).rowKey(), new byte[0], Row.PERMANENT, Row.PERMANENT);
+    setGroupFields(groupFields.with(GroupField.LAST_ERASURE, clock.seconds() + 1));
   }
 
   /** The op that covers everything decided so far. */
