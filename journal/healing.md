@@ -29,3 +29,5 @@ Two nodes frozen together for 22 s changed nothing, and `status` gave the reason
 ## What it leaves
 
 Sizes are means over a node's replicas, so one very large group can still fill a disk. A node that answers HTTP is never dead, however broken it is. Copies for a repair have no limit of bytes a second, only of transfers at a time.
+
+A second death just after a return once [stopped healing](bug-healing-ignores-a-returned-node.md).

@@ -50,3 +50,5 @@ One run of build `1e3bde37` answered it: the headline set-up at 100 orders a sec
 | The clients' region is preferred | 36 to 44 | 172 | 32 |
 | Its two nodes are cut off | 86 | 848 | 65 |
 | They return | 70 | 217 | 64 |
+
+`may-stop` once [counted a member whose disk had stopped](bug-may-stop-counts-a-stuck-disk.md), and a move once [passed through a majority in one region](bug-a-move-crowds-a-region.md).

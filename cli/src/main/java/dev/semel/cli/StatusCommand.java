@@ -161,12 +161,19 @@ final class StatusCommand implements Callable<Integer> {
           status.groups().size(),
           clusterStatus.ledBy(node.id()),
           (status.counters().diskBytes() >> 20) + " MiB",
-          Objects.toString(status.version(), "1.0.0"),
+          versionOf(status),
           status.warnings().isEmpty()
               ? unready.getOrDefault(node.id(), "")
               : String.join("; ", status.warnings()));
     }
     return table;
+  }
+
+  /** Builds of one version differ in their feature levels. A node that is starting names none. */
+  private static String versionOf(NodeStatus status) {
+    int level = status.condition().featureLevel();
+    return Objects.toString(status.version(), "1.0.0")
+        + (level == 0 ? "" : " (level " + level + ")");
   }
 
   /** A table of the backlogs, followed by a line for each problem with a destination. */

@@ -1,5 +1,6 @@
 package dev.semel.server.admin;
 
+import dev.semel.host.wire.NodeHealth;
 import dev.semel.server.map.HealingPlan;
 import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
@@ -8,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,19 +20,26 @@ public record NodeAdvice(ClusterStatus status) {
   /** What healing has done, and what it waits for. */
   public List<String> onHealing() {
     List<String> advice = new ArrayList<>();
-    for (int node : status.map().dead()) {
-      advice.add(
-          (status.answers().containsKey(node)
-                  ? "Node %d was dead and is back. It gets replicas once it has run for heal-after,\nor at `semel nodes add %<d`."
-                  : "Node %d is dead, so others have been given its replicas.\nStart it again, or run `semel nodes remove %<d`.")
-              .formatted(node));
-    }
     List<LivenessReport> reports =
         status.answers().values().stream().flatMap(it -> Stream.ofNullable(it.liveness())).toList();
+    HealingPlan plan = new HealingPlan(status.map(), reports);
+    for (int node : status.map().dead()) {
+      NodeStatus answer = status.answers().get(node);
+      if (answer == null) {
+        advice.add(
+            "Node %d is dead, so others have been given its replicas.\nStart it again, or run `semel nodes remove %<d`."
+                .formatted(node));
+      } else {
+        String why =
+            answer.liveness() == null ? "it runs an earlier version" : plan.whyNotBack(node);
+        advice.add(
+            "Node %d was dead and is back. It has yet to get replicas%s."
+                .formatted(node, why == null ? "" : ": " + why));
+      }
+    }
     if (reports.size() == status.answers().size()) {
       Map<String, List<Integer>> nodesByReason = new LinkedHashMap<>();
-      new HealingPlan(status.map(), reports)
-          .waits()
+      plan.waits()
           .forEach(
               (node, why) -> nodesByReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(node));
       nodesByReason.forEach(
@@ -54,12 +63,14 @@ public record NodeAdvice(ClusterStatus status) {
       if (missing.isEmpty()) {
         continue;
       }
-      group.members().stream().filter(it -> !group.sound().contains(it)).forEach(missing::add);
+      group.members().stream()
+          .filter(it -> !group.sound().contains(it) || !takesCommands(it))
+          .forEach(missing::add);
       if (group.primary() == null) {
         return Optional.of("group %d does not serve: %s".formatted(group.group(), group.trouble()));
       } else if (2 * missing.size() >= group.members().size()) {
         return Optional.of(
-            "group %d would have no majority without nodes %s, which stop, are down or lag"
+            "group %d would have no majority without nodes %s, which stop, are down, lag, or have a slow or full disk"
                 .formatted(group.group(), missing));
       } else if (group.sound().stream().noneMatch(heirs::contains)) {
         return Optional.of(
@@ -67,5 +78,11 @@ public record NodeAdvice(ClusterStatus status) {
       }
     }
     return Optional.empty();
+  }
+
+  /** In a quiet group, a member counts as caught up even if it can store nothing more. */
+  private boolean takesCommands(int node) {
+    NodeHealth health = Objects.requireNonNull(status.answers().get(node)).condition();
+    return health.canLead() || !(health.shortOfRoom() || health.hasSlowDisk());
   }
 }

@@ -50,20 +50,33 @@ public final class HealingPlan {
             .orElse(Long.MAX_VALUE);
   }
 
-  /** The map with one more node dead or back, if that is due. */
+  /**
+   * The map with one more node dead or back, if that is due. One may come back while another is
+   * absent, since the other's replicas may have nowhere else to go.
+   */
   public Optional<ClusterMap> next() {
-    if (!absent.isEmpty()) {
-      return holders().stream()
-          .filter(node -> whyNotDead(node) == null)
-          .findFirst()
-          .map(node -> MapChanges.bury(map, node, absent));
-    }
-    return map.nodes().stream()
-        .filter(
-            node ->
-                map.dead().contains(node.id()) && hasStayedUp(node.id()) && whyNoChange() == null)
+    return holders().stream()
+        .filter(node -> whyNotDead(node) == null)
         .findFirst()
-        .map(node -> MapChanges.add(map, List.of(node)));
+        .map(node -> MapChanges.bury(map, node, absent))
+        .or(
+            () ->
+                map.dead().stream()
+                    .filter(node -> whyNotBack(node) == null)
+                    .findFirst()
+                    .map(node -> MapChanges.revive(map, node, absent)));
+  }
+
+  /** Why a dead node does not get its share of replicas again now, or null if it does. */
+  public @Nullable String whyNotBack(int node) {
+    String why = whyNoChange();
+    if (why != null) {
+      return why;
+    }
+    LivenessReport report = reports.get(node);
+    return report != null && report.hearing().upMillis() >= healAfterMillis
+        ? whyNoRoom(MapChanges.revive(map, node, absent))
+        : "it has yet to run for " + healAfterMillis / 1000 + " s";
   }
 
   /** For each absent node that holds replicas, what those wait for. */
@@ -85,11 +98,6 @@ public final class HealingPlan {
         .toList();
   }
 
-  private boolean hasStayedUp(int node) {
-    LivenessReport report = reports.get(node);
-    return report != null && report.hearing().upMillis() >= healAfterMillis;
-  }
-
   private @Nullable String whyNoChange() {
     if (healAfterMillis == Long.MAX_VALUE) {
       return "heal-after is \"forever\"";
@@ -102,7 +110,10 @@ public final class HealingPlan {
         return "another node's replicas are still being rebuilt";
       }
     }
-    return null;
+    int living = map.living().size();
+    return absent.size() > Math.max(1, living / PARTS_ABSENT)
+        ? "%d of %d nodes are absent, which may be a split".formatted(absent.size(), living)
+        : null;
   }
 
   private @Nullable String whyNotDead(int node) {
@@ -110,15 +121,10 @@ public final class HealingPlan {
     if (why != null) {
       return why;
     }
-    List<NodeEntry> living = map.living();
-    if (absent.size() > Math.max(1, living.size() / PARTS_ABSENT)) {
-      return "%d of %d nodes are absent, which may be a split"
-          .formatted(absent.size(), living.size());
-    }
     NodeEntry entry = map.node(node).orElseThrow();
     for (String place : List.of(entry.region(), entry.zone())) {
       List<Integer> neighbours =
-          living.stream().filter(it -> it.liesIn(place)).map(NodeEntry::id).toList();
+          map.living().stream().filter(it -> it.liesIn(place)).map(NodeEntry::id).toList();
       if (neighbours.size() > 1 && absent.containsAll(neighbours)) {
         return "all of " + place + " is absent, which may be a split";
       }

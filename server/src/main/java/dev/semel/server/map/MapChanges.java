@@ -94,6 +94,15 @@ public final class MapChanges {
         map.nodes(), Placement.refill(others, absent, map.placement()), dead, map.preferred());
   }
 
+  /** Gives a dead node its share again, and gives no replica to a node that is absent. */
+  static ClusterMap revive(ClusterMap map, int node, Set<Integer> absent) {
+    Set<Integer> dead = new HashSet<>(map.dead());
+    dead.remove(node);
+    List<NodeEntry> living = map.nodes().stream().filter(it -> !dead.contains(it.id())).toList();
+    return map.next(
+        map.nodes(), Placement.next(living, absent, map.placement()), dead, map.preferred());
+  }
+
   /** Drops the leaving nodes. Only for when no group has one as a member any more. */
   public static ClusterMap forgetLeavers(ClusterMap map) {
     List<NodeEntry> staying =

@@ -37,6 +37,9 @@ public final class Placement {
   /** The nodes that may hold replicas. Everything below names a node by its index here. */
   private final List<NodeEntry> nodes;
 
+  /** The numbers of the nodes that may be given no replica. */
+  private final Set<Integer> absent;
+
   private final Zones zones;
 
   /** For each node, the region or zone of which a group's share is limited. */
@@ -57,8 +60,9 @@ public final class Placement {
   /** One slot of one group, and the node that could take it. */
   private record Move(int group, int slot, int to) {}
 
-  private Placement(List<NodeEntry> nodes, List<List<Integer>> current) {
+  private Placement(List<NodeEntry> nodes, Set<Integer> absent, List<List<Integer>> current) {
     this.nodes = nodes;
+    this.absent = absent;
     zones = new Zones(nodes, current.getFirst().size());
     zoneOf = nodes.stream().map(zones::of).toArray(String[]::new);
     List<Integer> ids = nodes.stream().map(NodeEntry::id).toList();
@@ -111,18 +115,23 @@ public final class Placement {
   /** Fills the slots of the nodes that are not listed, with nodes that are not absent. */
   static List<List<Integer>> refill(
       List<NodeEntry> nodes, Set<Integer> absent, List<List<Integer>> current) {
-    Placement placement = new Placement(nodes, current);
-    placement.fillEmptySlots(absent);
+    Placement placement = new Placement(nodes, absent, current);
+    placement.fillEmptySlots();
     return placement.byId();
   }
 
   /** The placement for a changed list of nodes that lies closest to the current one. */
   public static List<List<Integer>> next(List<NodeEntry> nodes, List<List<Integer>> current) {
+    return next(nodes, Set.of(), current);
+  }
+
+  static List<List<Integer>> next(
+      List<NodeEntry> nodes, Set<Integer> absent, List<List<Integer>> current) {
     List<NodeEntry> staying =
         nodes.stream().filter(node -> node.state() != NodeEntry.State.LEAVING).toList();
     checkRoom(staying, current.getFirst().size());
-    Placement placement = new Placement(staying, current);
-    placement.fillEmptySlots(Set.of());
+    Placement placement = new Placement(staying, absent, current);
+    placement.fillEmptySlots();
     placement.fillEmptyNodes();
     placement.evenOut();
     return placement.byId();
@@ -137,29 +146,36 @@ public final class Placement {
     new Zones(nodes, groupSize).checkRoom();
   }
 
-  private void fillEmptySlots(Set<Integer> absent) {
+  private void fillEmptySlots() {
     for (int group = 0; group < slots.length; group++) {
       for (int slot = 0; slot < slots[group].length; slot++) {
         if (slots[group][slot] == EMPTY) {
-          Optional<Move> safe = leastLoadedFor(group, slot, zones.safeShare(), absent);
+          Optional<Move> safe = leastLoadedFor(group, slot, zones.safeShare());
           make(
               safe.isPresent()
                   ? safe.get()
-                  : leastLoadedFor(group, slot, zones.largestShare(), absent).orElseThrow());
+                  : leastLoadedFor(group, slot, zones.largestShare()).orElseThrow());
         }
       }
     }
   }
 
-  private Optional<Move> leastLoadedFor(int group, int slot, int share, Set<Integer> absent) {
-    return IntStream.range(0, load.length)
-        .filter(node -> !absent.contains(nodes.get(node).id()))
+  private Optional<Move> leastLoadedFor(int group, int slot, int share) {
+    return present()
         .mapToObj(node -> new Move(group, slot, node))
         .filter(move -> isAllowed(move, share))
         .min(
             comparingInt((Move move) -> excess(load[move.to()] + 1))
                 .thenComparingInt(this::peersAdded)
                 .thenComparingInt(move -> load[move.to()]));
+  }
+
+  private IntStream present() {
+    return IntStream.range(0, load.length).filter(this::isPresent);
+  }
+
+  private boolean isPresent(int node) {
+    return !absent.contains(nodes.get(node).id());
   }
 
   /** How far a load is above those that count as even, or if negative, below them. */
@@ -171,10 +187,7 @@ public final class Placement {
   private void fillEmptyNodes() {
     List<Integer> takers =
         new ArrayList<>(
-            IntStream.range(0, load.length)
-                .filter(node -> slack > 0 && excess(load[node]) < 0)
-                .boxed()
-                .toList());
+            present().filter(node -> slack > 0 && excess(load[node]) < 0).boxed().toList());
     while (!takers.isEmpty()) {
       takers.removeIf(to -> load[to] >= mean || !takeFromPeer(to));
     }
@@ -212,7 +225,7 @@ public final class Placement {
     boolean improved = true;
     while (improved) {
       List<Integer> emptiestFirst =
-          IntStream.range(0, load.length).boxed().sorted(comparingInt(node -> load[node])).toList();
+          present().boxed().sorted(comparingInt(node -> load[node])).toList();
       improved =
           (slack > 0
                   && emptiestFirst.stream()
@@ -262,7 +275,7 @@ public final class Placement {
     Set<Integer> tried = new HashSet<>();
     for (Move move : movesTo(to, 1)) {
       int between = holder(move);
-      if (tried.add(between)) {
+      if (isPresent(between) && tried.add(between)) {
         make(move);
         if (takeFromFuller(between, /* onlyPeers= */ false)) {
           return true;

@@ -61,6 +61,18 @@ class ClusterStatusTest {
     assertThat(advice.whyNotStop(List.of(1, 2)).orElseThrow()).contains("ready to lead");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"diskNanos\": 1600000000}", "{\"shortOfRoom\": true}"})
+  void aMemberThatCanStoreNothingIsNoPartOfTheMajorityThatStays(String condition) {
+    MEMBERS.forEach(node -> answer(node, node == 1 ? 5L : null, MEMBERS, health(true, true)));
+    answer(5, null, MEMBERS, StatusJson.read(condition.getBytes(UTF_8), NodeHealth.class));
+    NodeAdvice advice = new NodeAdvice(clusterStatus);
+
+    assertThat(advice.whyNotStop(List.of(3))).isEmpty();
+    assertThat(advice.whyNotStop(List.of(3, 4)).orElseThrow())
+        .contains("no majority without nodes [3, 4, 5]");
+  }
+
   @Test
   void deadMembersCanBeReplacedButLiveOnesNotByTheDead() {
     List.of(1, 2, 3, 6, 7).forEach(node -> answer(node, null, List.of(1, 2, 3)));

@@ -37,6 +37,38 @@ class HealingPlanTest {
   }
 
   @Test
+  void aNodeThatIsBackTakesTheReplicasOfTheNextToDie() {
+    ClusterMap healed = plan(PlacementTest.cluster(6, 3), 1).next().orElseThrow();
+
+    ClusterMap back = plan(healed, 2).next().orElseThrow();
+    ClusterMap healedAgain = plan(back, 2).next().orElseThrow();
+
+    assertThat(healedAgain.dead()).containsExactly(2);
+    assertThat(replicas(healedAgain, 1)).isEqualTo(healed.groups());
+  }
+
+  @Test
+  void aReturnGivesNothingToAnAbsentNode() {
+    ClusterMap healed = plan(PlacementTest.cluster(15, 3), 1, 2).next().orElseThrow();
+    ClusterMap emptied = plan(healed, 1, 2).next().orElseThrow();
+    ClusterMap map = healed.next(healed.nodes(), emptied.placement());
+
+    ClusterMap back = plan(map, 2).next().orElseThrow();
+
+    assertThat(replicas(back, 1)).isPositive();
+    assertThat(replicas(back, 2)).isZero();
+  }
+
+  @Test
+  void aNodeThatIsBackGetsNothingInASplitOrWithNoRoom() {
+    ClusterMap healed = plan(PlacementTest.cluster(6, 0), 1).next().orElseThrow();
+
+    assertThat(plan(healed, 2, 3).next()).isEmpty();
+    roomBytes = 12 << 20;
+    assertThat(plan(healed).next()).isEmpty();
+  }
+
+  @Test
   void nothingIsDoneInWhatMayBeASplitOrWithNoRoom() {
     assertWaits(plan(PlacementTest.cluster(15, 0), 1, 2, 6, 7), "4 of 15 nodes are absent");
     assertWaits(plan(PlacementTest.cluster(20, 10), 1, 11), "all of zone-1 is absent");
