@@ -179,7 +179,7 @@ public final class HostSupervisor {
                         && group.healthyMembers().size() == group.members().size());
   }
 
-  private static Assignment assignment(ClusterMap map) {
+  static Assignment assignment(ClusterMap map) {
     return new Assignment(
         map.version(),
         map.placement(),
@@ -187,7 +187,7 @@ public final class HostSupervisor {
             .filter(node -> node.state() != NodeEntry.State.ACTIVE)
             .map(NodeEntry::id)
             .collect(toUnmodifiableSet()),
-        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, NodeEntry::zone)),
+        map.failureDomains(),
         map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, map::rankOf)));
   }
 

@@ -140,6 +140,12 @@ public record ClusterMap(
         .toList();
   }
 
+  /** For each node its region if groups can outlive any region, and otherwise its zone. */
+  public Map<Integer, String> failureDomains() {
+    Zones zones = new Zones(living(), groupSize());
+    return nodes.stream().collect(Collectors.toUnmodifiableMap(NodeEntry::id, zones::of));
+  }
+
   /** How many of the preferred places come before the first that this node is in. */
   public int rankOf(NodeEntry node) {
     return IntStream.range(0, preferred.size())
