@@ -61,6 +61,9 @@ Level 6 drew a timer's root from its name. A name such as `remind-<time>` differ
 | Drop the name at once | Changes the keys of stored timers, and of every history that is restored across the upgrade |
 | **From level 7, draw from the timer's command and a count** | As for calls to one path, timers of one command must be scheduled in a fixed order. Sorting by name would fail for random names. |
 
+That first form was wrong for programs that followed the manual: a handler that goes through a `Set.of` has another order in each process, so its timers swapped keys. A run's timers are now counted in order of name.
+That is right for fixed names in any order, for one timer with any name, and for names that hold the same time. It fails for several random names, which the manual already forbade.
+
 Roots of level 6 all have their top bit set, so the new ones have it clear, and a timer stores nothing more. The first draft went by the group's level alone. That would have doubled calls with *fixed* names
 when a history of level 6 is restored by a later release. So such a group draws by names until its period ends, after which a retry draws new keys anyway, and it holds the calls of timers that it schedules anew.
 Two cases remain, both in an archive of level 6 that has lost commands: their timers' names differ at the retry, or the upgrade itself is among what was lost.

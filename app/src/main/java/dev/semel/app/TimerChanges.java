@@ -4,6 +4,7 @@ import dev.semel.app.Decision.TimerChange;
 import dev.semel.app.json.MalformedInput;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -18,7 +19,9 @@ final class TimerChanges<R> {
     this.find = find;
   }
 
+  /** In order of name, since their calls' keys follow this order, and a handler's may vary. */
   List<TimerChange<R>> all() {
+    changes.sort(Comparator.comparing(TimerChange::name));
     return changes;
   }
 

@@ -12,6 +12,8 @@ import dev.semel.primary.port.Limits;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -245,7 +247,11 @@ class ActionKeysTest {
 
   /** Schedules two timers that each charge, under names that begin alike. */
   private void scheduleFees(Transaction tx, String name) {
-    for (String fee : List.of("1", "2")) {
+    scheduleFees(tx, name, List.of("1", "2"));
+  }
+
+  private void scheduleFees(Transaction tx, String name, List<String> fees) {
+    for (String fee : fees) {
       Effect charge = call("/fee", fee);
       byte[] input = command(it -> it.emit(charge.named("at " + it.now()))).body();
       tx.schedule(name + fee, Duration.ofSeconds(1), "run", input);
@@ -263,6 +269,23 @@ class ActionKeysTest {
     Map<String, String> first = takeCalls();
 
     group.featureLevel = restored;
+    group.restore(archived);
+    group.ask(order);
+    group.runSeconds(2);
+    assertThat(takeCalls()).hasSize(2).isEqualTo(first);
+  }
+
+  @Test
+  void timersKeepTheirKeysInWhateverOrderTheyAreScheduled() {
+    startAt(7);
+    List<String> fees = Arrays.asList("1", "2");
+    GroupRequest order = command(tx -> scheduleFees(tx, "fee", fees));
+    int archived = group.commit;
+    group.ask(order);
+    group.runSeconds(2);
+    Map<String, String> first = takeCalls();
+
+    Collections.reverse(fees);
     group.restore(archived);
     group.ask(order);
     group.runSeconds(2);
