@@ -7,6 +7,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Node 1's view of the time. Each test gives the five clocks' errors, or null for a silent node.
@@ -44,6 +45,16 @@ class MemberClocksTest {
     assertThat(time()).isEqualTo(new AgreedTime(trueMillis - 1, AgreedTime.UNKNOWN));
     run(0, 0L, null, null, null);
     assertThat(time().reachedMillis()).isEqualTo(AgreedTime.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: clock-set-back-still-counts")
+  void aClockThatIsSetBackDoesNotRunOnAsItWas() {
+    run(0, 0L, 0L, -DAY, -DAY);
+    long lastShownByThree = trueMillis;
+    pass(500);
+    hear(0L, -3_000L, -DAY, -DAY);
+    assertThat(time().reachedMillis()).isLessThanOrEqualTo(lastShownByThree);
   }
 
   @Test
