@@ -29,6 +29,7 @@ README's [known issues](../README.md#known-issues). [Replacing a stuck loop's th
 - [Dictionaries without text](dictionaries-without-text.md). *Replaced* by the next page's choice.
 - [Compressing without dictionaries](no-dictionaries.md)
 - [What the peak costs after the rebuilt outbox, store and warm-up](the-peak-at-level-6.md)
+- [What the peak costs at level 7, and what limits the held rate](the-peak-at-level-7.md)
 - [Binding values for less](binding-for-less.md)
 - [Binding a word at a time, and the JVM's options again](binding-by-words.md)
 - [Faults at the peak, on five machines](faults-on-five-machines.md)
