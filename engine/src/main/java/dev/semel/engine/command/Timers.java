@@ -151,13 +151,15 @@ public final class Timers {
 
   /** How long no timer needs a tick, in order to be read ahead or to fire. */
   public long sleepMillis() {
+    if (table.size() == 0) {
+      return Long.MAX_VALUE;
+    }
     long dueMillis = Long.MAX_VALUE;
     for (DueQueue queue : List.of(table.waiting(), table.stuck())) {
       dueMillis = queue.size() == 0 ? dueMillis : Math.min(dueMillis, queue.floor());
     }
-    return table.size() > 0 && timers.reachedMillis() == AgreedTime.UNKNOWN
-        ? 0
-        : dueMillis - timers.reachedMillis() - WAKE_EARLY_MILLIS;
+    long nowMillis = ports.agreedTime().latestMillis();
+    return nowMillis == AgreedTime.UNKNOWN ? 0 : dueMillis - nowMillis - WAKE_EARLY_MILLIS;
   }
 
   public TimerStatus status() {

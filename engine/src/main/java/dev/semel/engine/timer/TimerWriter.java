@@ -67,8 +67,9 @@ public final class TimerWriter {
     restart = FullRestart.of(log.groupFields());
     ByteReader end = new ByteReader(log.groupFields().bytes(GroupField.RESTART_END));
     isRestartEndLogged = end.hasMore() && end.varint() == restart.op();
-    reachedMillis = ports.agreedTime().reachedMillis();
-    restartEndMillis = isRestartEndLogged ? end.varint() : reachedMillis;
+    AgreedTime time = ports.agreedTime();
+    reachedMillis = time.reachedMillis();
+    restartEndMillis = isRestartEndLogged ? end.varint() : time.latestMillis();
     loggedOffsets = PinOffsets.decode(log.groupFields().bytes(GroupField.PIN_OFFSETS));
     offsets = loggedOffsets;
   }
@@ -122,7 +123,7 @@ public final class TimerWriter {
       }
     }
     if (restartEndMillis == AgreedTime.UNKNOWN) {
-      restartEndMillis = reachedMillis;
+      restartEndMillis = time.latestMillis();
     } else if (!isRestartEndLogged && restart.op() != 0 && table.size() > 0) {
       isRestartEndLogged = true;
       byte[] end = new ByteWriter().varint(restart.op()).varint(restartEndMillis).toArray();

@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
  * This node's wall clock, and its peers' as their heartbeats show them. It gives each group the
  * median, so that no minority of wrong clocks moves a timer. Thread-safe.
  *
+ * <p>Between heartbeats a peer's clock is only estimated, and a clock that was set back looks like
+ * a delay. So a time counts as reached only by readings that were really sent.
+ *
  * <p>The options are weighed in journal/timers.md.
  */
 public final class MemberClocks {
@@ -27,8 +30,13 @@ public final class MemberClocks {
 
   private static final AgreedTime UNKNOWN = new AgreedTime(AgreedTime.UNKNOWN, AgreedTime.UNKNOWN);
 
-  /** An <i>offset</i> is a wall clock minus this node's monotonic one. */
-  private record Samples(long spanStart, long offset, long earlierOffset, long ownOffset) {
+  /**
+   * An <i>offset</i> is a wall clock minus this node's monotonic one.
+   *
+   * @param shown the reading in the peer's last heartbeat
+   */
+  private record Samples(
+      long shown, long spanStart, long offset, long earlierOffset, long ownOffset) {
     /** If this node's two clocks have moved apart, it may have been suspended for that long. */
     boolean holdsAt(long ownOffsetNow) {
       return Math.abs(ownOffsetNow - ownOffset) <= TOLERANCE_MILLIS;
@@ -59,15 +67,19 @@ public final class MemberClocks {
         node,
         (_, last) -> {
           if (last == null) {
-            return new Samples(now, offset, offset, ownOffset);
+            return new Samples(sentMillis, now, offset, offset, ownOffset);
           } else if (!last.holdsAt(ownOffset)) {
             // Heartbeats that have queued up come first, so the peer counts only a span later.
-            return new Samples(now + SPAN_MILLIS, offset, offset, ownOffset);
+            return new Samples(sentMillis, now + SPAN_MILLIS, offset, offset, ownOffset);
           }
           return now - last.spanStart < SPAN_MILLIS
               ? new Samples(
-                  last.spanStart, Math.max(offset, last.offset), last.earlierOffset, ownOffset)
-              : new Samples(now, offset, last.offset, ownOffset);
+                  sentMillis,
+                  last.spanStart,
+                  Math.max(offset, last.offset),
+                  last.earlierOffset,
+                  ownOffset)
+              : new Samples(sentMillis, now, offset, last.offset, ownOffset);
         });
   }
 
@@ -75,15 +87,18 @@ public final class MemberClocks {
     long now = monotonicMillis();
     long own = ownMillis();
     long[] clocks = new long[members.size()];
+    long[] shown = new long[members.size()];
     int heard = 0;
     for (Member member : members.slots()) {
       Samples peer = peers.get(member.node());
       if (member.node() == self) {
+        shown[heard] = own;
         clocks[heard++] = own;
       } else if (peer != null
           && peer.holdsAt(own - now)
           && now >= peer.spanStart
           && now - peer.spanStart <= TOLERANCE_MILLIS) {
+        shown[heard] = peer.shown - 1; // A clock has passed what came before its reading.
         clocks[heard++] = now + Math.max(peer.offset, peer.earlierOffset);
       }
     }
@@ -94,9 +109,11 @@ public final class MemberClocks {
     Arrays.sort(clocks, 0, heard);
     long earliest = clocks[heard - members.majority()];
     long latest = clocks[members.majority() - 1];
+    Arrays.sort(shown, 0, heard);
+    long reached = shown[heard - members.majority()];
     boolean ownIsRight = Math.abs(own - earliest) <= TOLERANCE_MILLIS;
     return new AgreedTime(
-        ownIsRight ? Math.min(own, earliest) : earliest,
+        ownIsRight ? Math.min(own, reached) : reached,
         latest - earliest > TOLERANCE_MILLIS
             ? AgreedTime.UNKNOWN
             : ownIsRight ? Math.max(own, latest) : latest);

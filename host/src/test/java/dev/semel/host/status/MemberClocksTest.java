@@ -7,7 +7,6 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Node 1's view of the time. Each test gives the five clocks' errors, or null for a silent node.
@@ -48,7 +47,6 @@ class MemberClocksTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: clock-set-back-still-counts")
   void aClockThatIsSetBackDoesNotRunOnAsItWas() {
     run(0, 0L, 0L, -DAY, -DAY);
     long lastShownByThree = trueMillis;
@@ -58,10 +56,22 @@ class MemberClocksTest {
   }
 
   @Test
+  void aSilentPeersClockDoesNotRunOn() {
+    run(0, 0L, 0L, -DAY, -DAY);
+    long lastShownByThree = trueMillis;
+    pass(500);
+    hear(0L, null, -DAY, -DAY);
+    assertThat(time().reachedMillis()).isEqualTo(lastShownByThree - 1);
+  }
+
+  @Test
   void heartbeatsThatQueuedDuringAPauseSetNoClockBack() {
     run(0, 0L, 0L, 0L, 0L);
+    long reachedBefore = time().reachedMillis();
     pass(60_000);
     hear(-60_000L, -60_000L, -60_000L, -60_000L);
+    assertThat(time()).isEqualTo(new AgreedTime(reachedBefore, trueMillis));
+    hear(0L, 0L, 0L, 0L);
     assertOnTime();
   }
 

@@ -159,7 +159,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
           long nowMillis = ports.wallMillis();
           effect.onCalled(nowNanos);
           return !isConfirmedWithin(SEND_WINDOW_MILLIS, nowNanos, nowMillis)
-              || (terms != null && terms.isOverdue(nowMillis))
+              || (terms != null && ports.isOverdue(terms))
               || destination.account().getAsLong() != account
               || longerMillis(nowNanos - madeNanos, nowMillis - madeWallMillis) >= keyMillis;
         };

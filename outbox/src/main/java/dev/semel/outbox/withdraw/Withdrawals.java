@@ -106,7 +106,7 @@ public record Withdrawals(
     return (effect.hasTerms || !cancellations.isEmpty())
         && isUndone(effect)
         && (effect.row().isCancelled()
-            || termsOf(effect).isOverdue(ports.wallMillis())
+            || ports.isOverdue(termsOf(effect))
             || cancellations.covers(effect));
   }
 

@@ -1,5 +1,6 @@
 package dev.semel.primary.port;
 
+import dev.semel.format.effect.Terms;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.function.Consumer;
@@ -23,6 +24,15 @@ public interface PrimaryPorts {
 
   default AgreedTime agreedTime() {
     return new AgreedTime(wallMillis(), wallMillis());
+  }
+
+  /** Whether it is too late to start a call: by the group's time, or else by this node's. */
+  default boolean isOverdue(Terms terms) {
+    if (!terms.hasDeadline()) {
+      return false;
+    }
+    long millis = agreedTime().latestMillis();
+    return terms.isOverdue(millis == AgreedTime.UNKNOWN ? wallMillis() : millis);
   }
 
   /** The number of the node that the primary is on. */

@@ -15,6 +15,7 @@ import dev.semel.simulator.check.ArchivedFirst;
 import dev.semel.simulator.check.BarsHold;
 import dev.semel.simulator.check.CallRate;
 import dev.semel.simulator.check.CommittedLogs;
+import dev.semel.simulator.check.DueByMostClocks;
 import dev.semel.simulator.check.Durability;
 import dev.semel.simulator.check.EventsTaken;
 import dev.semel.simulator.check.ExactlyOnce;
@@ -164,6 +165,7 @@ public final class Simulation {
             new AnsweredOnce(world),
             new BarsHold(world),
             new TimersFire(world, cluster.founders().getFirst().size()),
+            new DueByMostClocks(cluster),
             new TrueVerdicts(world),
             new OneJar(world, logs),
             new OneMap(cluster))

@@ -1,5 +1,7 @@
 package dev.semel.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.engine.Engine;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
@@ -15,6 +17,7 @@ import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Member;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,8 @@ public final class Machine implements FakeClient.NodeEndpoint {
 
   public static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
 
+  private record Jump(long latestMillisBefore, long errorMillis) {}
+
   final Cluster cluster;
   private final World world;
   private final int node;
@@ -32,6 +37,9 @@ public final class Machine implements FakeClient.NodeEndpoint {
 
   /** The jars in its data folder, by digest. */
   final Map<String, byte[]> jars = new HashMap<>();
+
+  /** The jumps of its clock, by their true times. */
+  private final TreeMap<Long, Jump> jumps = new TreeMap<>(Map.of(Long.MIN_VALUE, new Jump(0, 0)));
 
   private FakeDataFolder data;
   private Member member;
@@ -188,6 +196,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
   }
 
   public void setWallError(long millis) {
+    jumps.put(world.now(), new Jump(latestWallMillisBy(world.now()), millis));
     wallErrorMillis = millis;
     cluster.history.record(new Event.ClockJumped(node));
   }
@@ -207,6 +216,13 @@ public final class Machine implements FakeClient.NodeEndpoint {
 
   public long wallMillis() {
     return WALL_ORIGIN_MILLIS + world.now() / World.MILLI + wallErrorMillis;
+  }
+
+  /** The latest time that its clock had shown by this true time. */
+  public long latestWallMillisBy(long nanos) {
+    Jump jump = requireNonNull(jumps.floorEntry(nanos)).getValue();
+    return Math.max(
+        jump.latestMillisBefore, WALL_ORIGIN_MILLIS + nanos / World.MILLI + jump.errorMillis);
   }
 
   /** The node has given its files up, and will run on blank ones as {@code nextDisk}. */

@@ -21,6 +21,7 @@ record MachineFaults(FaultContext context) {
         new Fault("slow processors", victim -> some(victim).forEach(this::slowProcessor)),
         new Fault("hand over and restart", this::rollingRestart),
         new Fault("jump the clock", this::jumpClock),
+        new Fault("set clocks back", this::setClocksBack),
         new Fault("slow disks", victim -> some(victim).forEach(this::slowDisk)),
         new Fault("stall disks", victim -> some(victim).forEach(this::stallDisk)),
         new Fault("stall disks, then cut power", this::stallThenCutPower),
@@ -82,6 +83,13 @@ record MachineFaults(FaultContext context) {
   private void jumpClock(Machine victim) {
     long millis = context.prng.scaled(100, Duration.ofDays(30).toMillis());
     victim.setWallError(context.prng.nextBoolean() ? millis : -millis);
+  }
+
+  /** The clocks stay close enough to the others to pass for right. */
+  private void setClocksBack(Machine victim) {
+    for (Machine machine : context.around(victim, context.prng.between(1, 3))) {
+      machine.setWallError(-context.prng.scaled(100, 4_000));
+    }
   }
 
   private void slowDisk(Machine victim) {

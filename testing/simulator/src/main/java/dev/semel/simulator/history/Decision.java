@@ -41,9 +41,10 @@ public record Decision(
    * What a decision does to one of its key's timers.
    *
    * @param dueNanos the true time, or 0 if it unschedules
+   * @param wallMillis the time that the handler named
    * @param isRelative whether the handler gave a delay, and not a time
    */
-  public record TimerStep(String name, long dueNanos, boolean isRelative) {
+  public record TimerStep(String name, long dueNanos, long wallMillis, boolean isRelative) {
     public boolean schedules() {
       return dueNanos != 0;
     }

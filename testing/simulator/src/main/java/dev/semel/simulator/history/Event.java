@@ -136,4 +136,7 @@ public sealed interface Event {
 
   /** A machine's wall clock is wrong from now on. */
   record ClockJumped(int node) implements Event {}
+
+  /** A handler has given an effect a deadline, in a decision that may never commit. */
+  record DeadlineSet(int intent, long wallMillis) implements Event {}
 }

@@ -160,7 +160,7 @@ public final class ChainApp implements Application {
     String name = prng.oneOf("a", "b", "c", "d");
     if (prng.chance(0.2)) {
       transaction.unschedule(name);
-      return new Decision.TimerStep(name, 0, false);
+      return new Decision.TimerStep(name, 0, 0, false);
     }
     long delayMillis = prng.scaled(1, 12_000);
     long dueMillis = world.now() / World.MILLI + delayMillis;
@@ -171,7 +171,7 @@ public final class ChainApp implements Application {
             : Instant.ofEpochMilli(Machine.WALL_ORIGIN_MILLIS + dueMillis);
     transaction.put(TIMED + number, json(""), SHORT_LIFETIME);
     transaction.schedule(name, due, TIMED, json(catalogues.decisions().tag(number)));
-    return new Decision.TimerStep(name, dueMillis * World.MILLI, isRelative);
+    return new Decision.TimerStep(name, dueMillis * World.MILLI, due.toEpochMilli(), isRelative);
   }
 
   /** A decision that changes nothing. */
@@ -261,7 +261,11 @@ public final class ChainApp implements Application {
       }
       Duration patience = intent.patience();
       effect = intent.isNamed() ? effect.named(EFFECT_NAME) : effect;
-      effect = patience == null ? effect : effect.notAfter(transaction.now().plus(patience));
+      if (patience != null) {
+        Instant deadline = transaction.now().plus(patience);
+        history.record(new Event.DeadlineSet(intent.number(), deadline.toEpochMilli()));
+        effect = effect.notAfter(deadline);
+      }
       transaction.emit(intent.handled() ? effect.then(OUTCOME, tag) : effect);
       intents.add(intent);
     }

@@ -1,0 +1,51 @@
+package dev.semel.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Violation;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * No timer fires and no deadline passes before a majority's clocks have shown its time, however
+ * many of them are wrong.
+ */
+public final class DueByMostClocks implements Checker {
+  private final Cluster cluster;
+  private final Map<Integer, Long> deadlines = new HashMap<>();
+
+  public DueByMostClocks(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.DeadlineSet(int intent, long wallMillis)) {
+      deadlines.put(intent, wallMillis);
+    } else if (event instanceof Event.Committed(Decision decision)) {
+      if (decision.cause() instanceof Decision.Fired fired) {
+        check(decision, requireNonNull(fired.scheduledBy().timer()).wallMillis());
+      } else if (decision.cause() instanceof Decision.Outcome outcome
+          && outcome.withdrawn()
+          && !outcome.intent().isNamed()) { // Only a named effect can have been cancelled.
+        check(decision, deadlines.getOrDefault(outcome.intent().number(), Long.MAX_VALUE));
+      }
+    }
+  }
+
+  private void check(Decision decision, long dueMillis) {
+    long clocks =
+        cluster.machines().stream()
+            .filter(machine -> machine.latestWallMillisBy(decision.nanos()) >= dueMillis)
+            .count();
+    if (2 * clocks <= cluster.founders().getFirst().size()) {
+      throw new Violation(
+          "nothing is due before most clocks have shown its time",
+          decision + " ran when " + clocks + " had");
+    }
+  }
+}
