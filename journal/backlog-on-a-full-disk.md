@@ -1,6 +1,6 @@
 # A backlog on a full disk
 
-[Operations](../docs/operations.md#when-a-disk-fills) describes the result.
+[Operations](../docs/disks.md#when-a-disk-fills) describes the result.
 
 ## The problem
 

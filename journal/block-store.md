@@ -1,6 +1,6 @@
 # A store that keeps blocks as they are
 
-This replaces the store of [state-store.md](state-store.md). [The formats](../docs/formats.md#the-state-store) describe the result.
+This replaces the store of [state-store.md](state-store.md). [The formats](../storage/FORMATS.md#the-state-store) describe the result.
 
 ## The problem
 

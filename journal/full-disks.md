@@ -1,6 +1,6 @@
 # Disks that fill, and sectors that cannot be read
 
-[Operations](../docs/operations.md#when-a-disk-fills) describes the result. Figures are from single runs on a shared 32-core machine.
+[Operations](../docs/disks.md#when-a-disk-fills) describes the result. Figures are from single runs on a shared 32-core machine.
 
 ## The problem
 

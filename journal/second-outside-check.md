@@ -55,7 +55,7 @@ The runs on one busy machine had 8 groups and no other load. They had the outage
 Waits run from a command's first attempt to its answer, and include the times with no majority. A client gives up after 25 s.
 
 The third run was read back only after its stores had been moved to larger disks and its nodes restarted. Every acknowledged command was there. The 59 effects are at most once, and
-7 of them never acted. They were listed once, seconds after that restart, and those that we read showed as in flight, as [the manual says](../docs/destinations.md#deadlines) an inherited effect does at first.
+7 of them never acted. They were listed once, seconds after that restart, and those that we read showed as in flight, as [the manual says](../docs/calls.md#how-a-call-is-sent) an inherited effect does at first.
 With the 9 that showed as unknown, they make the 68 that `semel status` had counted as unknown before. So the listing was probably too early, but a second one did not finish in time. No other rule failed.
 
 ### Ended views filled the heap

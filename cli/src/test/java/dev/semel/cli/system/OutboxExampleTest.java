@@ -44,7 +44,7 @@ class OutboxExampleTest {
 
   @Test
   void theManualsCommandsGiveTheManualsResults() throws Exception {
-    String manual = Files.readString(Program.CHECKOUT.resolve("docs/applications.md"));
+    String manual = Files.readString(Program.CHECKOUT.resolve("docs/outbox.md"));
     String file = Files.readString(EXAMPLE.resolve("cluster.toml")).replace(":9000", ":" + port);
     for (int written : List.of(7001, 7002, 7003, 7101, 7102, 7103)) {
       file = file.replace(":" + written, ":" + FreePorts.next());
