@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * The turns of a busy {@link PacedLoop} in which it serves the connections that can wait. Code and
  * state leave the processor's cache between two turns, so calls cost less when all are written
  * together, and when their responses are read together. On a loop that is not busy, every turn is
- * on the beat. See journal/calls-on-a-beat.md.
+ * on the beat. See journal/decisions/network/calls-on-a-beat.md.
  */
 public final class Beat {
   /** Whoever has waited this long for some calls will hardly notice a few beats more. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * effect goes into it, since whichever outcome comes last may emit a call. What is hashed must
  * never change, or a history that is restored under a later release would act again.
  *
- * <p>The options are weighed in journal/action-keys.md.
+ * <p>The options are weighed in journal/decisions/restore/action-keys.md.
  */
 final class ActionKeys {
   // The kinds of root.

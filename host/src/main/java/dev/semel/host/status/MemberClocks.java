@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * <p>Between heartbeats a peer's clock is only estimated, and a clock that was set back looks like
  * a delay. So a time counts as reached only by readings that were really sent.
  *
- * <p>The options are weighed in journal/timers.md.
+ * <p>The options are weighed in journal/decisions/applications/timers.md.
  */
 public final class MemberClocks {
   /**

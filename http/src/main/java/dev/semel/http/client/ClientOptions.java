@@ -126,7 +126,7 @@ public final class ClientOptions implements Cloneable {
    * Lets HTTP/2 requests with deadlines share a write, which saves a system call and a TLS record
    * for each. It is off by default, because a pause just before a write then makes up to 64
    * requests late, and not one. Turn it on where a late request does no harm. See
-   * journal/one-write-a-turn.md.
+   * journal/decisions/network/one-write-a-turn.md.
    */
   public ClientOptions sharesWrites(boolean sharesWrites) {
     this.sharesWrites = sharesWrites;
@@ -136,7 +136,8 @@ public final class ClientOptions implements Cloneable {
   /**
    * Lets HTTP/2 requests and responses wait for the {@link Beat} of a busy loop, which saves a node
    * about a twentieth of its loops' time. It is off by default, because each then waits for up to
-   * eight turns. Turn it on where nobody waits for them. See journal/calls-on-a-beat.md.
+   * eight turns. Turn it on where nobody waits for them. See
+   * journal/decisions/network/calls-on-a-beat.md.
    */
   public ClientOptions followsBeat(boolean followsBeat) {
     this.followsBeat = followsBeat;

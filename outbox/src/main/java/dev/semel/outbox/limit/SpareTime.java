@@ -3,7 +3,7 @@ package dev.semel.outbox.limit;
 /**
  * The calls for a backlog and for retries that a node has the time to follow up. It earns them from
  * a share of its loops' idle time. That share rises slowly while the stages after the calls have
- * room, and falls quickly when they have none. journal/drain.md has the figures.
+ * room, and falls quickly when they have none. journal/decisions/effects/drain.md has the figures.
  */
 final class SpareTime {
   /** This is several times what a node can follow up, so about a fifth of the time stays idle. */

@@ -9,7 +9,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>A limit or an outage treats all calls alike. So a failure costs nothing while retries fare far
  * worse than calls as a whole. While only retries wait, nothing can tell bad effects from a limit,
- * and each is {@linkplain #owe owed a call}. journal/all-calls-alike.md has the figures.
+ * and each is {@linkplain #owe owed a call}. journal/decisions/effects/all-calls-alike.md has the
+ * figures.
  *
  * <p>The backlog and retries always need slots. New effects need them only once many have failed,
  * because a sudden rise of traffic or of latency looks just like a flood until replies come.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One destination's effects that are ready to be sent. New effects go in order for as long as calls
  * keep up with them. Once calls are <i>scarce</i>, the effects that wait may be the cause, so keys
  * take turns. Only the newest few effects of keys that have none waiting then pass the others.
- * journal/turns-among-keys.md has the reasons.
+ * journal/decisions/effects/turns-among-keys.md has the reasons.
  */
 public final class ReadyQueues {
   /** Few effects pass the others, because they all go at once when a service returns. */

@@ -69,7 +69,7 @@ public final class BackupSettings {
   /**
    * Turning it off saves each call an upload, 20 to 35 ms with a folder, and lets effects go on in
    * an outage. A restore then holds whatever may have happened, so it is on by default. Turn it off
-   * only if late effects cost more than that. See journal/archive.md.
+   * only if late effects cost more than that. See journal/decisions/restore/archive.md.
    */
   public boolean effectsWait() {
     return effectsWait;

@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 
 /**
  * The table {@code tracing} of the cluster file. Tracing is off without it, since spans need a
- * collector; journal/tracing.md has what it costs when it is on.
+ * collector; journal/decisions/cluster/tracing.md has what it costs when it is on.
  *
  * @param headers as written, with their references to secrets
  * @param share of the commands that come with no trace, those that begin one

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * absent hash matches once in 2,800 times if all the files are full, and less often if not.
  *
  * <p>A map never changes. The next one copies its cells and reads only the new files' indexes, so
- * sealing a file costs no more in a large bucket. See journal/large-stores.md.
+ * sealing a file costs no more in a large bucket. See journal/decisions/storage/large-stores.md.
  */
 final class KeyMap {
   static final int MOST_FILES = Long.SIZE;

@@ -22,7 +22,8 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteOptions;
 
 /**
- * RocksDB's settings, and the native objects behind them. journal/full-disks.md has the figures.
+ * RocksDB's settings, and the native objects behind them. journal/decisions/storage/full-disks.md
+ * has the figures.
  */
 final class RocksTuning implements AutoCloseable {
   private static final long MIB = 1 << 20;

@@ -1,13 +1,0 @@
-# A busy primary delayed a refusal
-
-**Found by** a model, testing [the wait for slow queries](bug-forwarder-gives-up-on-a-slow-query.md) from outside.
-
-**How it showed.** A node was cut off from a primary that was short of processor time. It refused a query after 1.25 s, and not within a second.
-
-**Cause.** It waited until its failure detector called the primary down, which takes up to 1.4 s for a busy peer.
-
-**Fix.** The wait ends 0.9 s after the query arrived, whatever the detector says.
-
-**Cost.** A forwarded query whose handler runs for longer gets 503, as it did before that wait.
-
-**Test.** `SlowQueryTest.butItIsRefusedWithinASecondEvenThen`.

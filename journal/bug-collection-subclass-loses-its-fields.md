@@ -1,11 +1,0 @@
-# A collection's own fields were lost
-
-**Found by.** A model, testing from outside.
-
-**How it showed.** A subclass of `ArrayList` with a coupon was confirmed, and the coupon read back as null.
-
-**Cause.** Only a collection's elements were checked.
-
-**Fix.** The value and its copy are [compared field by field](bug-equal-json-hid-a-changed-record.md), which also gives the cost.
-
-**Test.** `RecordsReadBackTest.whatEqualJsonWouldHideIsNotWritten`.

@@ -1,24 +1,0 @@
-# A disk that is really full needs an operator
-
-Open.
-
-**Found by** a model, in the lab.
-
-**How it showed.** On a full disk, outcomes that write over 512 bytes each wait until room is made, and a write that finds no room halts its node.
-
-**Cause.** An outcome's size is unknown when its command is admitted, and another program can take any room at any time.
-
-**What is fixed.** Semel no longer overruns its own reserve with [compressible rows](bug-compressible-outcomes-fill-the-disk.md), and [dead rows are
-freed](bug-snapshot-leaves-no-room-to-compact.md) on a tight disk. RocksDB's [file of options](bug-options-file-halts-a-full-node.md) halts no node.
-
-**Why the rest stays.** Two runs can be the same until their outcomes come, and then write nothing, or 1 MiB each for ever. Only reserving the worst case would
-serve both, which is 1 TB for a million open effects. A failed write may be half done, so the store takes no other until a boot has recovered it.
-Neither case loses data. Refusals with 2.3 GB free were not reproduced. They fit the reserve, which is 512 MiB, 1 KiB for each
-open effect, and a compaction of up to 2 GB.
-
-**Tried and failed.** A prototype repeated each of Semel's own writes until there was room, as if the disk had stalled. Another program filled one real node's disk
-for 15 s. The node halted at RocksDB's options in four rounds of six, and lived through the other two, in one of which writes waited. It was not landed. A flush of RocksDB
-or a sync that finds no room cannot be repeated in that way, so the halt would only be rarer. And a node that waits frees nothing, where a boot deletes unfinished files and the ballast.
-
-**Test.** `BlockStoreTest.aWriteThatFailedForWantOfRoomCanBeMadeAgainWithNoRestart` and
-`FullDiskScriptsTest.noNodeHaltsWhenAnotherProgramTakesTheLastOfItsDisk`, which are expected to fail. Random seeds allow that halt.

@@ -1,11 +1,0 @@
-# A getter of the time failed every `put`
-
-**Found by.** A model, testing from outside.
-
-**How it showed.** A class with `getAge()` and no `equals` could no longer be stored.
-
-**Cause.** The check of each write compared fields that are written and never read.
-
-**Fix.** The value and its copy are [compared field by field](bug-equal-json-hid-a-changed-record.md), which also gives the cost.
-
-**Test.** `RecordsReadBackTest.aHelperMethodMayGiveAnotherValueEachTime`.

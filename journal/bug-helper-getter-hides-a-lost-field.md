@@ -1,11 +1,0 @@
-# A helper method hid a lost field
-
-**Found by.** A model, testing from outside.
-
-**How it showed.** A private field with no getter read back as 0 if the class also had `isEmpty()`.
-
-**Cause.** Any unmatched getter was taken to stand for a hidden field, and equal JSON overruled `equals`.
-
-**Fix.** The value and its copy are [compared field by field](bug-equal-json-hid-a-changed-record.md), which also gives the cost.
-
-**Test.** `RecordsReadBackTest.whatEqualJsonWouldHideIsNotWritten`.

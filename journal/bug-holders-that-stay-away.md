@@ -1,21 +1,0 @@
-# A command is lost if its holder is put back and the others stay away
-
-A limit, which the manual states as [an assumption](../docs/guarantees.md#assumptions).
-
-**Found by.** A model, testing release 1.0.0 from outside.
-
-**How it showed.** Nodes 1, 2 and 3 acknowledge a command. Node 3's volume is put back, and it boots with 4 and 5. After `restart-wait` they go on
-without the command.
-
-**Why no fix is possible.** Take two runs in which 4 and 5 are down. In the first, the power fails at time T, machines 1 and 2 never return, and 3, 4
-and 5 boot. In the second, volume 3 is snapshotted at T, a command is acknowledged, the power fails, the volume is put back, and the same three boot.
-Their disks and all their messages are equal in both. The first has only two faults, so the group must serve; then it serves in the second too. By the
-same two runs, with 4 and 5 up throughout, members that saw node 3 stop at T cannot tell whether it then ran on behind a partition.
-
-**Tried and failed.** Committing on four disks tells the runs apart, but stops a group with two nodes down. A counter that a snapshot does not put
-back needs hardware or a service outside the cluster. The parts that could be fixed are [two old volumes](bug-two-volumes-put-back.md) and [a member
-that was cut off](bug-cut-off-member-vouches.md).
-
-**What is left.** The loss is proved once a holder returns, unless that holder crashed before it wrote down that the command had committed.
-
-**Test.** `AssumptionsTest` plays both runs, and finds the survivors' disks and messages equal byte for byte.

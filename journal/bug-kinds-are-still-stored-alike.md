@@ -1,11 +1,0 @@
-# Two kinds were still stored alike
-
-**Found by.** A model, testing from outside.
-
-**How it showed.** A credit and a debit in nested lists were stored alike, and a subclass read back as its parent.
-
-**Cause.** Kinds were noted for each collection by itself, and equal JSON passed for an equal value.
-
-**Fix.** The value and its copy are [compared field by field](bug-equal-json-hid-a-changed-record.md), which also gives the cost.
-
-**Test.** `RecordsReadBackTest.whatEqualJsonWouldHideIsNotWritten`.

@@ -1,11 +1,0 @@
-# A lazy migration ran at every command
-
-**Found by.** A model, testing from outside.
-
-**How it showed.** A handler turned 500 points into credit three times, since the old field stayed in the record.
-
-**Cause.** [Unknown fields were kept](bug-older-jar-drops-fields.md) even if the same run had read them through another class.
-
-**Fix.** Such a field is left to its migration, as [this page](bug-kept-field-goes-astray.md) says with the cost.
-
-**Test.** `UnknownFieldsTest.aFieldThatTheRunReadsAsAnotherTypeIsMigratedAndNotKept`.

@@ -1,13 +1,0 @@
-# A put looked up a URL's host
-
-**Found by** a model, reading the code.
-
-**How it showed.** A `put` of a record with a `java.net.URL` resolved its host. A name server that is slow would have had the handler barred.
-
-**Cause.** The read-back compared the URL with its copy by `equals`, which compares addresses.
-
-**Fix.** URLs are compared as text.
-
-**Cost.** None. A set of URLs still resolves them, as it does when the handler fills it.
-
-**Test.** `HarmlessChangesTest.aUrlIsComparedWithoutLookingUpItsHost`.

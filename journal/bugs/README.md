@@ -1,0 +1,476 @@
+# Bugs
+
+`bin/index-journal.py` writes this page. [The journal](../README.md) explains the statuses.
+
+## Applications
+
+| Page | Status |
+|---|---|
+| [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
+| [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
+| [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
+| [A command that read many records halted its primary](applications/command-holds-all-that-it-reads.md) | fixed |
+| [A command with a random record name never committed](applications/fresh-record-name-never-commits.md) | fixed |
+| [A handler that hung inside `synchronized (tx)` froze its node](applications/handler-that-locks-tx-freezes-nodes.md) | fixed |
+| [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
+| [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
+| [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
+| [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
+| [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
+| [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
+| [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
+| [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
+| [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
+| [A timer that waited for a slow clock lost its records](applications/slow-clock-expires-a-timers-records.md) | fixed |
+| [A wait for a subclass of ReentrantLock halted its node](applications/wait-for-a-subclassed-lock-halts.md) | fixed |
+| [A whole write after a scan got 413](applications/whole-write-after-a-scan-gets-413.md) | fixed |
+| [An application's `System.exit` passed for a planned stop](applications/applications-exit-passes-for-a-stop.md) | fixed |
+| [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
+| [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | fixed |
+| [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
+| [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
+| [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
+
+## Cluster
+
+| Page | Status |
+|---|---|
+| [A node that returns at once slows healing down](cluster/early-return-slows-healing.md) | open |
+| [A clean stop counted as a partition](cluster/clean-stop-counts-as-a-partition.md) | fixed |
+| [A fail-over after restarts in turn passed for a full restart](cluster/rolling-restart-passes-for-a-full-one.md) | fixed |
+| [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
+| [A group of three had its majority in one zone](cluster/three-member-group-lives-in-one-zone.md) | fixed |
+| [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
+| [A hot group went round a cluster whose nodes were all too slow for it](cluster/hot-group-goes-round.md) | fixed |
+| [A leaked token worked until three rolling restarts ended](cluster/leaked-token-needs-restarts.md) | fixed |
+| [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
+| [A move put three members of a group in one zone](cluster/moves-put-three-in-one-zone.md) | fixed |
+| [A node that had been given up and removed stopped the cluster](cluster/removed-node-stops-the-cluster.md) | fixed |
+| [A node that was stopped during its boot exited with 143](cluster/stop-during-the-boot.md) | fixed |
+| [A receiver of build e92b62ad took dry runs](cluster/dry-run-is-taken.md) | fixed |
+| [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
+| [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
+| [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
+| [Every user of a machine could read a node's data](cluster/data-folder-is-open-to-all.md) | fixed |
+| [Healing stopped for good beside a node that was back](cluster/healing-ignores-a-returned-node.md) | fixed |
+| [Killed nodes counted as a partition](cluster/killed-nodes-count-as-a-partition.md) | fixed |
+| [Nodes held the operator's token](cluster/nodes-hold-the-operators-token.md) | fixed |
+| [Nodes that stayed refused a majority that had moved](cluster/majority-move-is-refused-by-those-that-stay.md) | fixed |
+| [Nodes that were killed during `init` never founded the cluster](cluster/killed-while-founding.md) | fixed |
+| [Repeating a finished `nodes replace` or `remove` failed](cluster/finished-removal-cannot-be-rerun.md) | fixed |
+| [The PostgreSQL guide kept a record's old value](cluster/rejected-line-leaves-an-old-value.md) | fixed |
+| [The restart wait never ended beside silent members](cluster/restart-wait-never-ended.md) | fixed |
+| [Two processes that claimed one node's address displaced each other](cluster/two-processes-claim-one-address.md) | fixed |
+| [Unfinished health checks filled the heap](cluster/unfinished-health-checks-fill-the-heap.md) | fixed |
+| [`may-stop` counted a member whose disk had stopped](cluster/may-stop-counts-a-stuck-disk.md) | fixed |
+| [`nodes add` committed addresses at which nothing listened](cluster/nodes-add-takes-dead-addresses.md) | fixed |
+| [`nodes add` ended a drain](cluster/nodes-add-ends-a-drain.md) | fixed |
+| [`semel certs` signed with the key of a retired authority](cluster/certs-signs-with-the-retired-key.md) | fixed |
+| [`semel status` gave advice that did not work for another spelling of an address](cluster/status-fails-on-another-spelling.md) | fixed |
+| [`semel status` said "unreachable" and gave no reason](cluster/status-says-unreachable-with-no-reason.md) | fixed |
+
+## Effects
+
+| Page | Status |
+|---|---|
+| [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
+| [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | open |
+| [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
+| [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
+| [A backlog keeps a small receiver flooded](effects/backlog-keeps-a-receiver-flooded.md) | fixed |
+| [A bare give-up closed an effect that got a 403 after the operator's look](effects/give-up-closes-an-unknown-after-403.md) | fixed |
+| [A burst of commands that each take the next record got 429](effects/queue-on-disk-refuses-a-burst.md) | fixed |
+| [A burst of compressed answers deposes its primary](effects/compressed-answers-stall-the-loop.md) | fixed |
+| [A burst of large answers deposes its primary](effects/large-answers-stall-the-loop.md) | fixed |
+| [A call with a chosen key left after the archive's gate had shut](effects/claimed-call-passes-a-shut-gate.md) | fixed |
+| [A drain that left large effects open killed every replica](effects/drain-kills-every-replica.md) | fixed |
+| [A duplicate of another call passes for a success](effects/duplicate-of-another-call-passes-for-success.md) | fixed |
+| [A fail-over forgot a counted reservation, and a restored receiver acted twice](effects/fail-over-forgets-a-counted-reservation.md) | fixed |
+| [A fail-over left hundreds of answered at-most-once calls unknown](effects/answered-calls-become-unknown.md) | fixed |
+| [A first retry waited behind every effect that kept failing](effects/first-retry-waits-behind-stuck-effects.md) | fixed |
+| [A first retry waits behind a batch that has begun to fail](effects/first-retry-waits-behind-a-bad-batch.md) | fixed |
+| [A gateway's own reply passes for the provider's verdict](effects/gateway-passes-for-the-provider.md) | fixed |
+| [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
+| [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
+| [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
+| [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
+| [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
+| [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
+| [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
+| [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
+| [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
+| [A pause did not hold when a destination went back to an earlier kind](effects/kind-changed-again-ends-a-pause.md) | fixed |
+| [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
+| [A pending outcome that is due cannot be discarded](effects/due-outcome-cannot-be-discarded.md) | fixed |
+| [A planned stop dropped a keyed provider's refusals](effects/planned-stop-drops-keyed-declines.md) | fixed |
+| [A planned stop drops keyed refusals beyond 8 MiB](effects/planned-stop-drops-large-declines.md) | fixed |
+| [A provider's true answer was taken for a page](effects/true-answer-is-taken-for-a-page.md) | fixed |
+| [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
+| [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |
+| [A receiver that is slow and then hangs delays a new view](effects/slow-receiver-delays-a-new-view.md) | fixed |
+| [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | fixed |
+| [A reply that was not HTTP was quoted, with its secret](effects/bad-reply-is-quoted.md) | fixed |
+| [A restart in an outage ended the slow-down](effects/restart-in-an-outage-ends-the-slow-down.md) | fixed |
+| [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
+| [A rolling upgrade from an unreleased build halted its nodes](effects/kept-refusal-halts-b95889b1.md) | fixed |
+| [A rule missed a decimal code](effects/rule-misses-a-decimal-code.md) | fixed |
+| [A rule read only the first header of its name](effects/header-rule-reads-one-value.md) | fixed |
+| [A run of bad effects slowed a quiet backlog](effects/bad-run-slows-a-quiet-backlog.md) | fixed |
+| [A run of untried effects that all fail held up the backlog behind it](effects/untried-failures-hold-up-a-backlog.md) | fixed |
+| [A service whose 429s are slow is flooded](effects/slow-429-is-flooded.md) | fixed |
+| [A settled command got 202 while another service had a backlog](effects/settled-waits-for-anothers-backlog.md) | fixed |
+| [A short outage starved a provider with steady errors](effects/short-outage-slows-calls-for-a-minute.md) | fixed |
+| [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
+| [A third party's answers that suddenly grew passed the memory budget](effects/answers-suddenly-grow.md) | fixed |
+| [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
+| [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
+| [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
+| [An effect could fall into doubt between a look and a resolve](effects/resolve-misses-a-new-doubt.md) | fixed |
+| [An effect that may have acted showed ACTED no](effects/given-up-effect-shows-as-not-acted.md) | fixed |
+| [An effect that was never made was said to be closed at its receiver](effects/closed-id-passes-for-the-effect.md) | fixed |
+| [An effect that was set aside on disk took another's `duplicate` for its success](effects/spilling-turns-a-clash-into-success.md) | fixed |
+| [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
+| [An interrupted `recover keep` could not be run again](effects/interrupted-keep-cannot-be-rerun.md) | fixed |
+| [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
+| [An unknown effect hid behind the backlog](effects/unknown-effect-hides-behind-backlog.md) | fixed |
+| [An upgrade paused a destination that had been resumed](effects/upgrade-brings-back-a-pause.md) | fixed |
+| [Answers that waited for effects filled the heap](effects/waiting-answers-fill-the-heap.md) | fixed |
+| [Answers to calls in flight exhausted the heap](effects/answers-fill-the-heap.md) | fixed |
+| [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
+| [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
+| [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | fixed |
+| [Effects in progress blocked the backlog after a restart](effects/in-progress-effects-block-the-backlog.md) | fixed |
+| [Effects on disk were never tried again while others kept failing](effects/failing-effects-starve-those-on-disk.md) | fixed |
+| [Effects that kept failing passed for an outage, and starved those that no longer failed](effects/failing-retries-pass-for-an-outage.md) | fixed |
+| [Fields of events and answers were changed on their way](effects/filled-text-is-changed.md) | fixed |
+| [Giving up a rejected effect closed one that had become unknown](effects/give-up-closes-a-new-unknown.md) | fixed |
+| [Inherited effects that always fail pass for an outage](effects/inherited-failures-pass-for-an-outage.md) | fixed |
+| [Kept refusals counted towards the quota after a fail-over](effects/kept-refusals-fill-the-quota.md) | fixed |
+| [Keyed answers crowded out at-most-once answers at a hand-over](effects/keyed-answers-crowd-out-at-most-once.md) | fixed |
+| [Large pending outcomes that failed slowly stopped their destination's calls](effects/large-pending-outcomes-stop-calls.md) | fixed |
+| [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
+| [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
+| [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |
+| [One effect that always failed switched off the slow-down at a rate limit](effects/one-bad-effect-floods-a-rate-limit.md) | fixed |
+| [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
+| [Pending outcomes on disk waited for a service that they did not need](effects/pending-outcomes-wait-behind-retries.md) | fixed |
+| [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
+| [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
+| [Retries that needed a new mark took more than half of `concurrency`](effects/retries-take-over-half-the-concurrency.md) | fixed |
+| [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
+| [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
+| [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
+| [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
+| [`discard-refusals` forgot refusals before it listed them](effects/discard-refusals-forgets-before-it-lists.md) | fixed |
+
+## Load
+
+| Page | Status |
+|---|---|
+| [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
+| [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | open |
+| [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
+| [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
+
+## Network
+
+| Page | Status |
+|---|---|
+| [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | open |
+| [Between a move and its `nodes add`, nodes answer 503 while every check passes](network/ready-while-forwards-fail.md) | open |
+| [A 401, 425 or 429 from a gateway that had passed the call on](network/turned-away-after-forwarding.md) | fixed |
+| [A TLS reply that was cut short was kept as whole](network/cut-tls-reply-is-kept-as-whole.md) | fixed |
+| [A body over the limit emptied a balancer](network/large-body-empties-the-balancer.md) | fixed |
+| [A busy primary delayed a refusal](network/busy-primary-delays-a-refusal.md) | fixed |
+| [A call that was cut within its head looked like one with an empty body](network/cut-head-has-no-length.md) | fixed |
+| [A client could pose as a webhook's provider](network/client-poses-as-a-provider.md) | fixed |
+| [A crowd of TLS clients never got in](network/tls-crowd-never-gets-in.md) | fixed |
+| [A fail-over brought back a wait that an operator had ended](network/retry-leaves-a-logged-wait.md) | fixed |
+| [A forwarding node dropped a wait when the primary changed](network/forwarder-drops-a-wait.md) | fixed |
+| [A gzip body whose checksum failed passed as whole](network/bad-gzip-passes-as-whole.md) | fixed |
+| [A hand-over ended a wait with 202 before its timeout](network/hand-over-ends-waits-early.md) | fixed |
+| [A node with no majority took over a second to refuse](network/slow-refusal.md) | fixed |
+| [A node without tokens served its records under any name](network/any-host-name-is-served.md) | fixed |
+| [A page of over 4 MiB could not be forwarded or listed](network/large-page-cannot-be-forwarded.md) | fixed |
+| [A refused HTTP/2 stream made an effect act twice](network/stream-refused-after-forwarding.md) | fixed |
+| [A wait that was sent again outlasted its deadline](network/client-wait-outlasts-its-deadline.md) | fixed |
+| [A whole TLS reply was flagged as cut](network/whole-tls-reply-loses-its-body.md) | fixed |
+| [Another body got the first answer](network/other-body-same-fingerprint.md) | fixed |
+| [Keys were counted in UTF-16](network/keys-are-counted-in-utf-16.md) | fixed |
+| [Most of 300 waits got 503 at a second change of primary](network/forwarder-rations-waits-away.md) | fixed |
+| [One `Error` in a callback stopped the client](network/one-callback-error-stops-the-client.md) | fixed |
+| [One long URL stopped a node's forwarding](network/long-url-locks-out-forwarding.md) | fixed |
+| [One long key failed other users' calls](network/long-key-stalls-the-client.md) | fixed |
+| [Short deadlines locked the Java client out of a healthy node](network/short-deadlines-lock-out-the-client.md) | fixed |
+| [TLS close_notify was ignored](network/tls-close-is-not-heard.md) | fixed |
+| [The HTTP/2 server took any header name](network/http2-header-names-unchecked.md) | fixed |
+| [The Java client said that a committed command was not applied](network/client-says-not-applied-behind-haproxy.md) | fixed |
+| [The client token can make any call through the built-in outbox](network/client-token-chooses-its-calls.md) | fixed |
+| [Window updates froze a loop](network/window-updates-stall-a-loop.md) | fixed |
+| [`close()` left calls open for ever](network/close-leaves-calls-open.md) | fixed |
+
+## Receivers
+
+| Page | Status |
+|---|---|
+| [A slewed clock stops the effects of receivers far from their database](receivers/slewed-clock-stops-distant-receivers.md) | open |
+| [A bad block hid the end of a receiver's journal](receivers/journal-hides-a-bad-last-block.md) | fixed |
+| [A busy receiver's compaction never ended](receivers/busy-receivers-compaction-never-ends.md) | fixed |
+| [A copy of a receiver's journal could hold half a compaction, and open](receivers/copy-holds-half-a-compaction.md) | fixed |
+| [A copy of a receiver's journal opened as a new, empty store](receivers/overtaken-copy-opens-empty.md) | fixed |
+| [A look-up could take an error for an absent row](receivers/peek-takes-an-error-for-absence.md) | fixed |
+| [A quiet session hid a commit that the standby lacked](receivers/quiet-session-hides-a-cancelled-commit.md) | fixed |
+| [A receiver could not restart with the heap that it ran with](receivers/journal-outgrows-the-heap-at-start.md) | fixed |
+| [A receiver reported a commit that its standby lacked](receivers/duplicate-before-the-standby-has-it.md) | fixed |
+| [A receiver without leases takes an old view's effects](receivers/receiver-without-leases.md) | fixed |
+| [A receiver's compaction that ran out of memory forgot effects](receivers/failed-compaction-forgets-effects.md) | fixed |
+| [A second destination's lease let a restored receiver act twice](receivers/shared-lease-lets-a-restore-act-twice.md) | fixed |
+| [A slewed clock still stopped the effects of many quiet receivers](receivers/slewed-clock-still-stops-quiet-receivers.md) | fixed |
+| [A slewed database clock stopped a JdbcReceiver's effects](receivers/slewed-database-clock-stops-effects.md) | fixed |
+| [A trigger's warning failed every first call](receivers/warning-at-commit-throttles-the-receiver.md) | fixed |
+| [PgBouncer turned a commit into a rollback](receivers/pgbouncer-turns-commit-into-rollback.md) | fixed |
+| [Renewals left gaps at a JdbcReceiver](receivers/renewals-leave-gaps-at-a-jdbc-receiver.md) | fixed |
+| [Setting PostgreSQL's clock back lengthened leases](receivers/database-clock-set-back.md) | fixed |
+| [The example receiver acted on half a call](receivers/python-receiver-acts-on-half-a-call.md) | fixed |
+| [The example receiver lost an answered charge in a power cut](receivers/python-receiver-forgets-in-a-power-cut.md) | fixed |
+| [The fence of another store opened a view](receivers/another-stores-fence-opens-a-view.md) | fixed |
+| [`JdbcReceiver` needed to see the driver's classes](receivers/containers-driver-is-not-visible.md) | fixed |
+
+## Replication
+
+| Page | Status |
+|---|---|
+| [A group is down while a member that its majority needs takes a snapshot](replication/down-during-a-snapshot.md) | open |
+| [A backup that its group waited for caught up at 16 KiB a round trip](replication/awaited-backup-catches-up-slowly.md) | fixed |
+| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | fixed |
+| [A copy that booted beside a majority of originals never reported](replication/copy-that-booted-early-never-reports.md) | fixed |
+| [A large group under writes could never be copied](replication/large-group-never-catches-up.md) | fixed |
+| [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | fixed |
+| [A machine that was put back with its memory was missed if it soon wrote more than it lost](replication/put-back-machine-outruns-its-loss.md) | fixed |
+| [A machine that was put back with its memory was never found out](replication/machine-put-back-with-its-memory.md) | fixed |
+| [A member that had been cut off vouched for old disks and copies](replication/cut-off-member-vouches.md) | fixed |
+| [A member that was cut off from its primary alone vouched for that primary's old volume](replication/half-cut-member-vouches.md) | fixed |
+| [A new connection passed for the old one's close](replication/redial-passes-for-a-close.md) | fixed |
+| [A new primary had kept no log for an absent member](replication/new-primary-kept-no-log.md) | fixed |
+| [A node ran on another cluster's log and store](replication/another-clusters-files.md) | fixed |
+| [A node that had just caught up died when it was handed groups](replication/take-over-after-catching-up.md) | fixed |
+| [A node that was taken back to e92b62ad set its intact disk aside](replication/going-back-sets-the-disk-aside.md) | fixed |
+| [A node voted on copied files that it had never synced](replication/power-cut-after-moving-folders.md) | fixed |
+| [A node with a wrong MTU was deposed before it could blame itself](replication/bad-mtu-node-gets-groups-back.md) | fixed |
+| [A pause just before a write sends a call late](replication/pause-before-a-write.md) | fixed |
+| [A pause of all nodes counted as running time](replication/pause-counts-as-running-time.md) | fixed |
+| [A peer that had missed a thousand boots discarded intact disks](replication/returning-peer-discards-intact-disks.md) | fixed |
+| [A primary blamed its network while its backups were only recovering](replication/primary-blames-its-mtu.md) | fixed |
+| [A primary that was put back kept other entries than its group had committed](replication/put-back-primary-keeps-other-entries.md) | fixed |
+| [A primary whose large packets were lost kept its groups down](replication/primary-loses-large-packets.md) | fixed |
+| [A replica missed a silence that fell between two of its ticks](replication/silence-between-two-ticks.md) | fixed |
+| [A snapshot over a slow link never ended](replication/snapshot-over-a-slow-link.md) | fixed |
+| [Nodes that were full of uncommitted entries stopped for good](replication/uncommitted-entries-fill-every-node.md) | fixed |
+| [Old copies go on by themselves beside a member that saw them stop](replication/copies-beside-a-running-member.md) | fixed |
+| [One old disk outweighed two complete copies](replication/moved-folders-let-an-old-volume-win.md) | fixed |
+| [Snapshots of every node that are put back unmarked pass for a power cut](replication/unmarked-snapshot-of-every-node.md) | fixed |
+| [The manual's way out of an endless restart wait did not work](replication/fourth-node-with-an-empty-folder.md) | fixed |
+| [Two old volumes defeated the restart wait](replication/two-volumes-put-back.md) | fixed |
+
+## Restore
+
+| Page | Status |
+|---|---|
+| [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | fixed |
+| [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | fixed |
+| [A backup's uncommitted entries charged a card twice](restore/restored-tail-charges-twice.md) | fixed |
+| [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
+| [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
+| [A command that runs again draws its old keys](restore/command-that-runs-again-draws-its-old-keys.md) | fixed |
+| [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
+| [A copy that had left a group kept the older copies from being restored](restore/left-in-the-lost-history.md) | fixed |
+| [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
+| [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
+| [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
+| [A later backup, restored after an earlier one, sends a follow-on again](restore/later-backup-sends-a-follow-on-again.md) | fixed |
+| [A node that was left out of a restore brought back the lost map](restore/left-out-node-brings-back-the-lost-map.md) | fixed |
+| [A node that was left out of a second restore undid it](restore/left-out-node-undoes-a-second-restore.md) | fixed |
+| [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
+| [A payout that was never made succeeded with another's outcome](restore/recover-keep-takes-anothers-outcome.md) | fixed |
+| [A receiver's restore hides an action that it never reported](restore/restore-hides-an-unreported-action.md) | fixed |
+| [A repeated `recover copies` made a confirmed order's charge unknown](restore/rerun-recover-makes-acked-effects-unknown.md) | fixed |
+| [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
+| [A restore gave up the newest copy when its node paused](restore/restore-passes-over-a-paused-node.md) | fixed |
+| [A restore passed over the copy of a node that was added between the backups](restore/restore-ignores-the-newest-copy.md) | fixed |
+| [A restore shut out the node with the newest copy, if a later map had removed it](restore/restore-shuts-out-a-removed-nodes-copy.md) | fixed |
+| [A restore that e92b62ad began could end in an entry that it cannot read](restore/old-restore-ends-in-a-new-format.md) | fixed |
+| [A restore that jumped twice made every open effect unknown](restore/second-jump-doubts-every-effect.md) | fixed |
+| [A restore that reused a given-up node's address stopped halfway](restore/restore-reuses-a-given-up-address.md) | fixed |
+| [A restore that was refused for a wrong clock left that time in the cluster](restore/wrong-clock-spoils-later-restores.md) | fixed |
+| [A restore trusted an entry that most copies held, and that could still be dropped](restore/restore-trusts-a-fetched-entry.md) | fixed |
+| [A restored backup of the last release issued third parties' IDs again](restore/old-backup-issues-ids-again.md) | fixed |
+| [A second restore could land below the receivers' fence](restore/second-restore-below-the-fence.md) | fixed |
+| [A second restore drew wrong conclusions from the first](restore/second-restore-misreads-the-first.md) | fixed |
+| [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
+| [A trial of a backup sent clients to the live cluster](restore/trial-writes-to-the-live-cluster.md) | fixed |
+| [After a restore from a machine with a fast clock, a left-out node emptied the cluster](restore/fast-clock-lets-a-left-out-node-empty-the-cluster.md) | fixed |
+| [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
+| [An interrupted restore went on from an older copy](restore/interrupted-recover-drops-the-newest-copy.md) | fixed |
+| [An open client kept the later map after a restore](restore/client-keeps-the-lost-map.md) | fixed |
+| [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
+| [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
+| [Clocks that go back between two restores let a left-out node empty the cluster](restore/clocks-set-back-between-restores.md) | fixed |
+| [On nearly full disks a restore never ended, and no node could be added](restore/full-disks-block-restore-and-add.md) | fixed |
+| [On nearly full disks, a restore from copies of different ages waits](restore/full-disks-stall-a-restore-of-mixed-ages.md) | fixed |
+| [One node with a fast clock decided a restore's time, and later emptied the cluster](restore/one-fast-node-decides-a-restores-time.md) | fixed |
+| [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
+| [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
+| [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
+| [`recover copies` on a trial of a backup rewrote the live cluster's map](restore/trial-of-a-backup-takes-over-the-live-map.md) | fixed |
+| [`recover keep` cannot keep a log on a node that the map lacks](restore/keep-picks-a-node-outside-the-map.md) | fixed |
+| [`recover keep` deleted commands of the history that it kept](restore/recover-keep-deletes-the-kept-history.md) | fixed |
+| [`recover keep` passed over a node that was installing a snapshot](restore/keep-skips-a-node-that-installs.md) | fixed |
+| [`recover keep` pointed to a list of outcomes that was empty](restore/keep-points-to-an-empty-list.md) | fixed |
+| [`recover keep` refused the history of a node that had just been swapped out](restore/keep-refuses-a-leavers-history.md) | fixed |
+| [`recover keep` sent an effect that had been repeated before it](restore/keep-sends-a-repeated-effect.md) | fixed |
+
+## Storage
+
+| Page | Status |
+|---|---|
+| [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
+| [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
+| [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
+| [A damaged entry in the first format was refused with no cause](storage/damaged-old-entry-names-no-cause.md) | fixed |
+| [A flood of reads of one large record stalled its primary](storage/large-reads-stall-the-primary.md) | fixed |
+| [A held key keeps every version that it writes](storage/held-key-keeps-its-overwrites.md) | fixed |
+| [A key that was idle every few seconds kept half its expired records](storage/often-idle-key-keeps-its-records.md) | fixed |
+| [A key that was never idle held up its group's expiry for longer and longer](storage/busy-key-stops-its-groups-expiry.md) | fixed |
+| [A learner with a full disk held up every other repair of its group](storage/full-learner-blocks-repairs.md) | fixed |
+| [A long scan hid another read that hung](storage/long-scan-hides-a-hung-read.md) | fixed |
+| [A long scan passed for a hung disk](storage/long-scan-passes-for-a-hung-disk.md) | fixed |
+| [A long wait on a full disk kept later records for hours](storage/long-delay-prolongs-later-records.md) | fixed |
+| [A nearly full disk used up the file descriptors](storage/full-disk-uses-up-file-descriptors.md) | fixed |
+| [A node on a full disk halted over a file that nothing reads](storage/options-file-halts-a-full-node.md) | fixed |
+| [A node that has just caught up on large effects is slow to take groups over](storage/take-over-waits-for-a-long-checkpoint.md) | fixed |
+| [A primary whose checkpoints were stuck refused commands and kept its groups](storage/stuck-checkpoints-keep-the-primary.md) | fixed |
+| [A primary whose disk hung on reads alone kept its groups](storage/hung-reads-keep-the-primary.md) | fixed |
+| [A purged key's call kept its body on the disks](storage/late-call-escapes-erasure.md) | fixed |
+| [A record expired while its key had an open effect](storage/record-expires-under-an-open-effect.md) | fixed |
+| [A record that was read within its lifetime outlasted a later one](storage/early-read-reorders-expiry.md) | fixed |
+| [A record's old value stayed on disk for ever](storage/replaced-row-stays-on-disk.md) | fixed |
+| [A second view lifted the read limit](storage/second-view-lifts-the-read-limit.md) | fixed |
+| [A snapshot left no room to compact](storage/snapshot-leaves-no-room-to-compact.md) | fixed |
+| [A stuck effect keeps all the records of its key](storage/stuck-effect-keeps-a-busy-key.md) | fixed |
+| [An idle key's hold stops its group's expiry on a full disk](storage/idle-held-key-stops-expiry-on-a-full-disk.md) | fixed |
+| [An order that the last release took in an outage may read as placed again](storage/old-order-in-a-wide-bucket.md) | fixed |
+| [An outage halted nodes that extended large records](storage/extending-large-records-halts-nodes.md) | fixed |
+| [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
+| [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
+| [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |
+| [One command that deleted many large records halted each primary](storage/deleting-large-records-halts-nodes.md) | fixed |
+| [Permanent records that compress well overran the disk](storage/compressible-outcomes-fill-the-disk.md) | fixed |
+| [Plain queries of large records halted primaries](storage/reading-large-records-halts-nodes.md) | fixed |
+| [Repacking a file of long names exhausted every heap](storage/repack-exhausts-every-heap.md) | fixed |
+| [The background check read the page cache](storage/check-reads-the-page-cache.md) | fixed |
+| [The request that found a damaged store was never answered](storage/request-that-finds-damage-hangs.md) | fixed |
+| [Twenty thousand busy keys stopped their group's expiry](storage/many-busy-keys-stop-expiry.md) | fixed |
+| [`semel inspect` called a store damaged that was only unfinished](storage/inspect-calls-a-new-store-damaged.md) | fixed |
+| [`semel inspect` failed on a read-only backup](storage/inspect-cannot-read-a-read-only-backup.md) | fixed |
+
+## Testing
+
+| Page | Status |
+|---|---|
+| [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
+| [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
+| [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |
+| [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
+| [Larkfield could cancel an order without a refund](testing/progress-expires-before-its-order.md) | fixed |
+| [Random seeds allowed a node to halt at a failed read](testing/seeds-allowed-a-halt-at-a-read.md) | fixed |
+| [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
+| [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
+| [`check-receiver` failed a correct receiver](testing/checker-fails-a-released-effect.md) | fixed |
+
+## Values
+
+| Page | Status |
+|---|---|
+| [A `java.sql.Time` under a format with no pattern failed its `put`](values/sql-time-under-a-shape-fails-the-put.md) | fixed |
+| [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
+| [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
+| [A collection's own fields were lost](values/collection-subclass-loses-its-fields.md) | fixed |
+| [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
+| [A copy counted the fields that it left out](values/copies-count-hidden-fields.md) | fixed |
+| [A copy that was read back showed the fields that it left out](values/copy-read-back-shows-hidden-fields.md) | fixed |
+| [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
+| [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
+| [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
+| [A field's own ignored accessor passed for a helper](values/ignored-own-getter-fails-the-put.md) | fixed |
+| [A float was rounded twice](values/float-is-rounded-twice.md) | fixed |
+| [A format dropped a stored time's zone](values/format-drops-a-zone.md) | fixed |
+| [A format hid a changed number](values/format-hides-a-changed-number.md) | fixed |
+| [A getter of the time failed every `put`](values/getter-of-the-time-fails-every-put.md) | fixed |
+| [A helper method changed what a record stored](values/helper-method-changes-a-record.md) | fixed |
+| [A helper method hid a lost field](values/helper-getter-hides-a-lost-field.md) | fixed |
+| [A helper method made a put quadratic](values/helper-getter-makes-a-put-quadratic.md) | fixed |
+| [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
+| [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
+| [A kept field went astray](values/kept-field-goes-astray.md) | fixed |
+| [A large map could not shrink](values/shrinking-a-map-hangs-its-put.md) | fixed |
+| [A lazy migration ran at every command](values/migration-runs-again-and-again.md) | fixed |
+| [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
+| [A migration from a record's bytes repeated](values/migration-from-bytes-repeats.md) | fixed |
+| [A migration through an alias or a setter repeated](values/migration-through-an-alias-repeats.md) | fixed |
+| [A moved element still lost its field](values/moved-element-still-loses-its-field.md) | fixed |
+| [A narrow read copied the whole record](values/narrow-read-copies-the-whole-record.md) | fixed |
+| [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
+| [A node ignored Jackson's databind annotations](values/naming-annotation-ignored.md) | fixed |
+| [A node took a command's input for an edit](values/node-takes-input-for-an-edit.md) | fixed |
+| [A null-safe getter failed every put](values/null-safe-getter-fails-every-put.md) | fixed |
+| [A number passed for a boolean, a letter or a calendar](values/number-passes-for-another-type.md) | fixed |
+| [A number picked an enum's constant by position](values/number-picks-an-enum-by-position.md) | fixed |
+| [A pattern changed a time's region](values/pattern-drops-a-times-region.md) | fixed |
+| [A pattern moved a stored date](values/pattern-moves-a-stored-date.md) | fixed |
+| [A plain field hid a lost comparator](values/comparator-is-lost-in-a-plain-field.md) | fixed |
+| [A public field lost its getter](values/public-field-loses-its-getter.md) | fixed |
+| [A put looked up a URL's host](values/put-looks-up-a-host.md) | fixed |
+| [A read after a write revived unwanted fields](values/read-after-a-write-revives-fields.md) | fixed |
+| [A read as a map dropped the kept fields](values/map-read-drops-kept-fields.md) | fixed |
+| [A record that was read as two types moved without its fields](values/read-as-two-types-drops-moved-fields.md) | fixed |
+| [A removed field freezes a list's elements](values/removed-field-freezes-a-list.md) | fixed |
+| [A removed field moved into a summary](values/removed-field-moves-into-a-summary.md) | fixed |
+| [A removed field slowed a large put](values/removed-field-slows-a-large-put.md) | fixed |
+| [A second read dropped the kept fields](values/second-read-drops-kept-fields.md) | fixed |
+| [A setter's format overrode the field's](values/setters-format-overrides-the-fields.md) | fixed |
+| [A shared object lost a field](values/shared-object-loses-a-field.md) | fixed |
+| [A sorted record read back in another order](values/sorted-record-reads-back-in-another-order.md) | fixed |
+| [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
+| [A value of the JDK's was not read back](values/jdk-value-is-not-read-back.md) | fixed |
+| [A view beside another read could not be copied](values/view-beside-another-read-cannot-be-copied.md) | fixed |
+| [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
+| [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
+| [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
+| [An early put copied fields that the run read later](values/early-put-copies-fields-read-later.md) | fixed |
+| [An equals method hid a lost field](values/equals-by-id-hides-a-lost-field.md) | fixed |
+| [An ignored helper dropped its field](values/ignored-helper-drops-its-field.md) | fixed |
+| [An input could repeat a field in another case](values/input-repeats-a-field-in-another-case.md) | fixed |
+| [An input passed over `@Nullable`](values/input-passes-over-nullable.md) | fixed |
+| [An object that replaces another takes its unknown fields](values/swapped-object-takes-anothers-fields.md) | fixed |
+| [An object with hidden fields was stored as {}](values/hidden-fields-stored-as-nothing.md) | fixed |
+| [An older jar dropped a newer jar's null](values/older-jar-drops-a-null.md) | fixed |
+| [An older jar dropped an element of a set](values/set-merges-newer-elements.md) | fixed |
+| [An older jar dropped the fields that it did not know](values/older-jar-drops-fields.md) | fixed |
+| [An older jar dropped unknown fields beside @JsonUnwrapped](values/unwrapped-class-drops-fields.md) | fixed |
+| [An older jar overwrote an enum's new constant with the default](values/older-jar-overwrites-an-enum.md) | fixed |
+| [An older jar stored a fallback over a newer jar's value](values/older-jar-stores-a-fallback.md) | fixed |
+| [An older jar's move to another record drops the newer fields](values/moves-drop-newer-fields.md) | fixed |
+| [Annotations excused changes that they did not ask for](values/read-back-misjudges-accessors.md) | fixed |
+| [Copies fetched unknown fields that they never needed](values/copies-fetch-unknown-fields.md) | fixed |
+| [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
+| [Equal JSON hid a changed record](values/equal-json-hid-a-changed-record.md) | fixed |
+| [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
+| [Keeping an unknown field changed the known ones](values/keeping-a-field-changes-others.md) | fixed |
+| [Narrow reads filled the heap](values/narrow-reads-fill-the-heap.md) | fixed |
+| [Shared objects hung a put](values/shared-objects-hang-the-put.md) | fixed |
+| [Some of Jackson's annotations were passed over](values/shared-annotations-are-passed-over.md) | fixed |
+| [The read-back missed some annotations](values/read-back-misses-annotations.md) | fixed |
+| [Times changed under @JsonFormat](values/time-changes-under-a-format.md) | fixed |
+| [Two ignored helpers dropped their fields again](values/ignored-overload-drops-its-field-again.md) | fixed |
+| [Two kinds were still stored alike](values/kinds-are-still-stored-alike.md) | fixed |
+| [`@JsonRootName` was ignored](values/root-name-ignored.md) | fixed |

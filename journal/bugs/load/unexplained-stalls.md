@@ -1,0 +1,27 @@
+# Stalls under peak load whose cause is not known
+
+Status: open.
+
+Open.
+
+**Found by.** Models, measuring on several machines.
+
+**How it showed.** A hot group was silent for 9 s. One run had 69 false view changes, and another 199,057 calls that met expired leases. One CI run
+had a view change that nothing explains. The logs of the last were not kept.
+At 120,000 orders a second, with three times the heap, a whole cluster once stood still for 10 s.
+
+**Cause.** Not known. Reading the code gives three ways to such a stall.
+
+- A node that is silent for 300 ms, or longer when it is starved, is taken for down. The false view changes came while one machine's use of its processors dipped, and hosts have since been seen to withhold 40% of a machine's time.
+- A lease used to double up to 32 s while a receiver answered slowly, and a new primary that could not fence it served nothing for as long. The wait of 8.9 s for a lease of 8 s would fit the first stall. A lease now lasts at most 2.5 s.
+- When checkpoints fall 576 MiB behind, a node refuses every command until a round ends. That limit does not grow with the heap, 120,000 orders a second fill it in under 7 s, and every node gets there together. It would fit the stop of 10 s.
+
+Nothing shows that any of them was the cause.
+
+**Tried.** Nodes now [log why they stood still](../../../docs/monitoring.md#when-a-node-falls-silent). Five cold nodes and the lab were then run on two shared cores. Waits reached 20 s, primaries resigned, and others were taken for down. The audit was clean.
+The logs showed processes that stood still for up to 440 ms, with no pause of the collector and at most 70 ms of processor time. Five loops were stuck for over 1.6 s, and the tops of their stacks were mostly in the JVM's loading and linking.
+So want of processor time is enough to silence groups. In five runs on 16 cores, no safepoint took 100 ms. The original stalls were not repeated, since that takes the peak load and several machines.
+
+Three later runs on 16 cores logged every safepoint through a silence and a return. The longest took 49 and 73 ms, and 141 ms while the host withheld a tenth of the cores, mostly in reaching it. No node logged a stall, and none of the three stalls came back.
+
+**Test.** None shows these stalls, and no deterministic one can until a cause is known. `StallLogTest` shows what the next one will leave in the log.

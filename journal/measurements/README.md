@@ -1,0 +1,55 @@
+# Measurements
+
+`bin/index-journal.py` writes this page. [The journal](../README.md) explains the statuses.
+
+## Checks
+
+| Page | Status |
+|---|---|
+| [A check from outside](checks/outside-check.md) | latest |
+| [A scenario that counted twice](checks/counted-twice.md) | latest |
+| [A second check from outside](checks/second-outside-check.md) | latest |
+| [A third check from outside](checks/third-outside-check.md) | latest |
+| [Auditing a restore from outside](checks/auditing-a-restore.md) | latest |
+| [Checking level 6 from outside](checks/checking-level-6.md) | latest |
+| [Checking restores and deploys from outside](checks/checking-restores-and-deploys.md) | latest |
+| [Checking the new data path and store under faults](checks/checking-the-rewrite.md) | latest |
+| [Checking the second rewrite](checks/checking-the-second-rewrite.md) | latest |
+| [Checking the tests that changed after `cfa75d3`](checks/checking-changed-tests.md) | latest |
+| [Checking the tests that level 5 changed](checks/checking-the-tests-of-level-5.md) | latest |
+| [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
+| [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
+| [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
+
+## Faults
+
+| Page | Status |
+|---|---|
+| [A drain at its floor, and late follow-ons](faults/drain-at-its-floor.md) | latest |
+| [A stalled drain, on one machine](faults/stalled-drain.md) | latest |
+| [Faults at the peak, on five machines](faults/faults-on-five-machines.md) | latest |
+| [Where a fault's time goes on a nearly full machine](faults/faults-near-the-peak.md) | latest |
+| [Where a returning node's time goes](faults/a-returning-node.md) | latest |
+
+## Speed
+
+| Page | Status |
+|---|---|
+| [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | latest |
+| [From settling the peak to holding it](speed/holding-the-peak.md) | latest |
+| [Groups that went round the cluster, and five machines that do not hold the peak](speed/five-machines.md) | latest |
+| [Looking for slack at the peak](speed/slack-at-peak.md) | latest |
+| [Measuring against Aeron Cluster and PostgreSQL](speed/peers.md) | latest |
+| [On separate machines](speed/separate-machines.md) | latest |
+| [One hot group, and 200,000 effects in doubt](speed/one-hot-group.md) | latest |
+| [Slow calls at a checkpoint](speed/slow-calls-at-a-checkpoint.md) | latest |
+| [The baseline](speed/baseline.md) | latest |
+| [The figures of release 1.0.0](speed/figures-of-1.0.0.md) | latest |
+| [What a nearly idle cluster costs](speed/idle-cost.md) | latest |
+| [What a primary spends on an order](speed/a-primarys-work.md) | latest |
+| [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
+| [What each way in costs](speed/ways-in.md) | latest |
+| [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
+| [What the peak costs after the rebuilt outbox, store and warm-up](speed/the-peak-at-level-6.md) | latest |
+| [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
+| [Why the plain jar still refused orders at the peak](speed/regaining-the-peak.md) | latest |
