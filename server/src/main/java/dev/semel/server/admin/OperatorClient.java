@@ -181,8 +181,13 @@ public final class OperatorClient {
 
   /** Why a node did not do what it was asked. */
   public static String detail(HttpResponse refusal) {
-    return "application/problem+json".equals(refusal.headers().get("content-type"))
-        ? String.valueOf(StatusJson.read(refusal.body(), ProblemDocument.class).detail())
-        : "is this a Semel node?";
+    if (!"application/problem+json".equals(refusal.headers().get("content-type"))) {
+      return "is this a Semel node?";
+    }
+    String detail = String.valueOf(StatusJson.read(refusal.body(), ProblemDocument.class).detail());
+    // Every release says this of a route that it lacks, and the caller asks only for its own.
+    return refusal.status() == 404 && detail.startsWith("no such path")
+        ? "the node does not know this request, so it may run an earlier release; upgrade every node"
+        : detail;
   }
 }
