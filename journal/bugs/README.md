@@ -35,7 +35,6 @@
 
 | Page | Status |
 |---|---|
-| [A node that returns at once slows healing down](cluster/early-return-slows-healing.md) | open |
 | [A clean stop counted as a partition](cluster/clean-stop-counts-as-a-partition.md) | fixed |
 | [A fail-over after restarts in turn passed for a full restart](cluster/rolling-restart-passes-for-a-full-one.md) | fixed |
 | [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
@@ -46,6 +45,7 @@
 | [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
 | [A move put three members of a group in one zone](cluster/moves-put-three-in-one-zone.md) | fixed |
 | [A node that had been given up and removed stopped the cluster](cluster/removed-node-stops-the-cluster.md) | fixed |
+| [A node that returns at once slows healing down](cluster/early-return-slows-healing.md) | fixed |
 | [A node that was stopped during its boot exited with 143](cluster/stop-during-the-boot.md) | fixed |
 | [A receiver of build e92b62ad took dry runs](cluster/dry-run-is-taken.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |

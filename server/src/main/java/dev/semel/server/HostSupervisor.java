@@ -188,7 +188,8 @@ public final class HostSupervisor {
             .map(NodeEntry::id)
             .collect(toUnmodifiableSet()),
         map.failureDomains(),
-        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, map::rankOf)));
+        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, map::rankOf)),
+        map.dead());
   }
 
   private interface DiskWork {

@@ -128,6 +128,7 @@ final class PlannedChanges {
       inPlaceNews = news;
       cooldown.whileInPlace();
     } else if (primaryRole.isCaughtUp(change.leaver())
+        && !cluster.assignment().dead().contains(change.leaver().node())
         && !cooldown.isOver(engine.report().commands())) {
       return false;
     }

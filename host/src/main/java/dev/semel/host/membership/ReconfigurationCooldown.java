@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Spaces out the reconfigurations that move a group, because each one pauses it. A group that gets
- * no commands does not wait, and nor does the replacement of a failed member.
+ * no commands does not wait, and nor does the replacement of a failed member. That includes one
+ * that healing has given up and that is back, since all further healing waits for it.
  */
 public final class ReconfigurationCooldown {
   /**

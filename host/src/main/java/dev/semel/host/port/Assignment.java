@@ -11,17 +11,19 @@ import java.util.Set;
  * @param draining nodes that should lead nothing
  * @param zones for each node, what it may fail together with
  * @param ranks for each node, how unwanted it is as a primary. Those of the lowest rank lead.
+ * @param dead nodes that healing has given up, though they may be back
  */
 public record Assignment(
     long version,
     List<List<Integer>> groups,
     Set<Integer> draining,
     Map<Integer, String> zones,
-    Map<Integer, Integer> ranks) {
-  /** One that prefers no node. */
+    Map<Integer, Integer> ranks,
+    Set<Integer> dead) {
+  /** One that prefers no node, and has given up none. */
   public Assignment(
       long version, List<List<Integer>> groups, Set<Integer> draining, Map<Integer, String> zones) {
-    this(version, groups, draining, zones, Map.of());
+    this(version, groups, draining, zones, Map.of(), Set.of());
   }
 
   public int rankOf(int node) {

@@ -29,6 +29,12 @@ class SimulationTest {
         .isEmpty();
   }
 
+  /** In this seed's run of healing, a node starts again just as the map gives it up. */
+  @Test
+  void aNodeThatReturnsAtOnceDoesNotSlowHealing() {
+    assertThat(Campaign.run(575615753782L, 1, 1, 1).failures()).isEmpty();
+  }
+
   /** Another JVM has other identity hashes, and iterates over {@code Set.of} in another order. */
   @Test
   void seedsReplayExactlyInAnotherJvm() throws IOException {
