@@ -72,6 +72,29 @@ Two cases remain, both in an archive of level 6 that has lost commands: their ti
 
 An effect's name was never in a key. A message's target and a call's path stay in it: without them, a handler that now picks another warehouse or another charge would get the first one's answer.
 
+## Names that may differ
+
+A follow-on to `/bookings/<random>` drew another key in a restored history, counted as a safe retry, and booked twice. A message's target and the order of several timers' names had the same fault.
+Only the last option was built.
+
+| Option | |
+|---|---|
+| Take the path out of the key | A provider that scopes keys by path acts twice anyway. Another replays the first answer, and the application records a booking that does not exist. It also changes keys across an upgrade. |
+| Offer random numbers that derive from the root | Exact, but only for programs that use them, which can already take IDs from the input. No help with times. |
+| Run the handler twice, and compare | Misses a date from the system's clock, and a random number that an earlier run stored |
+| Hold every follow-on | Safe, but each order in flight needs an operator, although most paths are constants |
+| **Hold a name unless all of it is accounted for** | Words pass as constants. Anything else must be in the application key, or in an input that both histories had. |
+
+This changes no format and no key outside a doubted chain, and a cluster that was never restored pays one test of an empty list. It errs towards holding: an ID from a record or an answer is held too,
+since a lost command may have changed it. Its blind spot is a changing part that looks like a word.
+
+The first draft also held timers named `<time>1` and `<time>2`, which an existing test rightly wants to run. Only their order matters, so names that differ in a count at the end pass.
+
+A random target may lie in another group than its twin did. So if any group's archive is incomplete, every group is restored as such.
+
+Nothing marks a client's command as a retry. Until the release every command is treated as one, but only if its own run has a doubted name, or all new orders' fenced calls would be unknown.
+Going on with that after the release would stop every order of such a program, so a late retry [still acts again](../../bugs/effects/what-level-6-leaves-open.md).
+
 ## Cost
 
 `testing/primary-cost/run` with the plain Larkfield and `-DthirdParty=true`, so two keyed calls an order, builds in turn. The machine's load was about 50 on 32 cores, so go by the ratios.

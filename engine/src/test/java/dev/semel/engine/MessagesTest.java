@@ -33,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -307,6 +308,31 @@ class MessagesTest {
     target.restore(before);
     run(15_000);
     assertThat(keysSentBy(target)).isEqualTo(keys);
+  }
+
+  @Test
+  void theCallsOfAMessageToARandomTargetAreHeldInARestoredHistory() {
+    commands.put(
+        "open",
+        (tx, _) -> {
+          tx.emit(Effect.send("shop", UUID.randomUUID().toString(), "pay", 1));
+          return 0;
+        });
+    groups.forEach(it -> it.startWithPay(DestinationKind.IDEMPOTENCY_KEY));
+    List<TestRestore> restores =
+        groups.stream().map(it -> new TestRestore(it, it.log).incomplete()).toList();
+    GroupRequest open =
+        new GroupRequest.Command("shop", "ann", "open", "once", new byte[] {'1'}, 0);
+    groups.get(0).ask(open);
+    run(1000);
+    assertThat(groups).flatMap(it -> keysSentBy(it)).hasSize(1);
+
+    restores.forEach(TestRestore::run);
+    groups.get(0).ask(open);
+    groups.forEach(TestGroup::release);
+    run(15_000);
+    assertThat(groups).flatMap(it -> keysSentBy(it)).hasSize(1);
+    assertThat(groups.stream().mapToLong(TestGroup::unknownEffects).sum()).isEqualTo(1);
   }
 
   @Test

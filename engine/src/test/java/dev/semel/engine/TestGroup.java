@@ -158,6 +158,11 @@ final class TestGroup {
     release();
   }
 
+  /** Those of every destination, the ones that a restore has retired included. */
+  long unknownEffects() {
+    return primary.report().destinations().stream().mapToLong(it -> it.unknown()).sum();
+  }
+
   void release() {
     ask(new GroupRequest.Release(null));
     run(Duration.ofMillis(150));

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,9 @@ final class ActionKeys {
     int inThisRun;
     long next;
 
+    /** Whether the same run in a lost history may have named these calls otherwise. */
+    boolean mayDiffer;
+
     Count(long hash) {
       this.hash = hash;
     }
@@ -66,6 +71,7 @@ final class ActionKeys {
 
   private final PendingState pending;
   private final List<Emitted> effects;
+  private final List<Decision.TimerChange<RowRef>> timers;
   private final Lineage chain;
   private final @Nullable LiveChain live;
   private final boolean forked;
@@ -98,7 +104,8 @@ final class ActionKeys {
     this.pending = pending;
     this.timerRoots = timerRoots;
     effects = decision.effects();
-    countOf = new Count[effects.size() + decision.timers().size()];
+    timers = decision.timers();
+    countOf = new Count[effects.size() + timers.size()];
     int handlers = 0;
     for (int i = 0; i < effects.size(); i++) {
       Emitted effect = effects.get(i);
@@ -123,7 +130,7 @@ final class ActionKeys {
     }
     // A timer counts as a call to a destination with no name.
     for (int i = effects.size(); i < countOf.length; i++) {
-      Decision.TimerChange<RowRef> timer = decision.timers().get(i - effects.size());
+      Decision.TimerChange<RowRef> timer = timers.get(i - effects.size());
       if (timer.schedules()) {
         String path = timerRoots == TimerRoots.BY_NAME ? timer.name() : timer.command();
         countOf[i] = count(hashOfCall(chain, followsOutcome, "", path, timer.input()));
@@ -153,9 +160,59 @@ final class ActionKeys {
     }
   }
 
-  /** Whether the same run in another history may have drawn other roots for its timers. */
-  boolean mayTimersDiffer() {
-    return chain.forked() || timerRoots != TimerRoots.BY_COMMAND;
+  /**
+   * Finds the keys that rest on a name which the run's twin in a lost history may not have had, and
+   * says whether there are any. From level 7, a timer's name only orders it among those of its
+   * command.
+   */
+  boolean doubtNames(SharedText shared) {
+    boolean any = false;
+    for (int i = 0; i < countOf.length; i++) {
+      Count count = countOf[i];
+      if (count != null
+          && !count.mayDiffer
+          && (i < effects.size() || timerRoots != TimerRoots.BY_COMMAND || !areNumbered(count))
+          && !shared.accountsFor(nameAt(i))) {
+        count.mayDiffer = true;
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Whether these timers' names differ only in a count at their end, which fixes their order. */
+  private boolean areNumbered(Count count) {
+    TreeSet<String> names = new TreeSet<>();
+    for (int i = effects.size(); i < countOf.length; i++) {
+      if (count.equals(countOf[i])) {
+        names.add(nameAt(i));
+      }
+    }
+    String stem = names.first().replaceFirst("[01]$", "");
+    int first = names.first().endsWith("0") ? 0 : 1;
+    return names.size() == 1
+        || IntStream.range(first, first + names.size()).allMatch(it -> names.contains(stem + it));
+  }
+
+  private String nameAt(int index) {
+    if (index >= effects.size()) {
+      return timers.get(index - effects.size()).name();
+    }
+    AppKey target = effects.get(index).target();
+    return target == null ? effects.get(index).intent().path() : target.key();
+  }
+
+  /** Whether {@link #doubtNames} has found the effect at this index. */
+  boolean mayDiffer(int index) {
+    Count count = countOf[index];
+    return count != null && count.mayDiffer;
+  }
+
+  /** Whether the same run in another history may have drawn another root for this timer. */
+  boolean mayTimerDiffer(int index) {
+    return chain.forked()
+        || timerRoots != TimerRoots.BY_COMMAND
+        || mayDiffer(effects.size() + index);
   }
 
   @Nullable LiveChain chain() {
@@ -206,6 +263,9 @@ final class ActionKeys {
   long drawForTimer(int index) {
     Count count = Objects.requireNonNull(countOf[effects.size() + index]);
     long root = count.hash + count.next++;
+    if (count.mayDiffer) { // Its count may be that of another timer's twin.
+      root ^= Integer.toUnsignedLong(timers.get(index).name().hashCode()) << 31;
+    }
     return timerRoots == TimerRoots.BY_NAME ? root : root & Long.MAX_VALUE;
   }
 
@@ -260,10 +320,12 @@ final class ActionKeys {
       Count count = countOf[i];
       boolean hasHandler = effects.get(i).intent().hasHandler();
       long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
+      // The calls that follow from a message to a doubted target are held, as a forked chain's are.
+      boolean differs = forked || (mayDiffer(i) && effects.get(i).target() != null);
       fields.add(
           count == null && !hasHandler
               ? Fields.none()
-              : chain.with(forked, hasHandler ? earlier : NO_HASHES, call).toFields());
+              : chain.with(differs, hasHandler ? earlier : NO_HASHES, call).toFields());
     }
     return fields;
   }

@@ -237,6 +237,7 @@ final class Commands {
           }
           long commandId = nextCommandId(decision.needsKeys());
           ActionKeys keys = null;
+          FollowOns followOns = null;
           if (decision.needsKeys()) {
             Lineage root =
                 ActionKeys.rootOf(
@@ -247,10 +248,11 @@ final class Commands {
                     TimerRoots.periodSeconds(limits, outbox),
                     clock.seconds());
             keys = runs.keysOf(appKey, root, new LiveChain(), false, decision);
+            followOns = runs.followOnsOfRetry(keys, appKey, body);
           }
           List<EffectId> ids = new ArrayList<>();
           writer
-              .write(run, decision, commandId, keys, null)
+              .write(run, decision, commandId, keys, followOns)
               .forEach(effect -> ids.add(effect.id()));
           decide(recordRef, fingerprint, commandId, OK, ids, decision.reply());
         }

@@ -27,7 +27,8 @@ record FollowOns(
     PendingState pending,
     @Nullable EffectRow parent,
     @Nullable RowRef ledger,
-    long twinMillis) {
+    long twinMillis,
+    SharedText shared) {
   private static final EffectProgress HELD =
       new EffectProgress.Unknown(
           "what caused it came before a restore, and the lost history may have sent it under another ID");
@@ -41,7 +42,7 @@ record FollowOns(
   }
 
   /** The row to emit in place of a plain one. */
-  EffectRow begin(String destination, EffectRow emitted) {
+  EffectRow begin(String destination, EffectRow emitted, boolean pathMayDiffer) {
     EffectRow plain =
         emitted.withFields(emitted.fields().with(EffectField.TWIN_MILLIS, twinMillis));
     EffectProgress fate = ledger == null ? null : takeFate(ledger, destination, plain);
@@ -49,11 +50,10 @@ record FollowOns(
       return plain.with(fate);
     } else if (parent != null && doubts.isCleared(parent)) {
       return doubts.cleared(plain);
-    } else if (!plain.hasRecurringKey()) {
+    } else if (pathMayDiffer || !plain.hasRecurringKey()) {
       return plain.with(HELD);
     }
     // Its key is the same in every history, so this call is a retry of any other.
-
     return plain.with(
         new EffectProgress.Marked(
             doubts.sinceMillis(plain), clock.millis(), doubts.origin(plain, destination)));

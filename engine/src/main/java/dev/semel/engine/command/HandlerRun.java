@@ -82,7 +82,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
               pending,
               effect,
               pending.find(LedgerCall.rowKey(effect)),
-              RestoreDoubts.twinMillis(effect))
+              RestoreDoubts.twinMillis(effect),
+              new SharedText(effect.appKey(), NO_INPUT))
           : null;
     }
 
@@ -90,10 +91,24 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
      * For a run that begins a chain, and that a lost history may have made from this wall time on.
      * It is null if there is no such history.
      */
-    @Nullable FollowOns followOnsSince(long wallMillis) {
+    @Nullable FollowOns followOnsSince(long wallMillis, SharedText shared) {
       return outbox.doubts().all().isEmpty()
           ? null
-          : new FollowOns(outbox.doubts(), clock, pending, null, null, wallMillis);
+          : new FollowOns(outbox.doubts(), clock, pending, null, null, wallMillis, shared);
+    }
+
+    /**
+     * For a client's command. Until a restore is released, any may be the retry of a lost one. That
+     * is safe if it draws the same keys, so this is null unless it may not.
+     */
+    @Nullable FollowOns followOnsOfRetry(ActionKeys keys, AppKey appKey, byte[] input) {
+      if (!timers.mayTwinsStillRun()) {
+        return null;
+      }
+      SharedText shared = new SharedText(appKey, input);
+      return keys.doubtNames(shared)
+          ? followOnsSince(outbox.doubts().partingMillis(), shared)
+          : null;
     }
 
     WorkerRuns runsAt(Worker worker) {
@@ -408,7 +423,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
             keptNames(),
             twinMillis,
             restartMillis,
-            drawn.mayTimersDiffer());
+            drawn.mayTimerDiffer(i));
       } else {
         timers.unschedule(change);
       }

@@ -14,7 +14,6 @@ import dev.semel.format.CommandId;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
@@ -150,18 +149,15 @@ record MessageRuns(
           decision,
           commandId,
           runs.keysOf(run.appKey, root, new LiveChain(), false, decision),
-          message.handling() == Notice.Handling.RUN ? null : runs.followOnsSince(partingMillis()));
+          message.handling() == Notice.Handling.RUN
+              ? null
+              : runs.followOnsSince(
+                  outbox.doubts().partingMillis(),
+                  new SharedText(run.appKey, HandlerRun.NO_INPUT)));
     } else {
       writer.write(run, decision, CommandId.NONE, null, null);
     }
     answer(message, ServiceAnswer.ofStatus(200, decision.reply(), false));
-  }
-
-  /** No lost history ran anything of its own in this group before this wall time. */
-  private long partingMillis() {
-    return Math.max(
-        1,
-        outbox.doubts().all().stream().mapToLong(RestoreDoubts.Doubt::sinceMillis).min().orElse(0));
   }
 
   private void answer(Notice.Message message, ServiceAnswer answer) {

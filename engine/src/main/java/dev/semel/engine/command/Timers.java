@@ -280,7 +280,13 @@ public final class Timers {
           decision,
           clock.nextCommandId(),
           runs.keysOf(appKey, root, new LiveChain(), false, decision),
-          twinMillis == 0 ? null : runs.followOnsSince(twinMillis));
+          twinMillis == 0
+              ? null
+              : runs.followOnsSince(
+                  twinMillis,
+                  new SharedText(
+                      appKey,
+                      timers.predatesRestores(timer) ? timer.input() : HandlerRun.NO_INPUT)));
     }
 
     private void consume(Event event) {

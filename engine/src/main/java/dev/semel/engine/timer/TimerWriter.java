@@ -221,6 +221,16 @@ public final class TimerWriter {
     return Math.min(dueMillis, runMillis + delayMillis);
   }
 
+  /** Whether every history has this very timer. */
+  public boolean predatesRestores(StoredTimer timer) {
+    return timer.fields().number(StoredTimer.Field.RESTORES) == 0;
+  }
+
+  /** Whether the group was restored behind another history, and has not been released since. */
+  public boolean mayTwinsStillRun() {
+    return !outbox.doubts().all().isEmpty() && twinsEndMillis() == Long.MAX_VALUE;
+  }
+
   private long twinsEndMillis() {
     return log.groupFields().number(GroupField.TWINS_END);
   }

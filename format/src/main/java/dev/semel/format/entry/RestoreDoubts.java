@@ -95,6 +95,11 @@ public record RestoreDoubts(List<Doubt> all) {
         : covering(row).mapToLong(Doubt::sinceMillis).min().orElseThrow();
   }
 
+  /** No lost history ran anything of its own in this group before this wall time. */
+  public long partingMillis() {
+    return Math.max(1, all.stream().mapToLong(Doubt::sinceMillis).min().orElse(0));
+  }
+
   /** Where other histories may have made such a call. Several addresses match no single one. */
   public String origin(EffectRow row, String destination) {
     return covering(row)

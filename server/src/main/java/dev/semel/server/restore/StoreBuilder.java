@@ -230,7 +230,8 @@ public final class StoreBuilder {
               HexFormat.fromHexDigitsToLong(planned.source().history()),
               lastHybrid,
               planned.provedOp(),
-              planned.complete(),
+              // A message's twin may have had another target, in any group that is incomplete.
+              plan.groups().stream().allMatch(RestorePlan.Group::complete),
               plan.map().drill(),
               attachment,
               Duration.ofSeconds(plan.request().idempotencyRetentionSeconds()),
