@@ -77,7 +77,8 @@ One node's folder on four cores, from a folder that held 512,000 orders of the p
 | 245 MiB of checkpoints | 4.0 to 4.3 s | 0.9 to 1.2 s | 10 s, of which 8 for the plan |
 | The log, dropping 392,000 commands and listing 2.4 million effects | 12.9 s | | |
 
-At the warm rate, 14 million orders would take about a minute from the log alone. That size was not run.
+At the warm rate, 14 million orders would take about a minute from the log alone.
+One run at that size, with 13.95 million orders in a folder of 20 GB, read 6.3 GiB and built one node's 7.7 GB in 16 s, on 16 cores of which it used five. The page cache was not emptied, and the node was not started.
 
 The first version read one segment at a time, which took 6.0 to 6.4 s here and so looked harmless. At 20 ms it would have taken eight minutes. The number of segments follows time and not load, and
 a checkpoint was due only after 128 MiB or 21 hours, so an ordinary day's cluster could have had 15 million to read. Segments are now read 32 ahead in each stream, and a checkpoint is due after half an hour.
