@@ -189,7 +189,8 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       windowBusyNanos = busyNanos;
     }
     Thread.interrupted(); // An application may have kept the thread, and it could then never sleep.
-    long sleepNanos = turnStartNanos + intervalNanos - now;
+    long sleepNanos = turnStartNanos + Math.min(intervalNanos, dev.semel.base.K.turn * 1000L) - now;
+    dev.semel.base.K.add(3, now - turnStartNanos, (int) ((now - turnStartNanos) / 20000));
     if (sleepNanos > SHORTEST_SLEEP_NANOS && !hasTasks()) {
       LockSupport.parkNanos(sleepNanos);
     }
@@ -210,7 +211,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       turnStartNanos = nanos();
       beat.beginTurn(
           originNanos + turnStartNanos,
-          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (INTERVALS_A_BEAT * intervalNanos));
+          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (dev.semel.base.K.beat / 10.0 * intervalNanos));
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }
   }
