@@ -189,8 +189,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       windowBusyNanos = busyNanos;
     }
     Thread.interrupted(); // An application may have kept the thread, and it could then never sleep.
-    long sleepNanos = turnStartNanos + Math.min(intervalNanos, dev.semel.base.K.turn * 1000L) - now;
-    dev.semel.base.K.add(3, now - turnStartNanos, (int) ((now - turnStartNanos) / 20000));
+    long sleepNanos = turnStartNanos + intervalNanos - now;
     if (sleepNanos > SHORTEST_SLEEP_NANOS && !hasTasks()) {
       LockSupport.parkNanos(sleepNanos);
     }
@@ -211,7 +210,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       turnStartNanos = nanos();
       beat.beginTurn(
           originNanos + turnStartNanos,
-          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (dev.semel.base.K.beat / 10.0 * intervalNanos));
+          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (INTERVALS_A_BEAT * intervalNanos));
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }
   }

@@ -362,7 +362,6 @@ public final class DecisionLog {
       }
       List<Waiter> waiters = batch.waiters();
       waiting -= waiters.size();
-      dev.semel.base.K.add(1, ports.nanos() - batch.nanos(), waiters.size());
       waiters.forEach(Waiter::release);
     }
   }

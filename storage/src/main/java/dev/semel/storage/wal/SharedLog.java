@@ -217,7 +217,6 @@ public final class SharedLog implements AutoCloseable {
 
   private void onWritten(LogBatch batch) throws IOException {
     long end = batch.end();
-    dev.semel.base.K.add(2, ports.nanoTime().getAsLong() - batch.beganNanos(), 1);
     synchronized (this) {
       unsynced.remove();
       reusable = batch;
