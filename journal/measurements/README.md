@@ -52,4 +52,5 @@
 | [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
 | [What the peak costs after the rebuilt outbox, store and warm-up](speed/the-peak-at-level-6.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
+| [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
 | [Why the plain jar still refused orders at the peak](speed/regaining-the-peak.md) | latest |
