@@ -26,10 +26,10 @@
 | [A whole write after a scan got 413](applications/whole-write-after-a-scan-gets-413.md) | fixed |
 | [An application's `System.exit` passed for a planned stop](applications/applications-exit-passes-for-a-stop.md) | fixed |
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
-| [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
+| [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | obsolete |
 
 ## Cluster
 
@@ -40,7 +40,6 @@
 | [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
 | [A group of three had its majority in one zone](cluster/three-member-group-lives-in-one-zone.md) | fixed |
 | [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
-| [A hot group went round a cluster whose nodes were all too slow for it](cluster/hot-group-goes-round.md) | fixed |
 | [A leaked token worked until three rolling restarts ended](cluster/leaked-token-needs-restarts.md) | fixed |
 | [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
 | [A move put three members of a group in one zone](cluster/moves-put-three-in-one-zone.md) | fixed |
@@ -68,6 +67,7 @@
 | [`semel certs` signed with the key of a retired authority](cluster/certs-signs-with-the-retired-key.md) | fixed |
 | [`semel status` gave advice that did not work for another spelling of an address](cluster/status-fails-on-another-spelling.md) | fixed |
 | [`semel status` said "unreachable" and gave no reason](cluster/status-says-unreachable-with-no-reason.md) | fixed |
+| [A hot group went round a cluster whose nodes were all too slow for it](cluster/hot-group-goes-round.md) | obsolete |
 
 ## Effects
 
@@ -108,20 +108,15 @@
 | [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
 | [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |
 | [A receiver that is slow and then hangs delays a new view](effects/slow-receiver-delays-a-new-view.md) | fixed |
-| [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | fixed |
 | [A reply that was not HTTP was quoted, with its secret](effects/bad-reply-is-quoted.md) | fixed |
-| [A restart in an outage ended the slow-down](effects/restart-in-an-outage-ends-the-slow-down.md) | fixed |
 | [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
 | [A rolling upgrade from an unreleased build halted its nodes](effects/kept-refusal-halts-b95889b1.md) | fixed |
 | [A rule missed a decimal code](effects/rule-misses-a-decimal-code.md) | fixed |
 | [A rule read only the first header of its name](effects/header-rule-reads-one-value.md) | fixed |
 | [A run of bad effects slowed a quiet backlog](effects/bad-run-slows-a-quiet-backlog.md) | fixed |
-| [A run of untried effects that all fail held up the backlog behind it](effects/untried-failures-hold-up-a-backlog.md) | fixed |
 | [A service whose 429s are slow is flooded](effects/slow-429-is-flooded.md) | fixed |
 | [A settled command got 202 while another service had a backlog](effects/settled-waits-for-anothers-backlog.md) | fixed |
-| [A short outage starved a provider with steady errors](effects/short-outage-slows-calls-for-a-minute.md) | fixed |
 | [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
-| [A third party's answers that suddenly grew passed the memory budget](effects/answers-suddenly-grow.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
@@ -130,7 +125,6 @@
 | [An effect that was never made was said to be closed at its receiver](effects/closed-id-passes-for-the-effect.md) | fixed |
 | [An effect that was set aside on disk took another's `duplicate` for its success](effects/spilling-turns-a-clash-into-success.md) | fixed |
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
-| [An interrupted `recover keep` could not be run again](effects/interrupted-keep-cannot-be-rerun.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
 | [An unknown effect hid behind the backlog](effects/unknown-effect-hides-behind-backlog.md) | fixed |
 | [An upgrade paused a destination that had been resumed](effects/upgrade-brings-back-a-pause.md) | fixed |
@@ -151,17 +145,23 @@
 | [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
 | [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
 | [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |
-| [One effect that always failed switched off the slow-down at a rate limit](effects/one-bad-effect-floods-a-rate-limit.md) | fixed |
 | [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
 | [Pending outcomes on disk waited for a service that they did not need](effects/pending-outcomes-wait-behind-retries.md) | fixed |
 | [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
 | [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
-| [Retries that needed a new mark took more than half of `concurrency`](effects/retries-take-over-half-the-concurrency.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
 | [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
 | [`discard-refusals` forgot refusals before it listed them](effects/discard-refusals-forgets-before-it-lists.md) | fixed |
+| [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | obsolete |
+| [A restart in an outage ended the slow-down](effects/restart-in-an-outage-ends-the-slow-down.md) | obsolete |
+| [A run of untried effects that all fail held up the backlog behind it](effects/untried-failures-hold-up-a-backlog.md) | obsolete |
+| [A short outage starved a provider with steady errors](effects/short-outage-slows-calls-for-a-minute.md) | obsolete |
+| [A third party's answers that suddenly grew passed the memory budget](effects/answers-suddenly-grow.md) | obsolete |
+| [An interrupted `recover keep` could not be run again](effects/interrupted-keep-cannot-be-rerun.md) | obsolete |
+| [One effect that always failed switched off the slow-down at a rate limit](effects/one-bad-effect-floods-a-rate-limit.md) | obsolete |
+| [Retries that needed a new mark took more than half of `concurrency`](effects/retries-take-over-half-the-concurrency.md) | obsolete |
 
 ## Load
 
@@ -241,11 +241,11 @@
 | Page | Status |
 |---|---|
 | [A group is down while a member that its majority needs takes a snapshot](replication/down-during-a-snapshot.md) | open |
+| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | accepted |
+| [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | accepted |
 | [A backup that its group waited for caught up at 16 KiB a round trip](replication/awaited-backup-catches-up-slowly.md) | fixed |
-| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | fixed |
 | [A copy that booted beside a majority of originals never reported](replication/copy-that-booted-early-never-reports.md) | fixed |
 | [A large group under writes could never be copied](replication/large-group-never-catches-up.md) | fixed |
-| [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | fixed |
 | [A machine that was put back with its memory was missed if it soon wrote more than it lost](replication/put-back-machine-outruns-its-loss.md) | fixed |
 | [A machine that was put back with its memory was never found out](replication/machine-put-back-with-its-memory.md) | fixed |
 | [A member that had been cut off vouched for old disks and copies](replication/cut-off-member-vouches.md) | fixed |
@@ -276,58 +276,58 @@
 
 | Page | Status |
 |---|---|
-| [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | fixed |
-| [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | fixed |
-| [A backup's uncommitted entries charged a card twice](restore/restored-tail-charges-twice.md) | fixed |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
 | [A command that runs again draws its old keys](restore/command-that-runs-again-draws-its-old-keys.md) | fixed |
 | [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
-| [A copy that had left a group kept the older copies from being restored](restore/left-in-the-lost-history.md) | fixed |
 | [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
 | [A later backup, restored after an earlier one, sends a follow-on again](restore/later-backup-sends-a-follow-on-again.md) | fixed |
-| [A node that was left out of a restore brought back the lost map](restore/left-out-node-brings-back-the-lost-map.md) | fixed |
-| [A node that was left out of a second restore undid it](restore/left-out-node-undoes-a-second-restore.md) | fixed |
 | [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
-| [A payout that was never made succeeded with another's outcome](restore/recover-keep-takes-anothers-outcome.md) | fixed |
 | [A receiver's restore hides an action that it never reported](restore/restore-hides-an-unreported-action.md) | fixed |
-| [A repeated `recover copies` made a confirmed order's charge unknown](restore/rerun-recover-makes-acked-effects-unknown.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
-| [A restore gave up the newest copy when its node paused](restore/restore-passes-over-a-paused-node.md) | fixed |
-| [A restore passed over the copy of a node that was added between the backups](restore/restore-ignores-the-newest-copy.md) | fixed |
-| [A restore shut out the node with the newest copy, if a later map had removed it](restore/restore-shuts-out-a-removed-nodes-copy.md) | fixed |
-| [A restore that e92b62ad began could end in an entry that it cannot read](restore/old-restore-ends-in-a-new-format.md) | fixed |
-| [A restore that jumped twice made every open effect unknown](restore/second-jump-doubts-every-effect.md) | fixed |
-| [A restore that reused a given-up node's address stopped halfway](restore/restore-reuses-a-given-up-address.md) | fixed |
-| [A restore that was refused for a wrong clock left that time in the cluster](restore/wrong-clock-spoils-later-restores.md) | fixed |
-| [A restore trusted an entry that most copies held, and that could still be dropped](restore/restore-trusts-a-fetched-entry.md) | fixed |
-| [A restored backup of the last release issued third parties' IDs again](restore/old-backup-issues-ids-again.md) | fixed |
-| [A second restore could land below the receivers' fence](restore/second-restore-below-the-fence.md) | fixed |
 | [A second restore drew wrong conclusions from the first](restore/second-restore-misreads-the-first.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
-| [A trial of a backup sent clients to the live cluster](restore/trial-writes-to-the-live-cluster.md) | fixed |
-| [After a restore from a machine with a fast clock, a left-out node emptied the cluster](restore/fast-clock-lets-a-left-out-node-empty-the-cluster.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
-| [An interrupted restore went on from an older copy](restore/interrupted-recover-drops-the-newest-copy.md) | fixed |
-| [An open client kept the later map after a restore](restore/client-keeps-the-lost-map.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
-| [Clocks that go back between two restores let a left-out node empty the cluster](restore/clocks-set-back-between-restores.md) | fixed |
 | [On nearly full disks a restore never ended, and no node could be added](restore/full-disks-block-restore-and-add.md) | fixed |
-| [On nearly full disks, a restore from copies of different ages waits](restore/full-disks-stall-a-restore-of-mixed-ages.md) | fixed |
-| [One node with a fast clock decided a restore's time, and later emptied the cluster](restore/one-fast-node-decides-a-restores-time.md) | fixed |
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
-| [`recover copies` on a trial of a backup rewrote the live cluster's map](restore/trial-of-a-backup-takes-over-the-live-map.md) | fixed |
-| [`recover keep` cannot keep a log on a node that the map lacks](restore/keep-picks-a-node-outside-the-map.md) | fixed |
-| [`recover keep` deleted commands of the history that it kept](restore/recover-keep-deletes-the-kept-history.md) | fixed |
-| [`recover keep` passed over a node that was installing a snapshot](restore/keep-skips-a-node-that-installs.md) | fixed |
-| [`recover keep` pointed to a list of outcomes that was empty](restore/keep-points-to-an-empty-list.md) | fixed |
-| [`recover keep` refused the history of a node that had just been swapped out](restore/keep-refuses-a-leavers-history.md) | fixed |
-| [`recover keep` sent an effect that had been repeated before it](restore/keep-sends-a-repeated-effect.md) | fixed |
+| [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
+| [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |
+| [A backup's uncommitted entries charged a card twice](restore/restored-tail-charges-twice.md) | obsolete |
+| [A copy that had left a group kept the older copies from being restored](restore/left-in-the-lost-history.md) | obsolete |
+| [A node that was left out of a restore brought back the lost map](restore/left-out-node-brings-back-the-lost-map.md) | obsolete |
+| [A node that was left out of a second restore undid it](restore/left-out-node-undoes-a-second-restore.md) | obsolete |
+| [A payout that was never made succeeded with another's outcome](restore/recover-keep-takes-anothers-outcome.md) | obsolete |
+| [A repeated `recover copies` made a confirmed order's charge unknown](restore/rerun-recover-makes-acked-effects-unknown.md) | obsolete |
+| [A restore gave up the newest copy when its node paused](restore/restore-passes-over-a-paused-node.md) | obsolete |
+| [A restore passed over the copy of a node that was added between the backups](restore/restore-ignores-the-newest-copy.md) | obsolete |
+| [A restore shut out the node with the newest copy, if a later map had removed it](restore/restore-shuts-out-a-removed-nodes-copy.md) | obsolete |
+| [A restore that e92b62ad began could end in an entry that it cannot read](restore/old-restore-ends-in-a-new-format.md) | obsolete |
+| [A restore that jumped twice made every open effect unknown](restore/second-jump-doubts-every-effect.md) | obsolete |
+| [A restore that reused a given-up node's address stopped halfway](restore/restore-reuses-a-given-up-address.md) | obsolete |
+| [A restore that was refused for a wrong clock left that time in the cluster](restore/wrong-clock-spoils-later-restores.md) | obsolete |
+| [A restore trusted an entry that most copies held, and that could still be dropped](restore/restore-trusts-a-fetched-entry.md) | obsolete |
+| [A restored backup of the last release issued third parties' IDs again](restore/old-backup-issues-ids-again.md) | obsolete |
+| [A second restore could land below the receivers' fence](restore/second-restore-below-the-fence.md) | obsolete |
+| [A trial of a backup sent clients to the live cluster](restore/trial-writes-to-the-live-cluster.md) | obsolete |
+| [After a restore from a machine with a fast clock, a left-out node emptied the cluster](restore/fast-clock-lets-a-left-out-node-empty-the-cluster.md) | obsolete |
+| [An interrupted restore went on from an older copy](restore/interrupted-recover-drops-the-newest-copy.md) | obsolete |
+| [An open client kept the later map after a restore](restore/client-keeps-the-lost-map.md) | obsolete |
+| [Clocks that go back between two restores let a left-out node empty the cluster](restore/clocks-set-back-between-restores.md) | obsolete |
+| [On nearly full disks, a restore from copies of different ages waits](restore/full-disks-stall-a-restore-of-mixed-ages.md) | obsolete |
+| [One node with a fast clock decided a restore's time, and later emptied the cluster](restore/one-fast-node-decides-a-restores-time.md) | obsolete |
+| [`recover copies` on a trial of a backup rewrote the live cluster's map](restore/trial-of-a-backup-takes-over-the-live-map.md) | obsolete |
+| [`recover keep` cannot keep a log on a node that the map lacks](restore/keep-picks-a-node-outside-the-map.md) | obsolete |
+| [`recover keep` deleted commands of the history that it kept](restore/recover-keep-deletes-the-kept-history.md) | obsolete |
+| [`recover keep` passed over a node that was installing a snapshot](restore/keep-skips-a-node-that-installs.md) | obsolete |
+| [`recover keep` pointed to a list of outcomes that was empty](restore/keep-points-to-an-empty-list.md) | obsolete |
+| [`recover keep` refused the history of a node that had just been swapped out](restore/keep-refuses-a-leavers-history.md) | obsolete |
+| [`recover keep` sent an effect that had been repeated before it](restore/keep-sends-a-repeated-effect.md) | obsolete |
 
 ## Storage
 
@@ -339,8 +339,6 @@
 | [A damaged entry in the first format was refused with no cause](storage/damaged-old-entry-names-no-cause.md) | fixed |
 | [A flood of reads of one large record stalled its primary](storage/large-reads-stall-the-primary.md) | fixed |
 | [A held key keeps every version that it writes](storage/held-key-keeps-its-overwrites.md) | fixed |
-| [A key that was idle every few seconds kept half its expired records](storage/often-idle-key-keeps-its-records.md) | fixed |
-| [A key that was never idle held up its group's expiry for longer and longer](storage/busy-key-stops-its-groups-expiry.md) | fixed |
 | [A learner with a full disk held up every other repair of its group](storage/full-learner-blocks-repairs.md) | fixed |
 | [A long scan hid another read that hung](storage/long-scan-hides-a-hung-read.md) | fixed |
 | [A long scan passed for a hung disk](storage/long-scan-passes-for-a-hung-disk.md) | fixed |
@@ -359,7 +357,6 @@
 | [A stuck effect keeps all the records of its key](storage/stuck-effect-keeps-a-busy-key.md) | fixed |
 | [An idle key's hold stops its group's expiry on a full disk](storage/idle-held-key-stops-expiry-on-a-full-disk.md) | fixed |
 | [An order that the last release took in an outage may read as placed again](storage/old-order-in-a-wide-bucket.md) | fixed |
-| [An outage halted nodes that extended large records](storage/extending-large-records-halts-nodes.md) | fixed |
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
 | [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
 | [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |
@@ -369,9 +366,12 @@
 | [Repacking a file of long names exhausted every heap](storage/repack-exhausts-every-heap.md) | fixed |
 | [The background check read the page cache](storage/check-reads-the-page-cache.md) | fixed |
 | [The request that found a damaged store was never answered](storage/request-that-finds-damage-hangs.md) | fixed |
-| [Twenty thousand busy keys stopped their group's expiry](storage/many-busy-keys-stop-expiry.md) | fixed |
 | [`semel inspect` called a store damaged that was only unfinished](storage/inspect-calls-a-new-store-damaged.md) | fixed |
 | [`semel inspect` failed on a read-only backup](storage/inspect-cannot-read-a-read-only-backup.md) | fixed |
+| [A key that was idle every few seconds kept half its expired records](storage/often-idle-key-keeps-its-records.md) | obsolete |
+| [A key that was never idle held up its group's expiry for longer and longer](storage/busy-key-stops-its-groups-expiry.md) | obsolete |
+| [An outage halted nodes that extended large records](storage/extending-large-records-halts-nodes.md) | obsolete |
+| [Twenty thousand busy keys stopped their group's expiry](storage/many-busy-keys-stop-expiry.md) | obsolete |
 
 ## Testing
 
@@ -391,13 +391,9 @@
 
 | Page | Status |
 |---|---|
-| [A `java.sql.Time` under a format with no pattern failed its `put`](values/sql-time-under-a-shape-fails-the-put.md) | fixed |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
-| [A collection's own fields were lost](values/collection-subclass-loses-its-fields.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
-| [A copy counted the fields that it left out](values/copies-count-hidden-fields.md) | fixed |
-| [A copy that was read back showed the fields that it left out](values/copy-read-back-shows-hidden-fields.md) | fixed |
 | [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
 | [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
 | [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
@@ -405,72 +401,76 @@
 | [A float was rounded twice](values/float-is-rounded-twice.md) | fixed |
 | [A format dropped a stored time's zone](values/format-drops-a-zone.md) | fixed |
 | [A format hid a changed number](values/format-hides-a-changed-number.md) | fixed |
-| [A getter of the time failed every `put`](values/getter-of-the-time-fails-every-put.md) | fixed |
 | [A helper method changed what a record stored](values/helper-method-changes-a-record.md) | fixed |
-| [A helper method hid a lost field](values/helper-getter-hides-a-lost-field.md) | fixed |
-| [A helper method made a put quadratic](values/helper-getter-makes-a-put-quadratic.md) | fixed |
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
-| [A kept field went astray](values/kept-field-goes-astray.md) | fixed |
-| [A large map could not shrink](values/shrinking-a-map-hangs-its-put.md) | fixed |
-| [A lazy migration ran at every command](values/migration-runs-again-and-again.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
-| [A migration from a record's bytes repeated](values/migration-from-bytes-repeats.md) | fixed |
-| [A migration through an alias or a setter repeated](values/migration-through-an-alias-repeats.md) | fixed |
-| [A moved element still lost its field](values/moved-element-still-loses-its-field.md) | fixed |
-| [A narrow read copied the whole record](values/narrow-read-copies-the-whole-record.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
 | [A node ignored Jackson's databind annotations](values/naming-annotation-ignored.md) | fixed |
-| [A node took a command's input for an edit](values/node-takes-input-for-an-edit.md) | fixed |
-| [A null-safe getter failed every put](values/null-safe-getter-fails-every-put.md) | fixed |
 | [A number passed for a boolean, a letter or a calendar](values/number-passes-for-another-type.md) | fixed |
 | [A number picked an enum's constant by position](values/number-picks-an-enum-by-position.md) | fixed |
 | [A pattern changed a time's region](values/pattern-drops-a-times-region.md) | fixed |
 | [A pattern moved a stored date](values/pattern-moves-a-stored-date.md) | fixed |
 | [A plain field hid a lost comparator](values/comparator-is-lost-in-a-plain-field.md) | fixed |
-| [A public field lost its getter](values/public-field-loses-its-getter.md) | fixed |
-| [A put looked up a URL's host](values/put-looks-up-a-host.md) | fixed |
-| [A read after a write revived unwanted fields](values/read-after-a-write-revives-fields.md) | fixed |
-| [A read as a map dropped the kept fields](values/map-read-drops-kept-fields.md) | fixed |
-| [A record that was read as two types moved without its fields](values/read-as-two-types-drops-moved-fields.md) | fixed |
 | [A removed field freezes a list's elements](values/removed-field-freezes-a-list.md) | fixed |
-| [A removed field moved into a summary](values/removed-field-moves-into-a-summary.md) | fixed |
 | [A removed field slowed a large put](values/removed-field-slows-a-large-put.md) | fixed |
-| [A second read dropped the kept fields](values/second-read-drops-kept-fields.md) | fixed |
-| [A setter's format overrode the field's](values/setters-format-overrides-the-fields.md) | fixed |
-| [A shared object lost a field](values/shared-object-loses-a-field.md) | fixed |
 | [A sorted record read back in another order](values/sorted-record-reads-back-in-another-order.md) | fixed |
 | [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
-| [A value of the JDK's was not read back](values/jdk-value-is-not-read-back.md) | fixed |
-| [A view beside another read could not be copied](values/view-beside-another-read-cannot-be-copied.md) | fixed |
 | [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
 | [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
 | [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
-| [An early put copied fields that the run read later](values/early-put-copies-fields-read-later.md) | fixed |
-| [An equals method hid a lost field](values/equals-by-id-hides-a-lost-field.md) | fixed |
-| [An ignored helper dropped its field](values/ignored-helper-drops-its-field.md) | fixed |
 | [An input could repeat a field in another case](values/input-repeats-a-field-in-another-case.md) | fixed |
 | [An input passed over `@Nullable`](values/input-passes-over-nullable.md) | fixed |
 | [An object that replaces another takes its unknown fields](values/swapped-object-takes-anothers-fields.md) | fixed |
 | [An object with hidden fields was stored as {}](values/hidden-fields-stored-as-nothing.md) | fixed |
-| [An older jar dropped a newer jar's null](values/older-jar-drops-a-null.md) | fixed |
 | [An older jar dropped an element of a set](values/set-merges-newer-elements.md) | fixed |
-| [An older jar dropped the fields that it did not know](values/older-jar-drops-fields.md) | fixed |
-| [An older jar dropped unknown fields beside @JsonUnwrapped](values/unwrapped-class-drops-fields.md) | fixed |
 | [An older jar overwrote an enum's new constant with the default](values/older-jar-overwrites-an-enum.md) | fixed |
 | [An older jar stored a fallback over a newer jar's value](values/older-jar-stores-a-fallback.md) | fixed |
 | [An older jar's move to another record drops the newer fields](values/moves-drop-newer-fields.md) | fixed |
-| [Annotations excused changes that they did not ask for](values/read-back-misjudges-accessors.md) | fixed |
-| [Copies fetched unknown fields that they never needed](values/copies-fetch-unknown-fields.md) | fixed |
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
-| [Equal JSON hid a changed record](values/equal-json-hid-a-changed-record.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
-| [Keeping an unknown field changed the known ones](values/keeping-a-field-changes-others.md) | fixed |
-| [Narrow reads filled the heap](values/narrow-reads-fill-the-heap.md) | fixed |
-| [Shared objects hung a put](values/shared-objects-hang-the-put.md) | fixed |
 | [Some of Jackson's annotations were passed over](values/shared-annotations-are-passed-over.md) | fixed |
-| [The read-back missed some annotations](values/read-back-misses-annotations.md) | fixed |
 | [Times changed under @JsonFormat](values/time-changes-under-a-format.md) | fixed |
-| [Two ignored helpers dropped their fields again](values/ignored-overload-drops-its-field-again.md) | fixed |
-| [Two kinds were still stored alike](values/kinds-are-still-stored-alike.md) | fixed |
 | [`@JsonRootName` was ignored](values/root-name-ignored.md) | fixed |
+| [A `java.sql.Time` under a format with no pattern failed its `put`](values/sql-time-under-a-shape-fails-the-put.md) | obsolete |
+| [A collection's own fields were lost](values/collection-subclass-loses-its-fields.md) | obsolete |
+| [A copy counted the fields that it left out](values/copies-count-hidden-fields.md) | obsolete |
+| [A copy that was read back showed the fields that it left out](values/copy-read-back-shows-hidden-fields.md) | obsolete |
+| [A getter of the time failed every `put`](values/getter-of-the-time-fails-every-put.md) | obsolete |
+| [A helper method hid a lost field](values/helper-getter-hides-a-lost-field.md) | obsolete |
+| [A helper method made a put quadratic](values/helper-getter-makes-a-put-quadratic.md) | obsolete |
+| [A kept field went astray](values/kept-field-goes-astray.md) | obsolete |
+| [A large map could not shrink](values/shrinking-a-map-hangs-its-put.md) | obsolete |
+| [A lazy migration ran at every command](values/migration-runs-again-and-again.md) | obsolete |
+| [A migration from a record's bytes repeated](values/migration-from-bytes-repeats.md) | obsolete |
+| [A migration through an alias or a setter repeated](values/migration-through-an-alias-repeats.md) | obsolete |
+| [A moved element still lost its field](values/moved-element-still-loses-its-field.md) | obsolete |
+| [A narrow read copied the whole record](values/narrow-read-copies-the-whole-record.md) | obsolete |
+| [A node took a command's input for an edit](values/node-takes-input-for-an-edit.md) | obsolete |
+| [A null-safe getter failed every put](values/null-safe-getter-fails-every-put.md) | obsolete |
+| [A public field lost its getter](values/public-field-loses-its-getter.md) | obsolete |
+| [A put looked up a URL's host](values/put-looks-up-a-host.md) | obsolete |
+| [A read after a write revived unwanted fields](values/read-after-a-write-revives-fields.md) | obsolete |
+| [A read as a map dropped the kept fields](values/map-read-drops-kept-fields.md) | obsolete |
+| [A record that was read as two types moved without its fields](values/read-as-two-types-drops-moved-fields.md) | obsolete |
+| [A removed field moved into a summary](values/removed-field-moves-into-a-summary.md) | obsolete |
+| [A second read dropped the kept fields](values/second-read-drops-kept-fields.md) | obsolete |
+| [A setter's format overrode the field's](values/setters-format-overrides-the-fields.md) | obsolete |
+| [A shared object lost a field](values/shared-object-loses-a-field.md) | obsolete |
+| [A value of the JDK's was not read back](values/jdk-value-is-not-read-back.md) | obsolete |
+| [A view beside another read could not be copied](values/view-beside-another-read-cannot-be-copied.md) | obsolete |
+| [An early put copied fields that the run read later](values/early-put-copies-fields-read-later.md) | obsolete |
+| [An equals method hid a lost field](values/equals-by-id-hides-a-lost-field.md) | obsolete |
+| [An ignored helper dropped its field](values/ignored-helper-drops-its-field.md) | obsolete |
+| [An older jar dropped a newer jar's null](values/older-jar-drops-a-null.md) | obsolete |
+| [An older jar dropped the fields that it did not know](values/older-jar-drops-fields.md) | obsolete |
+| [An older jar dropped unknown fields beside @JsonUnwrapped](values/unwrapped-class-drops-fields.md) | obsolete |
+| [Annotations excused changes that they did not ask for](values/read-back-misjudges-accessors.md) | obsolete |
+| [Copies fetched unknown fields that they never needed](values/copies-fetch-unknown-fields.md) | obsolete |
+| [Equal JSON hid a changed record](values/equal-json-hid-a-changed-record.md) | obsolete |
+| [Keeping an unknown field changed the known ones](values/keeping-a-field-changes-others.md) | obsolete |
+| [Narrow reads filled the heap](values/narrow-reads-fill-the-heap.md) | obsolete |
+| [Shared objects hung a put](values/shared-objects-hang-the-put.md) | obsolete |
+| [The read-back missed some annotations](values/read-back-misses-annotations.md) | obsolete |
+| [Two ignored helpers dropped their fields again](values/ignored-overload-drops-its-field-again.md) | obsolete |
+| [Two kinds were still stored alike](values/kinds-are-still-stored-alike.md) | obsolete |

@@ -7,25 +7,22 @@
 | Page | Status |
 |---|---|
 | [A feed that keeps nothing for its readers](applications/the-feed.md) | in force |
-| [Every handler on the loop](applications/handlers-on-the-loop.md) | in force |
-| [Guarding handlers by public means](applications/guard-by-public-means.md) | in force |
 | [Handlers in a worker](applications/workers.md) | in force |
-| [Handlers that hang](applications/handlers-that-hang.md) | in force |
-| [Leaving a stuck handler behind](applications/handlers-left-behind.md) | in force |
 | [Listing a key's records, at no cost to writes](applications/listing-a-keys-records.md) | in force |
 | [Messages between keys](applications/messages.md) | in force |
 | [One jar at a time](applications/deploying-a-jar.md) | in force |
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
 | [Timers](applications/timers.md) | in force |
 | [Webhooks](applications/webhooks.md) | in force |
+| [Every handler on the loop](applications/handlers-on-the-loop.md) | partly replaced |
+| [Guarding handlers by public means](applications/guard-by-public-means.md) | partly replaced |
+| [Handlers that hang](applications/handlers-that-hang.md) | partly replaced |
+| [Leaving a stuck handler behind](applications/handlers-left-behind.md) | partly replaced |
 
 ## Cluster
 
 | Page | Status |
 |---|---|
-| [Balance by loop time, and health by comparison](cluster/balance-by-loop-time.md) | in force |
-| [Balance by room](cluster/balance-by-room.md) | in force |
-| [Hand-overs that customers do not notice](cluster/hand-overs.md) | in force |
 | [Healing without an operator](cluster/healing.md) | in force |
 | [Kubernetes](cluster/kubernetes.md) | in force |
 | [One probe, and no estimate of capacity](cluster/one-probe.md) | in force |
@@ -35,83 +32,86 @@
 | [Replacing credentials by rolling restarts](cluster/replacing-credentials.md) | in force |
 | [The cluster map, and founding](cluster/cluster-map.md) | in force |
 | [Tracing](cluster/tracing.md) | in force |
+| [Hand-overs that customers do not notice](cluster/hand-overs.md) | partly replaced |
+| [Balance by loop time, and health by comparison](cluster/balance-by-loop-time.md) | replaced |
+| [Balance by room](cluster/balance-by-room.md) | replaced |
 
 ## Design
 
 | Page | Status |
 |---|---|
-| [A layout and a vocabulary that a newcomer can read](design/layout-and-names.md) | in force |
 | [Entries that a backup does not unpack](design/blocks-in-entries.md) | in force |
 | [Fewer mechanisms](design/fewer-mechanisms.md) | in force |
 | [Five modules in place of the engine](design/modules-of-the-engine.md) | in force |
 | [How a view change meets effects in flight](design/view-changes-and-effects.md) | in force |
-| [No shared contexts, and what they had saved](design/no-shared-contexts.md) | in force |
 | [One format for many features](design/one-format.md) | in force |
 | [Three refusals in place of three guesses](design/three-refusals.md) | in force |
-| [Upgrades that roll](design/feature-levels.md) | in force |
-| [What the log holds](design/what-the-log-holds.md) | in force |
 | [Why chronon is slow, and what Semel does instead](design/why-chronon-is-slow.md) | in force |
+| [A layout and a vocabulary that a newcomer can read](design/layout-and-names.md) | partly replaced |
+| [No shared contexts, and what they had saved](design/no-shared-contexts.md) | partly replaced |
+| [Upgrades that roll](design/feature-levels.md) | partly replaced |
+| [What the log holds](design/what-the-log-holds.md) | partly replaced |
 
 ## Effects
 
 | Page | Status |
 |---|---|
-| [A backlog larger than memory](effects/spill.md) | in force |
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
-| [An outcome is the service's own verdict](effects/true-outcomes.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
 | [Claiming chosen keys, and knowing whose they are](effects/claiming-chosen-keys.md) | in force |
-| [Closing 200,000 inherited effects](effects/closing-a-large-take-over.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
-| [Draining a backlog with what is left](effects/drain.md) | in force |
-| [Effects that became unknown for no reason](effects/needless-unknowns.md) | in force |
 | [No default verdicts](effects/no-default-verdicts.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
-| [One judge of a destination](effects/one-judge.md) | in force |
-| [One scheduler for retries and backlog](effects/one-scheduler.md) | in force |
-| [One window in place of the controllers of rates](effects/one-window.md) | in force |
 | [Sharing a declared rate in a cluster of any size](effects/sharing-a-rate.md) | in force |
-| [Stuck effects, limited services and large backlogs](effects/stuck-effects-and-limits.md) | in force |
 | [The backlog in its pages, and retries in the due index](effects/backlog-and-retries-on-the-index.md) | in force |
 | [Turns among keys, and one count of failures](effects/turns-among-keys.md) | in force |
-| [What a third party's reply means](effects/replies-of-third-parties.md) | in force |
+| [An outcome is the service's own verdict](effects/true-outcomes.md) | partly replaced |
+| [Draining a backlog with what is left](effects/drain.md) | partly replaced |
+| [Effects that became unknown for no reason](effects/needless-unknowns.md) | partly replaced |
+| [One judge of a destination](effects/one-judge.md) | partly replaced |
+| [One window in place of the controllers of rates](effects/one-window.md) | partly replaced |
+| [Stuck effects, limited services and large backlogs](effects/stuck-effects-and-limits.md) | partly replaced |
+| [What a third party's reply means](effects/replies-of-third-parties.md) | partly replaced |
+| [A backlog larger than memory](effects/spill.md) | replaced |
+| [Closing 200,000 inherited effects](effects/closing-a-large-take-over.md) | replaced |
+| [One scheduler for retries and backlog](effects/one-scheduler.md) | replaced |
 
 ## Load
 
 | Page | Status |
 |---|---|
 | [A flood must not starve health checks](load/floods.md) | in force |
-| [Admission by queueing delay](load/admission-by-delay.md) | in force |
-| [Admission by rounds](load/admission-by-rounds.md) | in force |
 | [Admission on credit](load/admission-on-credit.md) | in force |
 | [Compiling less](load/compiling-less.md) | in force |
 | [Few loops, one pace, and groups that move](load/few-loops.md) | in force |
 | [One budget of memory and file descriptors](load/memory-budget.md) | in force |
 | [One turn for each loop, and idle groups that rest](load/one-turn.md) | in force |
-| [Refusing work that a loop has no time for](load/overload.md) | in force |
 | [Sealing less often, and lighter runs](load/sealing-less-often.md) | in force |
 | [Serving a request on its group's loop](load/aimed-connections.md) | in force |
 | [The collector, and a cold start](load/collector-and-cold-start.md) | in force |
 | [Warm before it leads: a rehearsal, and no cache](load/warming-up.md) | in force |
+| [Admission by queueing delay](load/admission-by-delay.md) | replaced |
+| [Admission by rounds](load/admission-by-rounds.md) | replaced |
+| [Refusing work that a loop has no time for](load/overload.md) | replaced |
 
 ## Network
 
 | Page | Status |
 |---|---|
 | [A call as two objects](network/a-call-as-two-objects.md) | in force |
-| [Calls as slots](network/calls-as-slots.md) | in force |
 | [Calls on a beat](network/calls-on-a-beat.md) | in force |
 | [Faults at the edge of HTTP](network/faults-at-the-edge-of-http.md) | in force |
 | [Fenced calls from a prepared head](network/prepared-calls.md) | in force |
 | [How a call ends, and connections that go bad](network/how-a-call-ends.md) | in force |
 | [How a caller finds the primary](network/finding-the-primary.md) | in force |
 | [Late calls and long replies, at the socket](network/calls-at-the-socket.md) | in force |
-| [One lean HTTP layer](network/http.md) | in force |
-| [One write a turn for a third party's calls](network/one-write-a-turn.md) | in force |
 | [Reading HTTP/2 in one array](network/reading-http2.md) | in force |
 | [Retries that cannot multiply the load](network/client-retries.md) | in force |
+| [One lean HTTP layer](network/http.md) | partly replaced |
+| [Calls as slots](network/calls-as-slots.md) | replaced |
+| [One write a turn for a third party's calls](network/one-write-a-turn.md) | replaced |
 
 ## Receivers
 
@@ -131,12 +131,12 @@
 | [A window of snapshot chunks](replication/snapshot-window.md) | in force |
 | [Catching up](replication/catching-up.md) | in force |
 | [Chaining entries by hash](replication/hash-chain.md) | in force |
-| [Copies, and holders that boot late](replication/copies-and-late-holders.md) | in force |
 | [Entries that cannot be read](replication/entries-that-cannot-be-read.md) | in force |
-| [Moved folders, and what a copy proves](replication/moved-folders.md) | in force |
 | [Noticing a dead primary without election storms](replication/failure-detection.md) | in force |
 | [Old, damaged and empty disks](replication/old-and-empty-disks.md) | in force |
 | [Sleeping groups](replication/sleeping-groups.md) | in force |
+| [Copies, and holders that boot late](replication/copies-and-late-holders.md) | partly replaced |
+| [Moved folders, and what a copy proves](replication/moved-folders.md) | partly replaced |
 
 ## Restore
 
@@ -145,13 +145,13 @@
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
 | [An archive cannot vouch for its own end](restore/witnesses-of-the-archive.md) | in force |
 | [Deleting `semel recover`, and copies that never go on by themselves](restore/deleting-recover.md) | in force |
-| [Going on after the cluster is restored](restore/going-on-after-a-restore.md) | in force |
 | [Holds, full restarts and silent primaries](restore/holds.md) | in force |
 | [Importing data folders](restore/importing-folders.md) | in force |
 | [Keys that name actions](restore/action-keys.md) | in force |
 | [Restoring into a new history](restore/restoring-into-a-new-history.md) | in force |
 | [Returning to a history that withdrew a call](restore/returning-to-a-withdrawal.md) | in force |
 | [The archive, and why effects wait for it](restore/archive.md) | in force |
+| [Going on after the cluster is restored](restore/going-on-after-a-restore.md) | replaced |
 
 ## Storage
 
@@ -160,19 +160,19 @@
 | [A backlog on a full disk](storage/backlog-on-a-full-disk.md) | in force |
 | [A store that keeps blocks as they are](storage/block-store.md) | in force |
 | [Compressing without dictionaries](storage/no-dictionaries.md) | in force |
-| [Dictionaries without text](storage/dictionaries-without-text.md) | in force |
 | [Disks that fill, and sectors that cannot be read](storage/full-disks.md) | in force |
 | [Erasing a key](storage/erasure.md) | in force |
-| [Expiry without deletes](storage/expiry.md) | in force |
-| [Freeing a log that 64 groups share](storage/checkpoint-rounds.md) | in force |
 | [Hot rows stay out of RocksDB](storage/hot-rows.md) | in force |
 | [Keeping only what a chain has used](storage/kept-records.md) | in force |
 | [One index for a primary's rows](storage/rows-in-memory.md) | in force |
-| [Rows for waiting handlers](storage/rows-for-waiting-handlers.md) | in force |
 | [Storing open effects without opening them](storage/recent-effects.md) | in force |
 | [The shared log](storage/shared-log.md) | in force |
-| [The state store](storage/state-store.md) | in force |
 | [What grows with a store](storage/large-stores.md) | in force |
+| [Expiry without deletes](storage/expiry.md) | partly replaced |
+| [Freeing a log that 64 groups share](storage/checkpoint-rounds.md) | partly replaced |
+| [Dictionaries without text](storage/dictionaries-without-text.md) | replaced |
+| [Rows for waiting handlers](storage/rows-for-waiting-handlers.md) | replaced |
+| [The state store](storage/state-store.md) | replaced |
 
 ## Testing
 
@@ -193,8 +193,8 @@
 |---|---|
 | [A closed set of types, and no lossy write](values/closed-set-of-types.md) | in force |
 | [Binding a word at a time, and the JVM's options again](values/binding-by-words.md) | in force |
-| [Binding plain records without Jackson](values/binding-without-jackson.md) | in force |
 | [Binding records directly, for the second time](values/binding-directly.md) | in force |
 | [Binding values for less](values/binding-for-less.md) | in force |
-| [One binder, and one bound on numbers](values/one-binder.md) | in force |
-| [Values that changed silently](values/values-that-changed.md) | in force |
+| [One binder, and one bound on numbers](values/one-binder.md) | partly replaced |
+| [Values that changed silently](values/values-that-changed.md) | partly replaced |
+| [Binding plain records without Jackson](values/binding-without-jackson.md) | replaced |

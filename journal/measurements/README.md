@@ -6,9 +6,7 @@
 
 | Page | Status |
 |---|---|
-| [A check from outside](checks/outside-check.md) | latest |
 | [A scenario that counted twice](checks/counted-twice.md) | latest |
-| [A second check from outside](checks/second-outside-check.md) | latest |
 | [A third check from outside](checks/third-outside-check.md) | latest |
 | [Auditing a restore from outside](checks/auditing-a-restore.md) | latest |
 | [Checking level 6 from outside](checks/checking-level-6.md) | latest |
@@ -20,6 +18,8 @@
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
 | [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
+| [A check from outside](checks/outside-check.md) | superseded |
+| [A second check from outside](checks/second-outside-check.md) | superseded |
 
 ## Faults
 
@@ -36,22 +36,21 @@
 
 | Page | Status |
 |---|---|
-| [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | latest |
-| [From settling the peak to holding it](speed/holding-the-peak.md) | latest |
 | [Groups that went round the cluster, and five machines that do not hold the peak](speed/five-machines.md) | latest |
-| [Looking for slack at the peak](speed/slack-at-peak.md) | latest |
 | [Measuring against Aeron Cluster and PostgreSQL](speed/peers.md) | latest |
-| [On separate machines](speed/separate-machines.md) | latest |
 | [One hot group, and 200,000 effects in doubt](speed/one-hot-group.md) | latest |
 | [Slow calls at a checkpoint](speed/slow-calls-at-a-checkpoint.md) | latest |
-| [The baseline](speed/baseline.md) | latest |
-| [The figures of release 1.0.0](speed/figures-of-1.0.0.md) | latest |
-| [What a nearly idle cluster costs](speed/idle-cost.md) | latest |
 | [What a primary spends on an order](speed/a-primarys-work.md) | latest |
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
-| [What the peak costs after the rebuilt outbox, store and warm-up](speed/the-peak-at-level-6.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
-| [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
-| [Why the plain jar still refused orders at the peak](speed/regaining-the-peak.md) | latest |
+| [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |
+| [From settling the peak to holding it](speed/holding-the-peak.md) | superseded |
+| [Looking for slack at the peak](speed/slack-at-peak.md) | superseded |
+| [On separate machines](speed/separate-machines.md) | superseded |
+| [The baseline](speed/baseline.md) | superseded |
+| [The figures of release 1.0.0](speed/figures-of-1.0.0.md) | superseded |
+| [What a nearly idle cluster costs](speed/idle-cost.md) | superseded |
+| [What the peak costs after the rebuilt outbox, store and warm-up](speed/the-peak-at-level-6.md) | superseded |
+| [Why the plain jar still refused orders at the peak](speed/regaining-the-peak.md) | superseded |

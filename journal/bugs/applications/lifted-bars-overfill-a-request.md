@@ -1,6 +1,6 @@
 # Lifted bars with long keys kept new bars from spreading
 
-Status: fixed.
+Status: obsolete since [Replacing a stuck loop's thread](../../decisions/applications/replacing-a-stuck-thread.md).
 
 **Found by** a model, reading the code.
 

@@ -1,6 +1,6 @@
 # A hot group went round a cluster whose nodes were all too slow for it
 
-Status: fixed.
+Status: obsolete since [One probe, and no estimate of capacity](../../decisions/cluster/one-probe.md).
 
 **Found by** a model, in [short runs on a busy machine](../../measurements/checks/counted-twice.md).
 

@@ -1,6 +1,6 @@
 # A third party's answers that suddenly grew passed the memory budget
 
-Status: fixed.
+Status: obsolete since [Answers go to a spool, and calls reserve nothing](../../decisions/effects/spooled-answers.md).
 
 *The margin was replaced* by [a spool](../../decisions/effects/spooled-answers.md).
 

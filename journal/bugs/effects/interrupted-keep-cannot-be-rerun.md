@@ -1,6 +1,6 @@
 # An interrupted `recover keep` could not be run again
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

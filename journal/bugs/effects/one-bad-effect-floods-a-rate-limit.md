@@ -1,6 +1,6 @@
 # One effect that always failed switched off the slow-down at a rate limit
 
-Status: fixed.
+Status: obsolete since [One window in place of the controllers of rates](../../decisions/effects/one-window.md).
 
 **Found by** a model, testing from outside.
 

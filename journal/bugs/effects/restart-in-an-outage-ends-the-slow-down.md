@@ -1,6 +1,6 @@
 # A restart in an outage ended the slow-down
 
-Status: fixed.
+Status: obsolete since [One window in place of the controllers of rates](../../decisions/effects/one-window.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # Retries that needed a new mark took more than half of `concurrency`
 
-Status: fixed.
+Status: obsolete since [One window in place of the controllers of rates](../../decisions/effects/one-window.md).
 
 **Found by** a model, reading the code.
 

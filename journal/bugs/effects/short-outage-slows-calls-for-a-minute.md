@@ -1,6 +1,6 @@
 # A short outage starved a provider with steady errors
 
-Status: fixed.
+Status: obsolete since [One window in place of the controllers of rates](../../decisions/effects/one-window.md).
 
 **Found by.** A model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A record expired under the third of a chain of overlapping effects
 
-Status: fixed.
+Status: obsolete since [Keeping only what a chain has used](../../decisions/storage/kept-records.md).
 
 **Found by** a model, while fixing [the case of two effects](../storage/record-expires-under-an-open-effect.md).
 

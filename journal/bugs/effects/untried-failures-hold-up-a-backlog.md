@@ -1,6 +1,6 @@
 # A run of untried effects that all fail held up the backlog behind it
 
-Status: fixed.
+Status: obsolete since [One window in place of the controllers of rates](../../decisions/effects/one-window.md).
 
 **Found by** a model, testing from outside.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Status.** Fixed. **Found by** models that wrote the archive, the restore, the keys and the binder, and by others that tried to break them.
+**Found by** models that wrote the archive, the restore, the keys and the binder, and by others that tried to break them.
 
 An archive that lost its newest objects, was put back, or was detached while unreachable is found out wherever [a witness is left](../../decisions/restore/witnesses-of-the-archive.md).
 

@@ -1,6 +1,6 @@
 # A slewed clock stops the effects of receivers far from their database
 
-Status: open.
+Status: open, and partly fixed.
 
 Fixed for round trips up to about 80 ms, and open beyond that.
 

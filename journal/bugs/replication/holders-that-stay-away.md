@@ -1,6 +1,6 @@
 # A command is lost if its holder is put back and the others stay away
 
-Status: fixed.
+Status: accepted as a limit.
 
 A limit, which the manual states as [an assumption](../../../docs/guarantees.md#assumptions).
 

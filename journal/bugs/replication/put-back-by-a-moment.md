@@ -1,6 +1,6 @@
 # A machine that is put back is missed if its peers stopped just after the snapshot
 
-Status: fixed.
+Status: accepted as a limit, and partly fixed.
 
 Fixed for a primary that writes on, by [chaining entries by hash](../../decisions/replication/hash-chain.md). The rest is a limit, which the manual states as [an assumption](../../../docs/guarantees.md#assumptions).
 

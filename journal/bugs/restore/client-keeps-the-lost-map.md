@@ -1,6 +1,6 @@
 # An open client kept the later map after a restore
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A backup from the middle of a restore shared that restore's timeline
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, reading the code.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Status.** Fixed. **Found by** a model's sweep of fresh simulator seeds.
+**Found by** a model's sweep of fresh simulator seeds.
 
 A restore put a drill's hold on each destination in the log, and a new destination copied it from those. A group whose log named none had nothing to copy from.
 That is so if it is restored to a time before the cluster had a destination, or if its first entries were never archived. The drill then fenced real receivers, and sent the effects of trial commands.

@@ -1,6 +1,6 @@
 # After a restore from a machine with a fast clock, a left-out node emptied the cluster
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

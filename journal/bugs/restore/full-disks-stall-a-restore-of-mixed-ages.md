@@ -1,6 +1,6 @@
 # On nearly full disks, a restore from copies of different ages waits
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 Fixed by [deleting `semel recover`](../../decisions/restore/deleting-recover.md). The rest of this page describes that command, and its tests are gone with it.
 

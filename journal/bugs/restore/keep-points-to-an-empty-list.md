@@ -1,6 +1,6 @@
 # `recover keep` pointed to a list of outcomes that was empty
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, reading the code.
 

@@ -1,6 +1,6 @@
 # `recover keep` sent an effect that had been repeated before it
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

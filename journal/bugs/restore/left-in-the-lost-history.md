@@ -1,6 +1,6 @@
 # A copy that had left a group kept the older copies from being restored
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** The simulator, in seed 437, once it restored copies of different ages while groups move.
 

@@ -1,6 +1,6 @@
 # A node that was left out of a restore brought back the lost map
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, testing from outside.
 

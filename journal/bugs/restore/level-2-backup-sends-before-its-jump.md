@@ -1,6 +1,6 @@
 # A backup from 8faf95b sent its effects before it could doubt them
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

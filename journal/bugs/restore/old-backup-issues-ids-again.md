@@ -1,6 +1,6 @@
 # A restored backup of the last release issued third parties' IDs again
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A restore that e92b62ad began could end in an entry that it cannot read
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, reading the code.
 

@@ -1,6 +1,6 @@
 # One node with a fast clock decided a restore's time, and later emptied the cluster
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

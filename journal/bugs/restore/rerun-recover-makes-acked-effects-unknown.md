@@ -1,6 +1,6 @@
 # A repeated `recover copies` made a confirmed order's charge unknown
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside, and by seed 9100244 at 6866657c.
 

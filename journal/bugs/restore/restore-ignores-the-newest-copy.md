@@ -1,6 +1,6 @@
 # A restore passed over the copy of a node that was added between the backups
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A restore that reused a given-up node's address stopped halfway
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, reading the code.
 

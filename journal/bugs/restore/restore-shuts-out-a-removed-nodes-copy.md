@@ -1,6 +1,6 @@
 # A restore shut out the node with the newest copy, if a later map had removed it
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, testing from outside.
 

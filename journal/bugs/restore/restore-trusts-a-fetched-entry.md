@@ -1,6 +1,6 @@
 # A restore trusted an entry that most copies held, and that could still be dropped
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, reading the code.
 

@@ -1,6 +1,6 @@
 # A restore that jumped twice made every open effect unknown
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** seeds 500864 and 501442, once `RestoredCluster` went by what the copies show.
 

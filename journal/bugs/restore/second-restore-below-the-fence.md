@@ -1,6 +1,6 @@
 # A second restore could land below the receivers' fence
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, reading the code; then shown in the simulator.
 

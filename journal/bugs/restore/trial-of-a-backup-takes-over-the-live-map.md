@@ -1,6 +1,6 @@
 # `recover copies` on a trial of a backup rewrote the live cluster's map
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, testing from outside.
 

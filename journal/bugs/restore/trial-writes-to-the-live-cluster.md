@@ -1,6 +1,6 @@
 # A trial of a backup sent clients to the live cluster
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by.** A model, reading the code; shown by another, testing from outside.
 

@@ -1,6 +1,6 @@
 # A restore that was refused for a wrong clock left that time in the cluster
 
-Status: fixed.
+Status: obsolete since [Deleting `semel recover`, and copies that never go on by themselves](../../decisions/restore/deleting-recover.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A key that was never idle held up its group's expiry for longer and longer
 
-Status: fixed.
+Status: obsolete since [Keeping only what a chain has used](../../decisions/storage/kept-records.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # An outage halted nodes that extended large records
 
-Status: fixed.
+Status: obsolete since [Keeping only what a chain has used](../../decisions/storage/kept-records.md).
 
 **Found by** a model, testing from outside.
 

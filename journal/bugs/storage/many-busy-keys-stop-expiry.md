@@ -1,6 +1,6 @@
 # Twenty thousand busy keys stopped their group's expiry
 
-Status: fixed.
+Status: obsolete since [Keeping only what a chain has used](../../decisions/storage/kept-records.md).
 
 **Found by** a model, reading the code.
 

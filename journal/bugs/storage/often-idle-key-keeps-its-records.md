@@ -1,6 +1,6 @@
 # A key that was idle every few seconds kept half its expired records
 
-Status: fixed.
+Status: obsolete since [Keeping only what a chain has used](../../decisions/storage/kept-records.md).
 
 **Found by** a model, testing from outside.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Status.** Fixed. **Found by** a model that read the store's code.
+**Found by** a model that read the store's code.
 
 A small row went into the [row log](../../decisions/storage/hot-rows.md), and only hid what RocksDB had for its key. A log that never fills is never emptied.
 So replacing a record of 100 KB with a stub freed nothing, and every later snapshot and archived checkpoint carried the old value, beyond the archive's retention. Reads were right.

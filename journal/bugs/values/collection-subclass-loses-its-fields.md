@@ -1,6 +1,6 @@
 # A collection's own fields were lost
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by.** A model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A copy counted the fields that it left out
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the keeping of unknown fields](older-jar-drops-fields.md) from outside.
 

@@ -1,6 +1,6 @@
 # Copies fetched unknown fields that they never needed
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # Equal JSON hid a changed record
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the check of each write](confirmed-record-cannot-be-read.md) from outside.
 

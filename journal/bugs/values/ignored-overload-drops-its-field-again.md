@@ -1,6 +1,6 @@
 # Two ignored helpers dropped their fields again
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing the read-back's fixes from outside.
 

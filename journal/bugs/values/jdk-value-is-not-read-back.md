@@ -1,6 +1,6 @@
 # A value of the JDK's was not read back
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by.** A model, testing from outside.
 

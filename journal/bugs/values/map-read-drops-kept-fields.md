@@ -1,6 +1,6 @@
 # A read as a map dropped the kept fields
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, reading the code.
 

@@ -1,6 +1,6 @@
 # A migration from a record's bytes repeated
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A narrow read copied the whole record
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the keeping of unknown fields](swapped-object-takes-anothers-fields.md) from outside.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Status.** Fixed. **Found by** a model that tried to break the binder.
+**Found by** a model that tried to break the binder.
 
 The rule on undeclared fields saw names, and not what a declared field drops. A jar that read `2027-01-08T10:30:00` as a `LocalDate` wrote the day back alone. A copy through `toJson` escaped the rule too.
 

@@ -1,6 +1,6 @@
 # A node took a command's input for an edit
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the keeping of unknown fields](older-jar-drops-fields.md) from outside.
 

@@ -1,6 +1,6 @@
 # An older jar dropped a newer jar's null
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, reading the code, and by another, testing from outside.
 

@@ -1,6 +1,6 @@
 # An older jar dropped the fields that it did not know
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** the project itself, as a limit in its manual.
 

@@ -1,6 +1,6 @@
 # A public field lost its getter
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the reading of annotations](read-back-misses-annotations.md) from outside.
 

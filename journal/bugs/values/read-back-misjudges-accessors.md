@@ -1,6 +1,6 @@
 # Annotations excused changes that they did not ask for
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the reading of annotations](read-back-misses-annotations.md) from outside.
 

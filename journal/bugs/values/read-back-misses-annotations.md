@@ -1,6 +1,6 @@
 # The read-back missed some annotations
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, reading the code, and another, testing from outside.
 

@@ -1,6 +1,6 @@
 # A removed field moved into a summary
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A setter's format overrode the field's
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing the read-back's fixes from outside. No release has it.
 

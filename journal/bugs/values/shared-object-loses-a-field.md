@@ -1,6 +1,6 @@
 # A shared object lost a field
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing [the fix for shared objects](shared-objects-hang-the-put.md) from outside.
 

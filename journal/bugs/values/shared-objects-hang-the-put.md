@@ -1,6 +1,6 @@
 # Shared objects hung a put
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A large map could not shrink
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # An older jar dropped unknown fields beside @JsonUnwrapped
 
-Status: fixed.
+Status: obsolete since [A closed set of types, and no lossy write](../../decisions/values/closed-set-of-types.md).
 
 **Found by** a model, while it made [records keep their unknown fields](older-jar-drops-fields.md).
 

@@ -1,6 +1,6 @@
 # Guarding handlers by public means
 
-Status: in force.
+Status: partly replaced by [Replacing a stuck loop's thread](replacing-a-stuck-thread.md).
 
 The present design is in [replacing a stuck loop's thread](replacing-a-stuck-thread.md).
 

@@ -1,6 +1,6 @@
 # Leaving a stuck handler behind
 
-Status: in force.
+Status: partly replaced by [Guarding handlers by public means](guard-by-public-means.md).
 
 The present design is in [replacing a stuck loop's thread](replacing-a-stuck-thread.md).
 

@@ -1,6 +1,6 @@
 # Handlers that hang
 
-Status: in force.
+Status: partly replaced by [Every handler on the loop](handlers-on-the-loop.md).
 
 The helper threads that this entry chose are gone: see [every handler on the loop](handlers-on-the-loop.md).
 

@@ -1,6 +1,6 @@
 # Balance by loop time, and health by comparison
 
-Status: in force.
+Status: replaced by [Balance by room](balance-by-room.md) and [One probe, and no estimate of capacity](one-probe.md).
 
 ## The problem
 

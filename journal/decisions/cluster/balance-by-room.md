@@ -1,6 +1,6 @@
 # Balance by room
 
-Status: in force.
+Status: replaced by [One probe, and no estimate of capacity](one-probe.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Hand-overs that customers do not notice
 
-Status: in force.
+Status: partly replaced by [One probe, and no estimate of capacity](one-probe.md).
 
 The balancer described here has been [replaced](balance-by-loop-time.md).
 

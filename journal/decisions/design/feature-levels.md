@@ -1,6 +1,6 @@
 # Upgrades that roll
 
-Status: in force.
+Status: partly replaced by [One format for many features](one-format.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A layout and a vocabulary that a newcomer can read
 
-Status: in force.
+Status: partly replaced by [Five modules in place of the engine](modules-of-the-engine.md).
 
 ## The problem
 

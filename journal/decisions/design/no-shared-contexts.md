@@ -1,6 +1,6 @@
 # No shared contexts, and what they had saved
 
-Status: in force.
+Status: partly replaced by [Five modules in place of the engine](modules-of-the-engine.md).
 
 Ten classes of `host` kept one `HostContext` of 19 fields, and four classes of the outbox kept one `QueueParts` of 28.
 Nothing showed which parts a class used, and any of them could write the cluster's health. We also wanted a shorter product. The two aims pull apart.

@@ -1,6 +1,6 @@
 # What the log holds
 
-Status: in force.
+Status: partly replaced by [Entries that a backup does not unpack](blocks-in-entries.md).
 
 ## The problem
 

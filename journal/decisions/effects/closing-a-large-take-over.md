@@ -1,6 +1,6 @@
 # Closing 200,000 inherited effects
 
-Status: in force.
+Status: replaced by [An answer is logged even if its handler cannot run yet](logged-answers.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Draining a backlog with what is left
 
-Status: in force.
+Status: partly replaced by [One window in place of the controllers of rates](one-window.md).
 
 On five machines at 80,000 orders a second, the end of a payment outage of 45 s took the cluster down. Each node sent its
 backlog at up to twice the rate of new effects plus 30,000 a second, and each charge led to four or five more calls. Follow-up calls

@@ -1,6 +1,6 @@
 # Effects that became unknown for no reason
 
-Status: in force.
+Status: partly replaced by [One judge of a destination](one-judge.md).
 
 An at-most-once call that breaks after it was written is unknown, and costs an operator's time. Three
 causes of that were the client's own doing. The rule for every cure: a call counts as never sent only

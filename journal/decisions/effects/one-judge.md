@@ -1,6 +1,6 @@
 # One judge of a destination
 
-Status: in force.
+Status: partly replaced by [One window in place of the controllers of rates](one-window.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One scheduler for retries and backlog
 
-Status: in force.
+Status: replaced by [The backlog in its pages, and retries in the due index](backlog-and-retries-on-the-index.md).
 
 ## The problem
 

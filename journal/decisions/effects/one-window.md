@@ -1,6 +1,6 @@
 # One window in place of the controllers of rates
 
-Status: in force.
+Status: partly replaced by [A limit treats all calls alike](all-calls-alike.md).
 
 ## The problem
 

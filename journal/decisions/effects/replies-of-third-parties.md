@@ -1,6 +1,6 @@
 # What a third party's reply means
 
-Status: in force.
+Status: partly replaced by [An outcome is the service's own verdict](true-outcomes.md).
 
 ## The problem
 

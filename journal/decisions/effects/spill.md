@@ -1,6 +1,6 @@
 # A backlog larger than memory
 
-Status: in force.
+Status: replaced by [One scheduler for retries and backlog](one-scheduler.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Stuck effects, limited services and large backlogs
 
-Status: in force.
+Status: partly replaced by [One window in place of the controllers of rates](one-window.md).
 
 Times and counts are from one busy machine. The models are `AdaptiveRateTest` and `HoldUpTest`.
 

@@ -1,6 +1,6 @@
 # An outcome is the service's own verdict
 
-Status: in force.
+Status: partly replaced by [No default verdicts](no-default-verdicts.md).
 
 This replaces the defaults chosen in [what a third party's reply means](replies-of-third-parties.md).
 

@@ -1,6 +1,6 @@
 # Admission by queueing delay
 
-Status: in force.
+Status: replaced by [Admission by rounds](admission-by-rounds.md).
 
 ## The problem
 

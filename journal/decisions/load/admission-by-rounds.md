@@ -1,6 +1,6 @@
 # Admission by rounds
 
-Status: in force.
+Status: replaced by [Admission on credit](admission-on-credit.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Refusing work that a loop has no time for
 
-Status: in force.
+Status: replaced by [Admission by queueing delay](admission-by-delay.md).
 
 This is the first design. [Admission by queueing delay](admission-by-delay.md) has replaced it.
 

@@ -1,6 +1,6 @@
 # Calls as slots
 
-Status: in force.
+Status: replaced by [A call as two objects](a-call-as-two-objects.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One lean HTTP layer
 
-Status: in force.
+Status: partly replaced by [Reading HTTP/2 in one array](reading-http2.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One write a turn for a third party's calls
 
-Status: in force.
+Status: replaced by [A call as two objects](a-call-as-two-objects.md).
 
 ## The problem
 

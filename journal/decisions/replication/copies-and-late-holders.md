@@ -1,6 +1,6 @@
 # Copies, and holders that boot late
 
-Status: in force.
+Status: partly replaced by [Moved folders, and what a copy proves](moved-folders.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Moved folders, and what a copy proves
 
-Status: in force.
+Status: partly replaced by [Deleting `semel recover`, and copies that never go on by themselves](../restore/deleting-recover.md).
 
 ## The problem
 

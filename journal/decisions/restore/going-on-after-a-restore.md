@@ -1,6 +1,6 @@
 # Going on after the cluster is restored
 
-Status: in force.
+Status: replaced by [Restoring into a new history](restoring-into-a-new-history.md).
 
 Replaced by [restoring into a new history](restoring-into-a-new-history.md).
 

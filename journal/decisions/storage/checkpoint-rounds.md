@@ -1,6 +1,6 @@
 # Freeing a log that 64 groups share
 
-Status: in force.
+Status: partly replaced by [Catching up](../replication/catching-up.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Dictionaries without text
 
-Status: in force.
+Status: replaced by [Compressing without dictionaries](no-dictionaries.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Expiry without deletes
 
-Status: in force.
+Status: partly replaced by [Keeping only what a chain has used](kept-records.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Rows for waiting handlers
 
-Status: in force.
+Status: replaced by [One index for a primary's rows](rows-in-memory.md).
 
 The pins are now on pages: see [one index for a primary's rows](rows-in-memory.md).
 

@@ -1,6 +1,6 @@
 # The state store
 
-Status: in force.
+Status: replaced by [A store that keeps blocks as they are](block-store.md).
 
 This is the store of release 1.0.0. [The block store](block-store.md) has replaced it.
 

@@ -1,6 +1,6 @@
 # Binding plain records without Jackson
 
-Status: in force.
+Status: replaced by [One binder, and one bound on numbers](one-binder.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One binder, and one bound on numbers
 
-Status: in force.
+Status: partly replaced by [Binding records directly, for the second time](binding-directly.md).
 
 This replaces [binding plain records without Jackson](binding-without-jackson.md).
 

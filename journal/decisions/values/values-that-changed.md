@@ -1,6 +1,6 @@
 # Values that changed silently
 
-Status: in force.
+Status: partly replaced by [A closed set of types, and no lossy write](closed-set-of-types.md).
 
 Four ways were found in which a handler, a service or a client got another value than was given. Each had a choice between
 refusing and repairing, and applications written for 1.0.0 had to keep working.

@@ -70,7 +70,7 @@ was cut short by our own limit of 500 s, and its seed then ran to the end. Sixte
 
 ## Changed tests
 
-A reviewer judged each changed test. It restored checks of the store that the rewrite had dropped, and narrowed the simulator's excuse of a halt to the failure that it injected.
+Another model judged each changed test. It restored checks of the store that the rewrite had dropped, and narrowed the simulator's excuse of a halt to the failure that it injected.
 These remain weaker than before:
 
 - `rolling-restart` waits until every node is ready, so it no longer stops one while another is cold. It now judges the returns too.

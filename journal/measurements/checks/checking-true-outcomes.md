@@ -66,7 +66,7 @@ wait for their handlers, the bound on rows being read, and seals that are put of
 Seeds 2,000,001 to 2,050,000 were clean on f108fa6. Only the sharing of memory has changed since. Third parties lose answers, sit behind gateways and forget keys.
 
 A script may follow one redirect within 200 ms of a hand-over, since the status that named the primary is up to 100 ms old. At first any of the
-node's hand-overs would do, and a reviewer found that looser than before. Now the node must also have announced a higher view of that very group.
+node's hand-overs would do, and another model found that looser than before. Now the node must also have announced a higher view of that very group.
 
 ## A full disk that no write reached
 

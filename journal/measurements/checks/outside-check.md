@@ -1,6 +1,6 @@
 # A check from outside
 
-Status: latest.
+Status: superseded by [A second check from outside](second-outside-check.md).
 
 The lab, its audit and the simulator share code and authors with the system. So someone who wrote none of it
 checked [the promises](../../../docs/guarantees.md) again with a separate program, in JavaScript, working from the

@@ -1,6 +1,6 @@
 # A second check from outside
 
-Status: latest.
+Status: superseded by [A third check from outside](third-outside-check.md).
 
 A model that had written none of the code checked [the promises](../../../docs/guarantees.md) with a program of its own, written from the manual and kept
 out of the repository. **It found no wrong answer and no duplicate, but two of its three runs at a high rate failed.** One met a leak of memory, which is fixed. The other filled its

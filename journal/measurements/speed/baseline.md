@@ -1,6 +1,6 @@
 # The baseline
 
-Status: latest.
+Status: superseded by [From 10,000 orders a second to 50,000, and why not 80,000](speed.md).
 
 Commit `e1fb0d6`, "Baseline: settle orders end to end on five nodes", is the first on which the main
 job ran from start to finish. Later versions are measured against it with the same command:

@@ -1,6 +1,6 @@
 # The figures of release 1.0.0
 
-Status: latest.
+Status: superseded by [What the peak costs at level 7, and what limits the held rate](the-peak-at-level-7.md).
 
 This page is of release 1.0.0 and the commits just before it, against that release's targets.
 

@@ -1,6 +1,6 @@
 # From settling the peak to holding it
 
-Status: latest.
+Status: superseded by [What the peak costs at level 7, and what limits the held rate](the-peak-at-level-7.md).
 
 [The first round of speed work](speed.md) ended with 80,000 orders a second settled at a p99 wait of 54 to 68 ms. The
 limit is 25. Runs here are single ones of 18 to 25 s at that rate, on one quiet 32-core machine, unless they say

@@ -1,6 +1,6 @@
 # What a nearly idle cluster costs
 
-Status: latest.
+Status: superseded by [Sleeping groups](../../decisions/replication/sleeping-groups.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # On separate machines
 
-Status: latest.
+Status: superseded by [Groups that went round the cluster, and five machines that do not hold the peak](five-machines.md).
 
 One machine cannot show real power loss, a real partition, or whether more machines add capacity.
 These are runs of `bin/larkfield node`, `services`, `load` and `audit` on virtual machines, as

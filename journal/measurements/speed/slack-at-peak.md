@@ -1,6 +1,6 @@
 # Looking for slack at the peak
 
-Status: latest.
+Status: superseded by [What the peak costs at level 7, and what limits the held rate](the-peak-at-level-7.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # From 10,000 orders a second to 50,000, and why not 80,000
 
-Status: latest.
+Status: superseded by [From settling the peak to holding it](holding-the-peak.md).
 
 The baseline settled 50,000 orders a second at about 870 µs of CPU each, with waits of seconds. All runs here
 are single ones of about 20 s, on 32-core virtual machines that other work often disturbed; where it did, that is

@@ -1,6 +1,6 @@
 # What the peak costs after the rebuilt outbox, store and warm-up
 
-Status: latest.
+Status: superseded by [What the peak costs at level 7, and what limits the held rate](the-peak-at-level-7.md).
 
 ## The figures
 
