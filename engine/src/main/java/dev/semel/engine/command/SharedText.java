@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 /**
  * What a run is sure to have in common with its twin in a lost history. A path, a message's target
  * or a timer's name that holds anything else may hold a time, a random number or a value that a
- * lost command changed, so the twin may have drawn other keys. See journal/action-keys.md.
+ * lost command changed, so the twin may have drawn other keys. See
+ * journal/decisions/restore/action-keys.md.
  *
  * @param input the run's input if the twin had the same, and otherwise empty
  */
