@@ -29,6 +29,7 @@
 | [A stalled drain, on one machine](faults/stalled-drain.md) | latest |
 | [Faults at the peak, on five machines](faults/faults-on-five-machines.md) | latest |
 | [Fifteen machines in three zones](faults/fifteen-machines.md) | latest |
+| [Runs at full size on separate machines](faults/at-full-size.md) | latest |
 | [Where a fault's time goes on a nearly full machine](faults/faults-near-the-peak.md) | latest |
 | [Where a returning node's time goes](faults/a-returning-node.md) | latest |
 
