@@ -1,5 +1,7 @@
 package dev.semel.lab.audit;
 
+import java.util.function.BiConsumer;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.lab.record.Action;
 import dev.semel.lab.record.ClientRecord;
@@ -58,6 +60,7 @@ public final class Audit implements AutoCloseable {
   private final List<RecordCursor<LedgerRecord>> ledgers = new ArrayList<>();
   private final ExecutorService fetchers = Executors.newCachedThreadPool();
   private final ObjectMapper json = new ObjectMapper();
+  private BiConsumer<Integer, List<ClientRecord>> watcher = (_, _) -> {};
   private long clocksComparedMicros;
   private volatile int cutShortSeconds = Integer.MAX_VALUE;
 
@@ -98,6 +101,11 @@ public final class Audit implements AutoCloseable {
       }
       Thread.sleep(IDLE_MILLIS);
     }
+  }
+
+  /** Has {@link #follow} show each page of a shopper's history to another check too. */
+  public void watchHistories(BiConsumer<Integer, List<ClientRecord>> watcher) {
+    this.watcher = watcher;
   }
 
   /** Checks the run to its end. */
@@ -236,6 +244,7 @@ public final class Audit implements AutoCloseable {
     var historyPages = fetch(histories, limitMicros, Audit::shopperOf);
     var ledgerPages = fetch(ledgers, limitMicros, RecordCursor::name);
     checks.take(join(historyPages), join(ledgerPages));
+    join(historyPages).forEach(watcher);
   }
 
   private <K, R> Map<K, CompletableFuture<List<R>>> fetch(

@@ -1,5 +1,10 @@
 package dev.semel.lab.cli;
 
+import dev.semel.lab.feed.FeedBench;
+import dev.semel.lab.testbed.App;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.report.Report;
 import dev.semel.lab.testbed.NodeFault;
@@ -38,15 +43,28 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--down", paramLabel = "N", description = "Kill so many nodes before the load.")
   private int down;
 
+  @Option(
+      names = "--feed",
+      paramLabel = "TIME",
+      converter = Workload.Time.class,
+      description = "So long into the load, a reader begins to follow the change feed. It is timed and checked.")
+  private @Nullable Duration feedStart;
+
   @Override
   public Integer call() throws Exception {
     if (down < 0 || 2 * (down + (faults.isEmpty() ? 0 : 1)) >= Math.min(5, setup.nodes)) {
       throw new IllegalArgumentException("--down and --fault must leave each group a majority");
     }
+    if (feedStart != null && setup.app != App.PLAIN) {
+      throw new IllegalArgumentException("--feed needs --app plain");
+    }
     output.check();
     PrintWriter out = spec.commandLine().getOut();
     out.printf("Seed %d. Starting %d nodes and five services.%n", workload.seed, setup.nodes);
     Trial.Script script = NodeFault.inTurn(faults, workload.duration);
+    if (feedStart != null) {
+      script = new FeedBench(feedStart, workload, script, out);
+    }
     Report report;
     try (Testbed bed = Testbed.start(setup, workload)) {
       for (int node = setup.nodes; node > setup.nodes - down; node--) {
@@ -54,6 +72,7 @@ final class BenchCommand implements Callable<Integer> {
       }
       report = Trial.run(bed, workload, script, out);
     }
-    return output.publish(report, out);
+    int status = output.publish(report, out);
+    return script instanceof FeedBench feed && !feed.report() ? 1 : status;
   }
 }

@@ -1,5 +1,7 @@
 package dev.semel.lab.testbed;
 
+import dev.semel.lab.record.ClientRecord;
+
 import static java.util.stream.Collectors.joining;
 
 import dev.semel.lab.audit.Audit;
@@ -31,6 +33,9 @@ public final class Trial {
     Script NOTHING = _ -> {};
 
     void play(TrialContext trial) throws Exception;
+
+    /** Sees the next of a shopper's records, on the audit's thread. */
+    default void onHistory(int shopper, List<ClientRecord> records) {}
   }
 
   private Trial() {}
@@ -79,6 +84,7 @@ public final class Trial {
       try (gauges) {
         Audit.Progress progress = Summary.progressTo(out);
         Thread.ofPlatform().name("script").daemon().start(playing);
+        audit.watchHistories(script::onHistory);
         Findings findings = audit.follow(run, progress);
         playing.get();
         return new Reporter(trial.run(), findings).report(gauges, trial.marks(), trial.notes());
