@@ -1,7 +1,5 @@
 package dev.semel.lab.audit;
 
-import java.util.function.BiConsumer;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.lab.record.Action;
 import dev.semel.lab.record.ClientRecord;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

@@ -1,20 +1,19 @@
 package dev.semel.lab.cli;
 
 import dev.semel.lab.feed.FeedBench;
-import dev.semel.lab.testbed.App;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.report.Report;
+import dev.semel.lab.testbed.App;
 import dev.semel.lab.testbed.NodeFault;
 import dev.semel.lab.testbed.Setup;
 import dev.semel.lab.testbed.Testbed;
 import dev.semel.lab.testbed.Trial;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -47,7 +46,8 @@ final class BenchCommand implements Callable<Integer> {
       names = "--feed",
       paramLabel = "TIME",
       converter = Workload.Time.class,
-      description = "So long into the load, a reader begins to follow the change feed. It is timed and checked.")
+      description =
+          "So long into the load, a reader begins to follow the change feed. It is timed and checked.")
   private @Nullable Duration feedStart;
 
   @Override

@@ -72,7 +72,8 @@ final class FeedAudit {
     long tickets = (long) shopper << Integer.SIZE;
     for (ClientRecord record : records) {
       if (record instanceof ClientRecord.Sent sent
-          && (sent.kind() == ClientRecord.Kind.PLACE || sent.kind() == ClientRecord.Kind.RESUBMIT)) {
+          && (sent.kind() == ClientRecord.Kind.PLACE
+              || sent.kind() == ClientRecord.Kind.RESUBMIT)) {
         Order order = order(sent.order());
         order.sentDigest = sent.digest();
         order.attempts++;

@@ -78,7 +78,9 @@ public final class FeedBench implements Trial.Script {
     }
   }
 
-  /** Ends the reader, prints how it did, and returns whether it got every order as it was placed. */
+  /**
+   * Ends the reader, prints how it did, and returns whether it got every order as it was placed.
+   */
   public boolean report() throws InterruptedException {
     long giveUpMicros = WallClock.micros() + PATIENCE_MICROS;
     while (!(audit.isWhole() && verdict().clean()) && WallClock.micros() < giveUpMicros) {

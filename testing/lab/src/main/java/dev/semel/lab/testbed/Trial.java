@@ -1,7 +1,5 @@
 package dev.semel.lab.testbed;
 
-import dev.semel.lab.record.ClientRecord;
-
 import static java.util.stream.Collectors.joining;
 
 import dev.semel.lab.audit.Audit;
@@ -9,6 +7,7 @@ import dev.semel.lab.audit.Findings;
 import dev.semel.lab.audit.RecordSource;
 import dev.semel.lab.load.LoadCommand;
 import dev.semel.lab.load.Workload;
+import dev.semel.lab.record.ClientRecord;
 import dev.semel.lab.record.RunDescription;
 import dev.semel.lab.record.WallClock;
 import dev.semel.lab.report.Gauges;

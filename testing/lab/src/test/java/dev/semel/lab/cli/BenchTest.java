@@ -29,7 +29,7 @@ class BenchTest {
     int exit =
         larkfield(
             "bench --light --tls --nodes=3 --groups=4 --rate=100 --warm-up=2 --duration=8 --customers=500"
-                + " --preload --shoppers=2 --ask-any-node=0.2 --sync-delay=2ms --fault=kill",
+                + " --preload --shoppers=2 --ask-any-node=0.2 --sync-delay=2ms --fault=kill --feed=3s",
             "--report=" + file,
             "--plot=" + plot);
 
@@ -45,6 +45,7 @@ class BenchTest {
     assertThat(report.at("/audit/read_back")).isEqualTo(report.at("/audit/orders"));
     assertThat(report.at("/not_held_because").toString()).contains("without a hand-over");
     assertThat(plot).content().contains("killed");
+    assertThat(output.toString()).contains("Feed       clean");
   }
 
   @Test
