@@ -61,7 +61,7 @@ Only a pair with such a gap makes its doubted messages unknown. The simulator fo
 
 ## What it costs
 
-`testing/messages.patch` has each order reserve stock at another key. These are single runs of the headline's set-up with 32 groups, on 16 cores that the lab shared.
+`bin/larkfield messages`, which was at first a patch, has each order reserve stock at another key. These are single runs of the headline's set-up with 32 groups, on 16 cores that the lab shared.
 The compilers were still busy in all of them, and the first two did not hold their rate, so they are rough. All audits were clean.
 
 | Orders a second | Items | CPU an order | Bytes to a backup | Refused | Round trip, p50 / p99 of each 20,000 |

@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       AblateCommand.class,
       TimerBenchCommand.class,
+      MessageBenchCommand.class,
       ChaosCommand.class,
       InterfaceBenchCommand.class,
       ServicesCommand.class,

@@ -79,7 +79,8 @@ final class FeedAudit {
         order.attempts++;
         byTicket.put(tickets + sent.ticket(), order);
       } else if (record instanceof ClientRecord.Ended ended
-          && byTicket.remove(tickets + ended.ticket()) instanceof Order order) {
+          && byTicket.containsKey(tickets + ended.ticket())) {
+        Order order = byTicket.remove(tickets + ended.ticket());
         if (ended.ending() == ClientRecord.Ending.REFUSED) {
           order.attempts--;
         } else if (ended.ending() == ClientRecord.Ending.ANSWERED && order.answeredMicros == 0) {

@@ -3,9 +3,6 @@ package dev.semel.lab.flows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
-import dev.semel.api.CommandHandler;
-import dev.semel.api.OutcomeHandler;
-import dev.semel.api.QueryHandler;
 import dev.semel.api.Records;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
@@ -19,6 +16,9 @@ import java.util.Set;
  * timers in bulk, which note how late they fire.
  */
 public final class TimedLarkfield implements Application {
+  /** The load writes an order's ID first. */
+  private static final int ID_START = "{\"id\":\"".length();
+
   /** Sets so many timers, evenly between two wall times. */
   record Fill(int count, long firstMillis, long lastMillis) {}
 
@@ -32,7 +32,8 @@ public final class TimedLarkfield implements Application {
 
   @Override
   public void register(Registry registry, Settings settings) {
-    larkfield().register(new Timing(registry), settings);
+    new Extended(registry, TimedLarkfield::setTimer, (tx, paid) -> tx.unschedule(paid.context()))
+        .registerLarkfield(settings);
     registry.command(
         "expire",
         String.class,
@@ -43,15 +44,14 @@ public final class TimedLarkfield implements Application {
     registry.query("rung", (records, _) -> rung(records));
   }
 
-  private static Application larkfield() {
-    try {
-      return Class.forName("com.example.larkfield.Larkfield")
-          .asSubclass(Application.class)
-          .getConstructor()
-          .newInstance();
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("the jar must hold the plain Larkfield", e);
+  private static void setTimer(Transaction tx) {
+    byte[] order = tx.rawInput();
+    int end = ID_START;
+    while (order[end] != '"') {
+      end++;
     }
+    String id = new String(order, ID_START, end - ID_START, UTF_8);
+    tx.schedule(id, Duration.ofMinutes(15), "expire", id);
   }
 
   private static int fill(Transaction tx, Fill fill) {
@@ -74,51 +74,5 @@ public final class TimedLarkfield implements Application {
 
   private static Rung rung(Records records) {
     return records.get("rung", Rung.class).orElse(new Rung(0, Long.MAX_VALUE, Long.MIN_VALUE));
-  }
-
-  private record Timing(Registry registry) implements Registry {
-    /** The load writes an order's ID first. */
-    private static final int ID_START = "{\"id\":\"".length();
-
-    @Override
-    public <I> void command(
-        String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
-      CommandHandler<I> timed =
-          (tx, order) -> {
-            Object reply = handler.handle(tx, order);
-            String id = idIn(tx.rawInput());
-            tx.schedule(id, Duration.ofMinutes(15), "expire", id);
-            return reply;
-          };
-      registry.command(name, input, destinations, name.equals("place") ? timed : handler);
-    }
-
-    private static String idIn(byte[] order) {
-      int end = ID_START;
-      while (order[end] != '"') {
-        end++;
-      }
-      return new String(order, ID_START, end - ID_START, UTF_8);
-    }
-
-    @Override
-    public void outcome(String name, OutcomeHandler handler) {
-      OutcomeHandler timed =
-          (tx, outcome) -> {
-            handler.handle(tx, outcome);
-            tx.unschedule(outcome.context());
-          };
-      registry.outcome(name, name.equals("payment") ? timed : handler);
-    }
-
-    @Override
-    public void query(String name, QueryHandler handler) {
-      registry.query(name, handler);
-    }
-
-    @Override
-    public Set<String> destinations() {
-      return registry.destinations();
-    }
   }
 }

@@ -4,12 +4,10 @@ import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.record.RunDescription;
-import dev.semel.lab.testbed.App;
 import dev.semel.lab.testbed.Setup;
 import dev.semel.lab.testbed.TrialContext;
 import dev.semel.server.map.StatusJson;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,15 +42,10 @@ public final class TimerBench {
   private Duration spread = Duration.ZERO;
 
   public void prepare(Setup setup) {
-    if (waiting < 0 || burst < 0 || setup.app != App.PLAIN) {
-      throw new IllegalArgumentException(
-          "--waiting and --burst cannot be negative, and --app must be plain");
+    if (waiting < 0 || burst < 0) {
+      throw new IllegalArgumentException("--waiting and --burst cannot be negative");
     }
-    setup.jars =
-        (larkfield, folder) ->
-            List.of(
-                LabJar.write(
-                    Files.copy(larkfield, folder.resolve("timed.jar")), TimedLarkfield.class));
+    LabJar.replaceLarkfield(setup, TimedLarkfield.class);
   }
 
   /** Sets the timers that only wait. */

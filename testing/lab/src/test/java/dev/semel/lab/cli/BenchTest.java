@@ -122,6 +122,13 @@ class BenchTest {
   }
 
   @Test
+  void timesTheMessagesOfOrders() {
+    String words = "messages --light --nodes=3 --groups=4 --rate=100 --warm-up=2 --duration=3";
+    assertThat(larkfield(words, "--customers=500")).as(output.toString()).isZero();
+    assertThat(output.toString()).containsPattern("Messages +[2-5]\\d\\d answered");
+  }
+
+  @Test
   void loadWithoutAClusterGivesUp() throws IOException {
     String nodes = "--nodes=http://127.0.0.1:" + FreePorts.next();
     String records = "--records=127.0.0.1:" + FreePorts.next();
