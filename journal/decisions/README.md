@@ -32,6 +32,7 @@
 | [Replacing credentials by rolling restarts](cluster/replacing-credentials.md) | in force |
 | [The cluster map, and founding](cluster/cluster-map.md) | in force |
 | [Tracing](cluster/tracing.md) | in force |
+| [Trouble that every node shares moves no group](cluster/shared-trouble.md) | in force |
 | [Hand-overs that customers do not notice](cluster/hand-overs.md) | partly replaced |
 | [Balance by loop time, and health by comparison](cluster/balance-by-loop-time.md) | replaced |
 | [Balance by room](cluster/balance-by-room.md) | replaced |

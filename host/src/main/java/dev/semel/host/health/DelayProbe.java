@@ -39,6 +39,9 @@ public final class DelayProbe {
   private long readNanos;
   private boolean readsAreStuck;
 
+  /** How long the present late sync had run when a peer's was last late too, or 0. */
+  private long sharedNanos;
+
   /** The reads' oldest progress as of the last sample. */
   private @Nullable Long oldestRead;
 
@@ -90,11 +93,17 @@ public final class DelayProbe {
       // Requests that wait for a read write nothing, so an empty record has to test the disk.
       log.append(List.of(new PeerPositions(List.of())));
     }
+    // Disks that share a hiccup recover one by one, and the last of them is no worse for that.
+    if (!syncIsLate()) {
+      sharedNanos = 0;
+    } else if (!health.noOtherSyncIsLate()) {
+      sharedNanos = Math.max(sharedNanos, syncNanos);
+    }
     // Without processor time every task is late, so a late read says little about the disk.
     readsAreStuck =
         !processor.isLong()
             && Math.min(syncNanos, readNanos) > Health.STUCK_NANOS
-            && health.noOtherSyncIsLate();
+            && syncNanos > Health.TIMES_THE_PEERS * sharedNanos;
     if (readsAreStuck) {
       disk.raise();
     }
@@ -111,7 +120,7 @@ public final class DelayProbe {
     return readsAreStuck;
   }
 
-  boolean syncIsLate() {
+  public boolean syncIsLate() {
     return syncNanos > Health.LATE_SYNC_NANOS;
   }
 

@@ -466,14 +466,15 @@ public final class Group
   public void seal(TurnBudget budget) {
     if (held != null) {
       int refused = budget.refused();
+      long waitNanos = budget.totalWaitNanos();
       held.seal(budget);
-      demand.onRefused(budget.refused() - refused);
+      demand.onLeftOver(budget.refused() - refused, budget.totalWaitNanos() - waitNanos);
     }
   }
 
   @Override
   public void report() {
-    demand.measure(executor.loop().nanoTime(), servingNode() == cluster.self.node());
+    demand.measure(executor.loop().nanoTime(), servingNode() == cluster.self.node(), behindNanos());
     archiveReport = held == null ? null : held.archiveReport();
     boolean fetching = receiver != null || arriving != null;
     if (held != null) {

@@ -1,10 +1,11 @@
 package dev.semel.host.loop;
 
 import dev.semel.host.policy.Policy.Balancing;
+import dev.semel.host.policy.Policy.Overload;
 
 /**
- * The requests that one group's primary is offered. It is used on the group's loop, and moves with
- * the group.
+ * The requests that one group's primary is offered, and whether it keeps up with them. It is used
+ * on the group's loop, and moves with the group.
  */
 final class GroupDemand {
   /** About how often the Java client sends a request that keeps being refused. */
@@ -17,7 +18,11 @@ final class GroupDemand {
   /** The time that the rate covers. It grows from 0, so that a new primary soon knows its rate. */
   private long coveredNanos;
 
+  /** How long the oldest request that the last turn left over had waited. */
+  private long waitNanos;
+
   private volatile double wantedPerSecond;
+  private volatile boolean behind;
 
   GroupDemand(long nowNanos) {
     measuredNanos = nowNanos;
@@ -27,12 +32,17 @@ final class GroupDemand {
     offered++;
   }
 
-  void onRefused(int count) {
-    refused += count;
+  void onLeftOver(int moreRefused, long longestWaitNanos) {
+    refused += moreRefused;
+    waitNanos = longestWaitNanos;
   }
 
-  /** Updates the figures that other threads read. */
-  void measure(long nowNanos, boolean leading) {
+  /**
+   * Updates the figures that other threads read.
+   *
+   * @param owedNanos how long the group's calls and outcomes have waited for the loop
+   */
+  void measure(long nowNanos, boolean leading, long owedNanos) {
     long periodNanos = nowNanos - measuredNanos;
     if (periodNanos > 0) {
       coveredNanos = Math.min(coveredNanos, Balancing.OFFERED_MEMORY_NANOS) + periodNanos;
@@ -40,6 +50,8 @@ final class GroupDemand {
       wantedPerSecond = averaged(wantedBefore, offered - refused + refused / ATTEMPTS, periodNanos);
       coveredNanos = leading ? coveredNanos : 0;
       measuredNanos = nowNanos;
+      behind = refused > 0 || waitNanos + owedNanos > Overload.PROMPT_NANOS;
+      waitNanos = 0;
       offered = 0;
       refused = 0;
     }
@@ -47,6 +59,11 @@ final class GroupDemand {
 
   private double averaged(double before, double count, long periodNanos) {
     return before + (count * 1e9 - before * periodNanos) / coveredNanos;
+  }
+
+  /** From any thread, as of the last {@link #measure}. */
+  boolean isBehind() {
+    return behind;
   }
 
   /** From any thread. It counts a refused request about once, however often that comes back. */

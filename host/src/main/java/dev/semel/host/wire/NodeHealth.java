@@ -15,7 +15,8 @@ import java.util.List;
  * @param syncIsLate whether a sync of the log is late at this moment, which alone does not make the
  *     disk slow
  * @param canLead whether it has caught up, and has no reason to give up its groups
- * @param stable whether it has been well for long enough to take groups that are only spread
+ * @param stable whether it has been well, and has kept up with its work, for long enough to take
+ *     groups that are only spread
  * @param warm whether its code is compiled well enough to take a node's usual load
  * @param compiling whether it is not warm, and should get no further group just now
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk

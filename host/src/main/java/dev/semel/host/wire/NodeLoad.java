@@ -9,8 +9,7 @@ import dev.semel.host.policy.Policy.Balancing;
  *
  * @param groups how many groups it leads
  * @param offered the requests a second that those groups are offered, without their retries
- * @param busyPercent the share of their time that its loops have lately worked; 100 only while one
- *     refuses requests
+ * @param busyPercent the share of their time that its loops have lately worked
  */
 public record NodeLoad(int groups, long offered, int busyPercent) {
   public static final NodeLoad NONE = new NodeLoad(0, 0, 0);
@@ -27,10 +26,6 @@ public record NodeLoad(int groups, long offered, int busyPercent) {
 
   public boolean fillsTheLoops() {
     return busyPercent > Balancing.FULL_PERCENT;
-  }
-
-  public boolean refuses() {
-    return busyPercent >= 100;
   }
 
   void writeTo(ByteWriter out) {

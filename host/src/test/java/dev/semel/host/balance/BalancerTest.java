@@ -42,6 +42,7 @@ class BalancerTest {
   private final Map<Integer, ClusterHealth.Node> nodes = new TreeMap<>();
   private @Nullable Exit exit;
   private @Nullable List<Integer> assigned;
+  private boolean refusing;
   private int behind;
   private int lightGroup = -1;
   private long rate = RATE;
@@ -102,11 +103,21 @@ class BalancerTest {
   }
 
   @Test
-  void aNodeThatRefusesGivesAGroupToABusyOneButNotToOneThatRefusesToo() {
+  void aFullNodeGivesAGroupToABusyOneButNotToOneThatIsBehind() {
     node(1, 15, 100, Mood.WELL);
-    node(2, 12, 100, Mood.WELL);
+    node(2, 12, 90, Mood.RESTING);
     assertThat(targets()).isEmpty();
     node(2, 12, 90, Mood.WELL);
+    assertThat(targets()).isEqualTo(Map.of(2, 1L));
+  }
+
+  @Test
+  void aNodeThatRefusesBesideIdleLoopsIsRelievedOnlyByOneThatWorksFarLess() {
+    refusing = true;
+    node(1, 13, 55, Mood.WELL);
+    node(2, 13, 45, Mood.WELL);
+    assertThat(targets()).isEmpty();
+    node(2, 13, 20, Mood.WELL);
     assertThat(targets()).isEqualTo(Map.of(2, 1L));
   }
 
@@ -252,7 +263,7 @@ class BalancerTest {
     Assignment assignment =
         new Assignment(1, Collections.nCopies(groups, holders), Set.of(), Map.of());
     List<Led> led = IntStream.range(0, groups).mapToObj(this::led).toList();
-    return Balancer.plan(led, health, assignment);
+    return Balancer.plan(led, refusing, health, assignment);
   }
 
   private Led led(int group) {
