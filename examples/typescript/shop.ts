@@ -67,7 +67,7 @@ function stock(records: Records): number {
 }
 
 function state(records: Records): string {
-  return records.get<string>("state") ?? "new";
+  return records.get<string>("order") ?? "new";
 }
 
 function expect(tx: Transaction, ...states: string[]): void {
@@ -75,7 +75,7 @@ function expect(tx: Transaction, ...states: string[]): void {
 }
 
 function enter(tx: Transaction, next: string): string {
-  tx.put("state", next);
+  tx.put("order", next);
   return next;
 }
 

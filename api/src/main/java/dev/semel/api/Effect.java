@@ -113,20 +113,17 @@ public record Effect(
         app, command, input, null, "", null, Objects.requireNonNull(key, "key"), null, null);
   }
 
+  /** The same call, with its outcome going to the named outcome handler, and an empty context. */
+  public Effect then(String handler) {
+    return then(handler, "");
+  }
+
   /** The same call, with its outcome and {@code context} going to the named outcome handler. */
   public Effect then(String handler, String context) {
-    return new Effect(
-        destination,
-        path,
-        body,
-        Objects.requireNonNull(handler, "handler"),
-        context,
-        idempotencyKey,
-        targetKey,
-        name,
-        deadline,
-        method,
-        headers);
+    Draft draft = new Draft(this);
+    draft.handler = Objects.requireNonNull(handler, "handler");
+    draft.context = context;
+    return draft.toEffect();
   }
 
   /**
@@ -138,18 +135,9 @@ public record Effect(
    * host and from any application key, is not sent, and waits for an operator.
    */
   public Effect withIdempotencyKey(String key) {
-    return new Effect(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        Objects.requireNonNull(key, "key"),
-        targetKey,
-        name,
-        deadline,
-        method,
-        headers);
+    Draft draft = new Draft(this);
+    draft.idempotencyKey = Objects.requireNonNull(key, "key");
+    return draft.toEffect();
   }
 
   /**
@@ -157,38 +145,18 @@ public record Effect(
    * name.
    */
   public Effect named(String name) {
-    Objects.requireNonNull(name, "name");
-    return new Effect(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        idempotencyKey,
-        targetKey,
-        name,
-        deadline,
-        method,
-        headers);
+    Draft draft = new Draft(this);
+    draft.name = Objects.requireNonNull(name, "name");
+    return draft.toEffect();
   }
 
   /**
    * The same call, {@linkplain Transaction#cancel cancelled} if it is still open after this time.
    */
   public Effect notAfter(Instant time) {
-    Objects.requireNonNull(time, "time");
-    return new Effect(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        idempotencyKey,
-        targetKey,
-        name,
-        time,
-        method,
-        headers);
+    Draft draft = new Draft(this);
+    draft.deadline = Objects.requireNonNull(time, "time");
+    return draft.toEffect();
   }
 
   /**
@@ -196,19 +164,9 @@ public record Effect(
    * For no body, give an empty {@code byte[]}.
    */
   public Effect method(String method) {
-    String own = method.toUpperCase(Locale.ROOT);
-    return new Effect(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        idempotencyKey,
-        targetKey,
-        name,
-        deadline,
-        own,
-        headers);
+    Draft draft = new Draft(this);
+    draft.method = method.toUpperCase(Locale.ROOT);
+    return draft.toEffect();
   }
 
   /**
@@ -216,20 +174,10 @@ public record Effect(
    * value is printable ASCII. It is logged, so it must be no secret.
    */
   public Effect header(String headerName, String value) {
-    Map<String, String> more = new HashMap<>(headers);
-    more.put(headerName.toLowerCase(Locale.ROOT), value);
-    return new Effect(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        idempotencyKey,
-        targetKey,
-        name,
-        deadline,
-        method,
-        more);
+    Draft draft = new Draft(this);
+    draft.headers = new HashMap<>(headers);
+    draft.headers.put(headerName.toLowerCase(Locale.ROOT), value);
+    return draft.toEffect();
   }
 
   /**
@@ -237,5 +185,43 @@ public record Effect(
    */
   public @Nullable String encodedIdempotencyKey() {
     return idempotencyKey == null ? null : EffectKeys.encode(idempotencyKey);
+  }
+
+  /** A copy of an effect whose optional parts can be changed. */
+  private static final class Draft {
+    final Effect from;
+    @Nullable String handler;
+    String context;
+    @Nullable String idempotencyKey;
+    @Nullable String name;
+    @Nullable Instant deadline;
+    @Nullable String method;
+    Map<String, String> headers;
+
+    Draft(Effect from) {
+      this.from = from;
+      handler = from.handler;
+      context = from.context;
+      idempotencyKey = from.idempotencyKey;
+      name = from.name;
+      deadline = from.deadline;
+      method = from.method;
+      headers = from.headers;
+    }
+
+    Effect toEffect() {
+      return new Effect(
+          from.destination,
+          from.path,
+          from.body,
+          handler,
+          context,
+          idempotencyKey,
+          from.targetKey,
+          name,
+          deadline,
+          method,
+          headers);
+    }
   }
 }

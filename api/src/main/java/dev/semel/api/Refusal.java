@@ -29,6 +29,20 @@ public final class Refusal extends RuntimeException {
     return new Refusal(409, detail);
   }
 
+  /** Throws {@link #invalid} if the condition holds. */
+  public static void invalidIf(boolean condition, String detail) {
+    if (condition) {
+      throw invalid(detail);
+    }
+  }
+
+  /** Throws {@link #conflict} if the condition holds. */
+  public static void conflictIf(boolean condition, String detail) {
+    if (condition) {
+      throw conflict(detail);
+    }
+  }
+
   /** The HTTP status of the answer. */
   public int status() {
     return status;

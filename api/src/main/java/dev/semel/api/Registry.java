@@ -17,6 +17,11 @@ public interface Registry {
   <I> void command(
       String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler);
 
+  /** As the other {@code command}, for one that leads to no destination. */
+  default <I> void command(String name, Class<I> input, CommandHandler<I> handler) {
+    command(name, input, Set.of(), handler);
+  }
+
   /** Serves {@code GET /v1/apps/{app}/{key}/{name}}. */
   void query(String name, QueryHandler handler);
 
