@@ -14,6 +14,9 @@ import dev.semel.vsr.state.ReplicaLog;
 public final class LogRetention {
   public static final long NO_READERS = Long.MAX_VALUE;
 
+  /** A reader may stall for about this many rounds of checkpoints, and need not copy afresh. */
+  private static final int ROUNDS_FOR_READERS = 3;
+
   private final long budgetBytes;
   private final long[] bytesByGroup;
   private long usedBytes;
@@ -47,7 +50,6 @@ public final class LogRetention {
       awaitedOp = Math.min(snapshotOp, primary.oldestNeededOp(/* silentToo= */ false));
       wantedOp = Math.min(snapshotOp, primary.oldestNeededOp(/* silentToo= */ true));
     }
-    long copiedOp = Math.min(archiveOp, feedOp);
     long op = log.checkpoint().op();
     // A backup may have to take over, and cannot tell how much a member that is unwell lacks.
     boolean mayBeNeeded =
@@ -59,9 +61,9 @@ public final class LogRetention {
     // The rest is kept for members that are catching up.
     if (mayBeNeeded && tryHold(group, log.spareBytesAfter(log.baseOp()), budgetBytes / 2)) {
       op = log.baseOp();
-    } else if (copiedOp < wantedOp
-        && tryHold(group, log.spareBytesAfter(copiedOp), budgetBytes / 2)) {
-      op = copiedOp;
+    } else if (archiveOp < wantedOp
+        && tryHold(group, log.spareBytesAfter(archiveOp), budgetBytes / 2)) {
+      op = archiveOp;
     } else if (tryHold(group, log.spareBytesAfter(wantedOp), budgetBytes / 4 * 3)) {
       op = wantedOp;
     } else if (tryHold(group, log.spareBytesAfter(awaitedOp), budgetBytes)) {
@@ -69,11 +71,30 @@ public final class LogRetention {
     } else {
       release(group);
     }
+    if (feedOp != NO_READERS) {
+      op = keepForReaders(group, log, primary != null, feedOp, op);
+    }
     // Beside the budget, the last few entries are kept.
     if (mayBeNeeded || feedOp != NO_READERS) {
       op = Math.min(op, oldestOpWithin(log, budgetBytes / 4 / clusterHealth.heldGroups()));
     }
     log.forgetThrough(op);
+  }
+
+  /**
+   * Lowers {@code op} for the readers of a feed, as far as there is room. They read from the
+   * primary, so backups leave it room, although they hold four fifths of a node's log.
+   */
+  long keepForReaders(int group, ReplicaLog log, boolean isPrimary, long feedOp, long op) {
+    long roundBytes = log.spareBytesAfter(feedOp);
+    for (int rounds = isPrimary ? ROUNDS_FOR_READERS : 1; rounds > 0; rounds--) {
+      long keptOp = oldestOpWithin(log, rounds * roundBytes);
+      if (keptOp < op
+          && tryHold(group, log.spareBytesAfter(keptOp), budgetBytes / (isPrimary ? 2 : 4))) {
+        return keptOp;
+      }
+    }
+    return op;
   }
 
   public void release(int group) {
