@@ -58,6 +58,17 @@ class FeedTest {
   }
 
   @Test
+  void aReaderKeepsUpThoughMegabytesChangeInEachRoundTrip() {
+    readAll();
+    for (int trip = 0; trip < 20; trip++) {
+      for (int entry = 0; entry < 40; entry++) {
+        app.run(tx -> tx.put("large", new byte[50_000]));
+      }
+      assertThat(group.commit - readPage().op()).isLessThan(4 * 40);
+    }
+  }
+
+  @Test
   void rowsThatACheckpointOvertakesAreNotGivenUnderTheOldOp() {
     app.run(tx -> tx.put("late", 1));
     group.rows.beforeScan =

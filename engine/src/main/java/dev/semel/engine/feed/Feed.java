@@ -36,7 +36,7 @@ public record Feed(
   private static final long RENEWAL_SECONDS = TimeUnit.HOURS.toSeconds(1);
 
   /** How much of the compressed log one page may pass over. */
-  private static final int LOG_BYTES = 512 << 10;
+  private static final int LOG_BYTES = 2 << 20;
 
   /** Whether a member that has come this far should keep checkpointed entries for readers. */
   public static boolean isRead(GroupMetadata metadata) {

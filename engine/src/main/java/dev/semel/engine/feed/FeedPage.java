@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class FeedPage {
   private static final int FULL_BYTES = 512 << 10;
 
+  /** The limit of a page for a reader that is far behind. */
+  private static final int MOST_BYTES = 4 << 20;
+
   /** About what a line of JSON adds to a record. */
   private static final int LINE_BYTES = 96;
 
@@ -84,12 +87,21 @@ final class FeedPage {
     return this;
   }
 
+  /**
+   * A reader gets one page for each round trip, which a busy node makes long. So a page goes on
+   * through a quarter of the entries that it lacks, and its lag settles at a few round trips.
+   */
   private FeedCursor follow(FeedCursor from, List<Entry> entries, long throughOp) {
     long op = from.op();
     int sent = from.sent();
-    for (int i = 0; i < entries.size() && op < throughOp && bytes < FULL_BYTES; i++) {
-      List<Change> changes = EntryRecords.of(entries.get(i), this::isWanted);
-      while (sent < changes.size() && bytes < FULL_BYTES) {
+    long quarterOp = op + (throughOp - op) / 4;
+    for (Entry entry : entries) {
+      int fullBytes = op < quarterOp ? MOST_BYTES : FULL_BYTES;
+      if (op >= throughOp || bytes >= fullBytes) {
+        break;
+      }
+      List<Change> changes = EntryRecords.of(entry, this::isWanted);
+      while (sent < changes.size() && bytes < fullBytes) {
         add(op + 1, changes.get(sent++));
       }
       if (sent == changes.size()) {

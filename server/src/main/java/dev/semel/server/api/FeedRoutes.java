@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The route to a group's feed. A node reads only a few pages at once, and writes their JSON off its
- * loops, so however many readers there are, commands keep the loops and most of the disk's readers.
+ * loops, so however many readers there are, commands keep the loops and most of the disk's readers. Its threads have the usual priority, since a reader that is starved must copy afresh, which costs far more.
  */
 final class FeedRoutes {
   private static final int PAGES_AT_ONCE = 4;
@@ -29,7 +29,7 @@ final class FeedRoutes {
           1,
           TimeUnit.MINUTES,
           new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("feed", true, Thread.MIN_PRIORITY));
+          new DefaultThreadFactory("feed", true));
 
   FeedRoutes(ClusterAccess cluster, Gateway gateway) {
     this.cluster = cluster;
