@@ -387,6 +387,7 @@ paths:
         - $ref: "#/components/parameters/Group"
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/AddressesChecked"
+        - $ref: "#/components/parameters/RetriesOver"
         - $ref: "#/components/parameters/WithoutReceivers"
       responses: *effects
   /v1/groups/{group}/archive/detach:
@@ -432,6 +433,7 @@ paths:
         - { name: destination, in: query, description: Every one if absent., schema: { type: string } }
         - { name: groups, in: query, description: "Such as `3,17`. Every one if absent.", schema: { type: string } }
         - $ref: "#/components/parameters/AddressesChecked"
+        - $ref: "#/components/parameters/RetriesOver"
         - $ref: "#/components/parameters/WithoutReceivers"
       responses:
         "200":
@@ -455,6 +457,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
         - $ref: "#/components/parameters/AddressesChecked"
+        - $ref: "#/components/parameters/RetriesOver"
         - $ref: "#/components/parameters/WithoutReceivers"
       responses: *effects
   /v1/groups/{group}/destinations/{name}/clear-alarm:
@@ -857,6 +860,8 @@ components:
       schema: { type: string }
     AddressesChecked:
       { name: addresses-checked, in: query, description: Your word that the old cluster called no other url., schema: { type: boolean } }
+    RetriesOver:
+      { name: retries-over, in: query, description: Your word that no lost command will be sent again., schema: { type: boolean } }
     WithoutReceivers:
       { name: without-receivers, in: query, description: Go on without the word of receivers that are silent., schema: { type: boolean } }
     Group: { name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }

@@ -26,6 +26,7 @@
 | [A whole write after a scan got 413](applications/whole-write-after-a-scan-gets-413.md) | fixed |
 | [An application's `System.exit` passed for a planned stop](applications/applications-exit-passes-for-a-stop.md) | fixed |
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
+| [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
@@ -74,7 +75,6 @@
 | Page | Status |
 |---|---|
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
-| [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | open |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
 | [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
 | [A backlog keeps a small receiver flooded](effects/backlog-keeps-a-receiver-flooded.md) | fixed |
@@ -152,6 +152,7 @@
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
 | [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
+| [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
 | [`discard-refusals` forgot refusals before it listed them](effects/discard-refusals-forgets-before-it-lists.md) | fixed |
 | [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | obsolete |

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Fixed by [restoring into a new history](../../decisions/restore/restoring-into-a-new-history.md). A command that a complete archive lacks has caused nothing, and one that a restore to an earlier time drops gets 409. It remains for fenced and at-most-once destinations after a restore from an incomplete archive.
+Fixed by [restoring into a new history](../../decisions/restore/restoring-into-a-new-history.md). A command that a complete archive lacks has caused nothing, and one that a restore to an earlier time drops gets 409. After a restore from an incomplete archive, its calls are [held](../../decisions/restore/action-keys.md#retries-of-lost-commands).
 The test is `NewHistoryTest.theRetryOfADroppedCommandIsRefusedAndItsEffectsAreListed`. The rest of this page describes `semel recover`.
 
 **Found by.** A model, reading the code; then shown in a unit test.

@@ -75,7 +75,7 @@ An effect's name was never in a key. A message's target and a call's path stay i
 ## Names that may differ
 
 A follow-on to `/bookings/<random>` drew another key in a restored history, counted as a safe retry, and booked twice. A message's target and the order of several timers' names had the same fault.
-Only the last option was built.
+The last two options were built.
 
 | Option | |
 |---|---|
@@ -83,17 +83,32 @@ Only the last option was built.
 | Offer random numbers that derive from the root | Exact, but only for programs that use them, which can already take IDs from the input. No help with times. |
 | Run the handler twice, and compare | Misses a date from the system's clock, and a random number that an earlier run stored |
 | Hold every follow-on | Safe, but each order in flight needs an operator, although most paths are constants |
-| **Hold a name unless all of it is accounted for** | Words pass as constants. Anything else must be in the application key, or in an input that both histories had. |
+| Hold a name unless all of it is accounted for | A regular expression let words pass as constants, and anything else had to be in the application key or the input. It was a guess: `/bookings/otter` and `/bookings/heron` booked twice. Deleted before any release had it. |
+| **Hold every generated key of a run that may have a twin, unless `stable-names` is set** | No guess. An operator who says nothing gets unknown effects, and never a repeat. |
 
-This changes no format and no key outside a doubted chain, and a cluster that was never restored pays one test of an empty list. It errs towards holding: an ID from a record or an answer is held too,
-since a lost command may have changed it. Its blind spot is a changing part that looks like a word.
+Proof from the archive was weighed too: trust a path that many archived chains share. A path with today's date passes that test.
 
-The first draft also held timers named `<time>1` and `<time>2`, which an existing test rightly wants to run. Only their order matters, so names that differ in a count at the end pass.
+The declaration could have been an option of `release`. But handlers run before the release, so each row would need a mark to be judged when it is sent, and each group a stored verdict: a new feature level.
+In the cluster file it changes no format, and the application's authors can make it before any disaster. A held call keeps its key, so a provider still recognises an operator's mistaken `repeat`.
+The exception is several timers of one command, whose keys could swap and so take in their names.
 
 A random target may lie in another group than its twin did. So if any group's archive is incomplete, every group is restored as such.
 
-Nothing marks a client's command as a retry. Until the release every command is treated as one, but only if its own run has a doubted name, or all new orders' fenced calls would be unknown.
-Going on with that after the release would stop every order of such a program, so a late retry [still acts again](../../bugs/effects/what-level-6-leaves-open.md).
+## Retries of lost commands
+
+Nothing marks a client's command as a retry. The first fix doubted one only if its own run had a suspect name. That missed later runs of its chain, and the manual said that no restore could keep a retry from acting again at a fenced or at-most-once destination. A hold can.
+A check from outside also found a retry's overdue keyed call withdrawn although the lost history had made it, in 39 of 461 calls. With the last option below, it found no fault in 704 calls with changing names and 566 with stable ones.
+
+| Option | |
+|---|---|
+| Doubt every command for `idempotency-retention` | Needs no word, but every order of a week needs an operator |
+| Have clients send the time of their first attempt | Would tell a late retry apart, so the limit is the protocol's. Not built: plain HTTP clients and webhooks' senders would still need the operator's word. |
+| Release, and go on doubting until a second command | A keyed service works until `key-lifetime` has passed, and then every order becomes unknown if that command was forgotten |
+| **Doubt every command's whole chain until the release, and refuse that without `--retries-over`** | One moment, which the operator chooses. The hold's reason already says that the archive was incomplete, so nothing new is stored. |
+
+The price is that new orders before the release are held too. After a restore to an earlier time no command is doubted, since the ledger refuses retries.
+A command that may have run in another period is held even with `stable-names`. A group whose archived log had no destination yet used to start with no hold, and now has one.
+A retry after the operator's word is [an assumption](../../../docs/guarantees.md#what-an-operator-declares-after-a-restore-is-true).
 
 ## Cost
 

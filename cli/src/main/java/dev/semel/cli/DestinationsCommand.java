@@ -172,6 +172,11 @@ final class DestinationsCommand {
                   "After a restore from an incomplete archive: the old cluster called no other url than this one.")
           boolean checked,
       @Option(
+              names = "--retries-over",
+              description =
+                  "After a restore from an incomplete archive: no command that the old cluster got will be sent again.")
+          boolean retriesOver,
+      @Option(
               names = "--without-receivers",
               description =
                   "After a restore: do not wait for fenced receivers to confirm that the archive was complete.")
@@ -183,10 +188,11 @@ final class DestinationsCommand {
     try (GroupRequests primaries = new GroupRequests(config.read())) {
       List<Integer> groups = primaries.groups(chosen);
       String target =
-          "%s?addresses-checked=%b&without-receivers=%b%s%s"
+          "%s?addresses-checked=%b&retries-over=%b&without-receivers=%b%s%s"
               .formatted(
                   ReleaseRoutes.PATH,
                   checked,
+                  retriesOver,
                   withoutReceivers,
                   name == null ? "" : "&destination=" + escape(name),
                   chosen.isEmpty()

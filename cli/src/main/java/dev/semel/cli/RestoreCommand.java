@@ -125,7 +125,7 @@ final class RestoreCommand implements Callable<Integer> {
     Planner planner = new Planner(archive, backup.url(), vault, request, new SurvivingNodes(file));
     FolderRestore.Result result =
         new FolderRestore(archive, planner, file.node(id).id(), output::progress).run(data, afresh);
-    output.result(result, describe(result));
+    output.result(result, describe(result, backup));
     return 0;
   }
 
@@ -139,7 +139,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private String describe(FolderRestore.Result result) {
+  private String describe(FolderRestore.Result result, BackupSettings backup) {
     StringBuilder text = new StringBuilder();
     text.append(
         "Node %d of cluster %s is restored from %s: %d groups, %d open effects.\n"
@@ -152,7 +152,7 @@ final class RestoreCommand implements Callable<Integer> {
       text.append(
           """
           The archive counts as incomplete, because %s.
-          Effects that the old cluster may have sent will be unknown, and a lost command's retry runs again.
+          Effects that the old cluster may have sent will be unknown. That includes those of commands that arrive before the release, since any may be a lost one's retry.
           """
               .formatted(result.whyIncomplete()));
     } else {
@@ -161,6 +161,10 @@ final class RestoreCommand implements Callable<Integer> {
           The archive counts as complete. That assumes that its storage has lost no object and was not put back,
           and that this cluster file has the last `detached` line, if there was one. If in doubt, restore again with --incomplete.
           """);
+    }
+    if ((at != null || result.whyIncomplete() != null) && !backup.stableNames()) {
+      text.append(
+          "Calls with generated keys that the old cluster may have made will be unknown too. If your handlers' paths, targets and timers' names are stable, set `stable-names = true` under [backup] before you start the nodes.\n");
     }
     if (result.droppedCommands() > 0) {
       text.append(

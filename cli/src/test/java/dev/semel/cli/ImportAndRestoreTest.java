@@ -117,14 +117,14 @@ class ImportAndRestoreTest extends CopiedFoldersTest {
           "{\"effects\":[{\"destination\":\"sms\",\"path\":\"/send\",\"text\":\"hi\"}]}");
       backUp(1);
       cluster.await(ClusterStatus::healthy);
-      Run.on(cluster, "destinations", "release", "sms").succeeded();
+      Run.on(cluster, "destinations", "release", "sms", "--retries-over").succeeded();
       Run.on(cluster, "destinations", "resume", "sms").succeeded();
       await().atMost(LocalCluster.PATIENCE).until(() -> calls.get() == 1);
       cluster.close();
 
       importFolders(settings, 1, backup(1)).succeeded();
       restore(1);
-      Run.on(cluster, "destinations", "release", "--all").succeeded();
+      Run.on(cluster, "destinations", "release", "--all", "--retries-over").succeeded();
       Run.on(cluster, "destinations", "resume", "sms").succeeded();
 
       await()

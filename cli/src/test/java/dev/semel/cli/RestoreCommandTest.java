@@ -272,7 +272,10 @@ class RestoreCommandTest extends ProcessTest {
 
     LocalCluster last = restore("--take-over", "--incomplete");
     last.startAll();
-    semel(last, "destinations", "release", "--all").succeeded();
+    assertThat(semel(last, "destinations", "release", "--all").exitedWith(2).err())
+        .contains("--retries-over");
+    order(last, "b");
+    semel(last, "destinations", "release", "--all", "--retries-over").succeeded();
     order(last, "c");
     awaitActions("a", "b", "c");
     assertThat(semel(last, "status").out()).doesNotContain("halted");
@@ -308,6 +311,20 @@ class RestoreCommandTest extends ProcessTest {
         .contains("an earlier restore was given --incomplete");
     semel(cluster, "backup", "status").succeeded();
     semel(cluster, "backup", "verify").succeeded();
+  }
+
+  @Test
+  void anInexactRestoreAsksAboutStableNamesUntilTheyAreDeclared() throws Exception {
+    archiveAndStop();
+    assertThat(cluster.file().limits().stableNames()).isFalse();
+    assertThat(restoreNode(newMachines(), 1, "--incomplete").succeeded().out())
+        .contains("stable-names");
+
+    settings = settings.replace("backup = {", "backup = { stable-names = true,");
+    LocalCluster next = newMachines();
+    assertThat(next.file().limits().stableNames()).isTrue();
+    assertThat(restoreNode(next, 1, "--incomplete").succeeded().out())
+        .doesNotContain("stable-names");
   }
 
   @Test
@@ -350,7 +367,8 @@ class RestoreCommandTest extends ProcessTest {
     assertThat(semel(next, "destinations", "release", "--all").exitedWith(2).err())
         .contains("[cards]");
     eventually(() -> assertThat(post(next, "/v1/groups/0/release")).isEqualTo(409));
-    semel(next, "destinations", "release", "--all", "--addresses-checked").succeeded();
+    semel(next, "destinations", "release", "--all", "--addresses-checked", "--retries-over")
+        .succeeded();
   }
 
   @ParameterizedTest

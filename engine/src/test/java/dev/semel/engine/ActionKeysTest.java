@@ -297,6 +297,7 @@ class ActionKeysTest {
   @CsvSource({"7, 7, false, 0", "6, 7, false, 2", "6, 6, false, 2", "6, 7, true, 0"})
   void aRestoredHistoryRepeatsNoCallOfATimerWithATimeInItsName(
       int lost, int restored, boolean areTimersArchived, int held) {
+    group.limits = group.limits.withStableNames(true);
     startAt(lost);
     app.onOutcome = (tx, _) -> scheduleFees(tx, "at " + tx.now());
     pay.delayMillis = _ -> 100;

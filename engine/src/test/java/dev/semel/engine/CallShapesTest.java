@@ -96,6 +96,7 @@ class CallShapesTest {
   @ParameterizedTest
   @CsvSource({"PUT, 2", "DELETE, 3"})
   void aRestoredHistoryTakesAnOutcomeOnlyFromACallOfTheSameMethod(String method, int actions) {
+    group.limits = group.limits.withStableNames(true);
     group.isArchived = true;
     group.newView().ask(new GroupRequest.SetPaused("pay", true));
     app.onOutcome = (tx, _) -> tx.emit(CALL.method("PUT"));

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A handler names its calls and timers otherwise in a restored history than in the lost one. */
 class ChangingNamesTest {
@@ -27,25 +31,31 @@ class ChangingNamesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "/slots/2027-01-08, /slots/2027-01-09, 1",
-    "/bookings?at=1799456400000, /bookings?at=1799456460000, 1",
-    "/bookings/b-3fa85f64, /bookings/b-fadecabe, 1",
-    "/bookings/xKqPmZwr, /bookings/tYhBnQsd, 1",
-    "/v1/paymentLinks/top-up.json, /v1/paymentLinks/top-up.json, 0",
-    "/customers/ann-17/charges, /customers/ann-17/charges, 0",
-    "/customers/ann-7/charges, /customers/ann-1/charges, 1"
+    "/slots/2027-01-08, /slots/2027-01-09",
+    "/bookings?at=1799456400000, /bookings?at=1799456460000",
+    "/bookings/b-3fa85f64, /bookings/b-fadecabe",
+    "/bookings/otter, /bookings/heron",
+    "/customers/ann-7/charges, /customers/ann-17/charges"
   })
-  void aFollowOnIsHeldUnlessItsPathIsAccountedFor(String lost, String restored, int held) {
+  void aFollowOnWhosePathDiffersActsOnce(String lost, String restored) {
     handleInTwoHistories(calls(lost, restored));
     assertThat(pay.actions).containsExactly("0", "1");
-    assertThat(group.unknownEffects()).isEqualTo(held);
+    assertThat(group.unknownEffects()).isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail("Known issue: what-level-6-leaves-open")
-  void aRandomWordInAPathActsOnce() {
-    handleInTwoHistories(calls("/bookings/otter", "/bookings/heron"));
+  void aFollowOnNeedsNoOperatorIfNamesAreDeclaredStable() {
+    declareStableNames();
+    handleInTwoHistories(calls("/bookings/81", "/bookings/81"));
     assertThat(pay.actions).containsExactly("0", "1");
+    assertThat(group.openEffects()).isZero();
+  }
+
+  @Test
+  void aFollowOnWithAChosenKeyNeedsNoOperator() {
+    handleInTwoHistories(tx -> tx.emit(Effect.call("pay", "/fees", 1).withIdempotencyKey("fee")));
+    assertThat(pay.actions).containsExactly("0", "1");
+    assertThat(group.openEffects()).isZero();
   }
 
   @Test
@@ -56,25 +66,129 @@ class ChangingNamesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"/bookings/81, /bookings/35, 1", "/bookings/0, /bookings/0, 0"})
-  void aRetryBeforeTheReleaseIsHeldUnlessItsInputHasItsPath(String lost, String again, int held) {
-    retry(calls(lost, again), () -> {});
+  @EnumSource(DestinationKind.class)
+  void aRetryWhosePathDiffersActsOnce(DestinationKind kind) {
+    group.startWithPay(kind).runSeconds(1);
+    retry(calls("/bookings/81", "/bookings/35"), () -> {});
     assertThat(pay.actions).containsExactly("1");
-    assertThat(group.unknownEffects()).isEqualTo(held);
+    assertThat(group.unknownEffects()).isEqualTo(1);
   }
 
   @Test
-  void theTimersOfARetryBeforeTheReleaseDoNotSwapKeys() {
+  void aLaterRunOfARetrysChainActsOnce() {
+    command(calls("/bookings/81", "/bookings/35"));
+    retry(tx -> tx.schedule("book", Duration.ofSeconds(1), "run", 0), () -> {});
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(1);
+  }
+
+  @Test
+  void aRetrysTimerActsOnceThoughTheUpgradeFromLevel6WasLost() {
+    group.featureLevel = FeatureLevel.DUE_INDEX;
+    group.found(List.of());
+    declareStableNames();
+    command(tx -> tx.emit(Effect.call("pay", "/fees", 1)));
+    GroupRequest order = command(tx -> tx.schedule("fee", Duration.ofSeconds(1), "run", 0));
+    TestRestore restore = new TestRestore(group, group.log).incomplete();
+    group.featureLevel = FeatureLevel.CALL_SHAPES;
+    group.runSeconds(1);
+    group.ask(order);
+    group.runSeconds(3);
+    restore.run();
+    group.ask(order);
+    releaseAndRun();
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(1);
+  }
+
+  @Test
+  void aLogThatEndsBeforeItsDestinationsAwaitsRetriesToo() {
+    GroupRequest order = command(calls("/bookings", "/bookings"));
+    group.ask(order);
+    group.runSeconds(3);
+    new TestRestore(group, group.log.subList(0, 1)).incomplete().run();
+    group.ask(order);
+    releaseAndRun();
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(1);
+  }
+
+  @Test
+  void theTimersOfARetryDoNotSwapKeys() {
     retry(twoTimers(), () -> {});
     assertThat(pay.actions).containsExactlyInAnyOrder("1", "2");
     assertThat(group.unknownEffects()).isEqualTo(2);
   }
 
-  @Test
-  @ExpectedToFail("Known issue: what-level-6-leaves-open")
-  void aRetryAfterTheReleaseActsOnce() {
-    retry(calls("/bookings/81", "/bookings/35"), group::release);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryWithStableNamesNeedsNoOperatorEvenAfterTheRelease(boolean late) {
+    declareStableNames();
+    retry(calls("/bookings/81", "/bookings/81"), late ? group::release : () -> {});
     assertThat(pay.actions).containsExactly("1");
+    assertThat(group.openEffects()).isZero();
+  }
+
+  @Test
+  void aRetryInAnotherPeriodActsOnce() {
+    group.limits = group.limits.withIdempotencyRetention(Duration.ofSeconds(200));
+    declareStableNames();
+    group.runSeconds(194);
+    retry(calls("/bookings", "/bookings"), () -> group.runSeconds(10));
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(1);
+  }
+
+  @Test
+  void retriesAreStillAwaitedAfterASecondRestoreFromACompleteArchive() {
+    group.startWithPay(DestinationKind.FENCED).runSeconds(1);
+    retry(calls("/bookings", "/bookings"), () -> new TestRestore(group, group.log).run());
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(1);
+  }
+
+  @Test
+  void aRetrysOverdueCallIsNotWithdrawn() {
+    declareStableNames();
+    List<Boolean> withdrawn = new ArrayList<>();
+    app.onOutcome = (_, outcome) -> withdrawn.add(outcome.withdrawn());
+    Effect call =
+        Effect.call("pay", "/fees", 1).notAfter(Instant.ofEpochMilli(group.wallMillis + 2_000));
+    retry(tx -> tx.emit(call.then(Scripted.OUTCOME, "")), () -> {});
+    assertThat(withdrawn).containsExactly(false, false);
+  }
+
+  /** The restored group sees just what it does in {@link #aCommandAfterTheReleaseIsNew}. */
+  @Test
+  void aRetryAfterTheOperatorsWordActsAgain() {
+    retry(calls("/bookings/35", "/bookings/81"), group::release);
+    assertThat(pay.actions).containsExactly("1", "1");
+  }
+
+  @Test
+  void aCommandAfterTheReleaseIsNew() {
+    new TestRestore(group, group.log).incomplete().run();
+    group.release();
+    group.ask(command(calls("/bookings/81", "")));
+    group.runSeconds(15);
+    assertThat(pay.actions).containsExactly("1");
+  }
+
+  @Test
+  void aCommandAfterARestoreToAnEarlierTimeIsNew() {
+    long cutMillis = group.wallMillis;
+    group.runSeconds(1);
+    group.ask(command(tx -> tx.emit(Effect.call("pay", "/dropped", 0))));
+    group.runSeconds(1);
+    new TestRestore(group, group.log).at(cutMillis).run();
+    group.ask(command(calls("/bookings/81", "")));
+    releaseAndRun();
+    assertThat(pay.actions).containsExactly("0", "1");
+  }
+
+  private void declareStableNames() {
+    group.limits = group.limits.withStableNames(true);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
   }
 
   private static Consumer<Transaction> calls(String first, String second) {

@@ -348,6 +348,7 @@ class MessagesTest {
         .among(cut)
         .run();
     new TestRestore(groups.get(1), groups.get(1).log).among(cut).run();
+    groups.forEach(TestGroup::release);
     run(1000);
     send("add", 1);
     MessageId unknown = MessageId.parse(list(0, MessageState.UNKNOWN).getFirst().id());

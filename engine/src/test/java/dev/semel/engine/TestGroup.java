@@ -163,6 +163,10 @@ final class TestGroup {
     return primary.report().destinations().stream().mapToLong(it -> it.unknown()).sum();
   }
 
+  long openEffects() {
+    return primary.report().destinations().stream().mapToLong(it -> it.open()).sum();
+  }
+
   void release() {
     ask(new GroupRequest.Release(null));
     run(Duration.ofMillis(150));

@@ -28,8 +28,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class TimersTest {
   private static final Duration SECOND = Duration.ofSeconds(1);
@@ -238,8 +238,11 @@ class TimersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 3_600})
-  void aTimerKeepsItsRecordsThoughEveryClockIsSetBack(int longestHoldSeconds) {
+  @CsvSource({"5, 7", "3600, 7", "3600, 6"})
+  void aTimerKeepsItsRecordsThoughEveryClockIsSetBack(int longestHoldSeconds, int featureLevel) {
+    group.featureLevel = featureLevel;
+    group.found(List.of());
+    app.run(tx -> tx.put("fired", ""));
     group.limits = group.limits.withIdempotencyRetention(Duration.ofSeconds(longestHoldSeconds));
     byte[] input = running(tx -> note(tx, tx.get("order", String.class).orElse("gone")));
     app.run(
@@ -396,6 +399,7 @@ class TimersTest {
   @ParameterizedTest
   @EnumSource(DestinationKind.class)
   void aRecurringTimerRepeatsNothingThatALostHistoryDidAndThenRunsByItself(DestinationKind kind) {
+    group.limits = group.limits.withStableNames(true);
     group.startWithPay(kind);
     startRecurring();
     int archived = group.commit;

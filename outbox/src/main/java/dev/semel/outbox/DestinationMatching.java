@@ -71,6 +71,12 @@ final class DestinationMatching {
   static Holds firstHolds(String name, GroupMetadata metadata) {
     boolean isDrill = metadata.fields().number(GroupField.DRILL) != 0;
     Holds holds = isDrill ? Holds.NONE.with(Hold.DRILL, Hold.CALLS_NOBODY) : Holds.NONE;
+    if (!isDrill
+        && metadata.destinations().isEmpty()
+        && metadata.fields().number(GroupField.TWINS_END) == Long.MAX_VALUE) {
+      // The restored log ended before it had a destination to carry the hold.
+      holds = holds.with(Hold.RESTORE, Hold.AWAITS_RETRIES);
+    }
     for (AppliedDestination other : metadata.destinations()) {
       if (other.record().holds().has(Hold.EXACT_RESTORE)) {
         holds = holds.with(Hold.RESTORE, "the cluster was restored");

@@ -209,7 +209,7 @@ final class Specimen implements AutoCloseable {
     checkPages();
     assertThat(actions).isEmpty();
 
-    run("destinations", "release", "--all", "--addresses-checked");
+    run("destinations", "release", "--all", "--addresses-checked", "--retries-over");
     for (String key : KEYS) {
       assertThat(result(send(transact(key, "order", ORDER))).path("version").asInt())
           .as("the first answer")

@@ -22,8 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +58,6 @@ final class ActionKeys {
 
     int inThisRun;
     long next;
-
-    /** Whether the same run in a lost history may have named these calls otherwise. */
-    boolean mayDiffer;
 
     Count(long hash) {
       this.hash = hash;
@@ -160,59 +155,9 @@ final class ActionKeys {
     }
   }
 
-  /**
-   * Finds the keys that rest on a name which the run's twin in a lost history may not have had, and
-   * says whether there are any. From level 7, a timer's name only orders it among those of its
-   * command.
-   */
-  boolean doubtNames(SharedText shared) {
-    boolean any = false;
-    for (int i = 0; i < countOf.length; i++) {
-      Count count = countOf[i];
-      if (count != null
-          && !count.mayDiffer
-          && (i < effects.size() || timerRoots != TimerRoots.BY_COMMAND || !areNumbered(count))
-          && !shared.accountsFor(nameAt(i))) {
-        count.mayDiffer = true;
-        any = true;
-      }
-    }
-    return any;
-  }
-
-  /** Whether these timers' names differ only in a count at their end, which fixes their order. */
-  private boolean areNumbered(Count count) {
-    TreeSet<String> names = new TreeSet<>();
-    for (int i = effects.size(); i < countOf.length; i++) {
-      if (count.equals(countOf[i])) {
-        names.add(nameAt(i));
-      }
-    }
-    String stem = names.first().replaceFirst("[01]$", "");
-    int first = names.first().endsWith("0") ? 0 : 1;
-    return names.size() == 1
-        || IntStream.range(first, first + names.size()).allMatch(it -> names.contains(stem + it));
-  }
-
-  private String nameAt(int index) {
-    if (index >= effects.size()) {
-      return timers.get(index - effects.size()).name();
-    }
-    AppKey target = effects.get(index).target();
-    return target == null ? effects.get(index).intent().path() : target.key();
-  }
-
-  /** Whether {@link #doubtNames} has found the effect at this index. */
-  boolean mayDiffer(int index) {
-    Count count = countOf[index];
-    return count != null && count.mayDiffer;
-  }
-
-  /** Whether the same run in another history may have drawn another root for this timer. */
-  boolean mayTimerDiffer(int index) {
-    return chain.forked()
-        || timerRoots != TimerRoots.BY_COMMAND
-        || mayDiffer(effects.size() + index);
+  /** Whether the same run in another history may have drawn other roots for its timers. */
+  boolean mayTimersDiffer() {
+    return chain.forked() || timerRoots != TimerRoots.BY_COMMAND;
   }
 
   @Nullable LiveChain chain() {
@@ -259,11 +204,14 @@ final class ActionKeys {
   /**
    * Tells the run's timer at this index from all others of its key. Call it once, after {@link
    * #commit}.
+   *
+   * @param namesMayDiffer whether the run has a twin that may have named its timers otherwise
    */
-  long drawForTimer(int index) {
+  long drawForTimer(int index, boolean namesMayDiffer) {
     Count count = Objects.requireNonNull(countOf[effects.size() + index]);
     long root = count.hash + count.next++;
-    if (count.mayDiffer) { // Its count may be that of another timer's twin.
+    if (namesMayDiffer && count.inThisRun > 1) {
+      // Names order the timers of one command, so this count may be that of another's twin.
       root ^= Integer.toUnsignedLong(timers.get(index).name().hashCode()) << 31;
     }
     return timerRoots == TimerRoots.BY_NAME ? root : root & Long.MAX_VALUE;
@@ -320,12 +268,10 @@ final class ActionKeys {
       Count count = countOf[i];
       boolean hasHandler = effects.get(i).intent().hasHandler();
       long call = count == null ? Lineage.NO_CALL : (count.hash + count.next++) | Long.MIN_VALUE;
-      // The calls that follow from a message to a doubted target are held, as a forked chain's are.
-      boolean differs = forked || (mayDiffer(i) && effects.get(i).target() != null);
       fields.add(
           count == null && !hasHandler
               ? Fields.none()
-              : chain.with(differs, hasHandler ? earlier : NO_HASHES, call).toFields());
+              : chain.with(forked, hasHandler ? earlier : NO_HASHES, call).toFields());
     }
     return fields;
   }

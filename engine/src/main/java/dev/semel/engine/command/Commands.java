@@ -247,8 +247,12 @@ final class Commands {
                     earlierCommandId,
                     TimerRoots.periodSeconds(limits, outbox),
                     clock.seconds());
+            followOns = runs.twins().ofCommand();
+            if (followOns != null && runs.twins().mayPeriodDiffer()) {
+              // No key of a forked chain is trusted to recur.
+              root = root.with(true, root.earlier(), root.call());
+            }
             keys = runs.keysOf(appKey, root, new LiveChain(), false, decision);
-            followOns = runs.followOnsOfRetry(keys, appKey, body);
           }
           List<EffectId> ids = new ArrayList<>();
           writer

@@ -123,11 +123,8 @@ record DecisionWriter(
     for (int i = 0; i < rowHashes.length; i++) {
       rowHashes[i] = pending.expect(decision.records().get(i).row());
     }
-    Objects.requireNonNull(keys);
-    if (followOns != null && followOns.earliestMillis() != 0) {
-      keys.doubtNames(followOns.shared());
-    }
-    List<Fields<EffectField>> fields = keys.commit(outbox.watermark().bucketOfRetention());
+    List<Fields<EffectField>> fields =
+        Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention());
     run.writeTimers(decision, keys, followOns);
     List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
     for (int i = 0; i < fields.size(); i++) {
@@ -143,11 +140,7 @@ record DecisionWriter(
         continue;
       }
       DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
-      effects.add(
-          queue.emit(
-              followOns == null
-                  ? row
-                  : followOns.begin(effect.destination(), row, keys.mayDiffer(i))));
+      effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
       if (effect.intent().hasHandler()) {
         effects.getLast().prepareHandler(rowHashes, keys.chain());
       }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param parent the effect whose outcome is being handled, or null if the run begins its chain
  * @param ledger its command's row of {@link LedgerCall}s, if it has a parent
  * @param twinMillis see {@link EffectField#TWIN_MILLIS}; or 0
+ * @param stableNames whether the operator has declared that both runs use the same paths, targets
+ *     and timers' names
  */
 record FollowOns(
     RestoreDoubts doubts,
@@ -28,10 +30,17 @@ record FollowOns(
     @Nullable EffectRow parent,
     @Nullable RowRef ledger,
     long twinMillis,
-    SharedText shared) {
+    boolean stableNames) {
   private static final EffectProgress HELD =
       new EffectProgress.Unknown(
-          "what caused it came before a restore, and the lost history may have sent it under another ID");
+          "what caused it may have come before a restore, and the lost history may have sent it under another ID");
+  private static final EffectProgress HELD_FOR_ITS_KEY =
+      new EffectProgress.Unknown(
+          "a history that a restore left behind may have sent it under another key, since backup.stable-names is not set");
+
+  boolean mayNamesDiffer() {
+    return !stableNames && earliestMillis() != 0;
+  }
 
   /** The earliest wall time at which a lost history can have made this run, or 0 if none has. */
   long earliestMillis() {
@@ -42,7 +51,7 @@ record FollowOns(
   }
 
   /** The row to emit in place of a plain one. */
-  EffectRow begin(String destination, EffectRow emitted, boolean pathMayDiffer) {
+  EffectRow begin(String destination, EffectRow emitted) {
     EffectRow plain =
         emitted.withFields(emitted.fields().with(EffectField.TWIN_MILLIS, twinMillis));
     EffectProgress fate = ledger == null ? null : takeFate(ledger, destination, plain);
@@ -50,8 +59,10 @@ record FollowOns(
       return plain.with(fate);
     } else if (parent != null && doubts.isCleared(parent)) {
       return doubts.cleared(plain);
-    } else if (pathMayDiffer || !plain.hasRecurringKey()) {
+    } else if (!plain.hasRecurringKey()) {
       return plain.with(HELD);
+    } else if (!stableNames && !plain.intent().hasChosenKey()) {
+      return plain.with(HELD_FOR_ITS_KEY);
     }
     // Its key is the same in every history, so this call is a retry of any other.
     return plain.with(

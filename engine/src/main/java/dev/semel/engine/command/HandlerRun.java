@@ -22,10 +22,8 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
-import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.Shape;
-import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
@@ -72,45 +70,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       GroupApplications apps,
       Function<Worker, WorkerRuns> workers,
       Purges purges,
-      TimerWriter timers) {
-    /** Null unless a history that a restore left behind may have handled this effect too. */
-    @Nullable FollowOns followOnsOf(EffectRow effect) {
-      return outbox.doubts().covers(effect)
-          ? new FollowOns(
-              outbox.doubts(),
-              clock,
-              pending,
-              effect,
-              pending.find(LedgerCall.rowKey(effect)),
-              RestoreDoubts.twinMillis(effect),
-              new SharedText(effect.appKey(), NO_INPUT))
-          : null;
-    }
-
-    /**
-     * For a run that begins a chain, and that a lost history may have made from this wall time on.
-     * It is null if there is no such history.
-     */
-    @Nullable FollowOns followOnsSince(long wallMillis, SharedText shared) {
-      return outbox.doubts().all().isEmpty()
-          ? null
-          : new FollowOns(outbox.doubts(), clock, pending, null, null, wallMillis, shared);
-    }
-
-    /**
-     * For a client's command. Until a restore is released, any may be the retry of a lost one. That
-     * is safe if it draws the same keys, so this is null unless it may not.
-     */
-    @Nullable FollowOns followOnsOfRetry(ActionKeys keys, AppKey appKey, byte[] input) {
-      if (!timers.mayTwinsStillRun()) {
-        return null;
-      }
-      SharedText shared = new SharedText(appKey, input);
-      return keys.doubtNames(shared)
-          ? followOnsSince(outbox.doubts().partingMillis(), shared)
-          : null;
-    }
-
+      TimerWriter timers,
+      Twins twins) {
     WorkerRuns runsAt(Worker worker) {
       return workers.apply(worker);
     }
@@ -419,11 +380,12 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
         long twinMillis = followOns == null ? 0 : followOns.earliestMillis();
         timers.schedule(
             change,
-            Objects.requireNonNull(drawn).drawForTimer(i),
+            Objects.requireNonNull(drawn)
+                .drawForTimer(i, followOns != null && followOns.mayNamesDiffer()),
             keptNames(),
             twinMillis,
             restartMillis,
-            drawn.mayTimerDiffer(i));
+            drawn.mayTimersDiffer());
       } else {
         timers.unschedule(change);
       }

@@ -86,7 +86,17 @@ public final class HandlerRunner {
                 worker, it -> new WorkerRuns(it, ports, counters, pending, outbox));
     runs =
         new HandlerRun.Factory(
-            log, clock, pending, outbox, turn, bars, apps, workers, purges, timerWriter);
+            log,
+            clock,
+            pending,
+            outbox,
+            turn,
+            bars,
+            apps,
+            workers,
+            purges,
+            timerWriter,
+            new Twins(ports, limits, clock, pending, outbox));
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     failures = new HandlerFailures(group, ports, counters);

@@ -151,9 +151,7 @@ record MessageRuns(
           runs.keysOf(run.appKey, root, new LiveChain(), false, decision),
           message.handling() == Notice.Handling.RUN
               ? null
-              : runs.followOnsSince(
-                  outbox.doubts().partingMillis(),
-                  new SharedText(run.appKey, HandlerRun.NO_INPUT)));
+              : runs.twins().since(outbox.doubts().partingMillis()));
     } else {
       writer.write(run, decision, CommandId.NONE, null, null);
     }

@@ -181,7 +181,7 @@ final class Outcomes {
       fail.accept(new IllegalStateException(why));
       return;
     }
-    FollowOns followOns = runs.followOnsOf(row);
+    FollowOns followOns = runs.twins().ofOutcome(row);
     List<RowRef> ledger =
         followOns == null ? List.of() : List.of(requireNonNull(followOns.ledger()));
     if (!ledger.isEmpty() && !ledger.getFirst().isLoaded()) {

@@ -280,13 +280,7 @@ public final class Timers {
           decision,
           clock.nextCommandId(),
           runs.keysOf(appKey, root, new LiveChain(), false, decision),
-          twinMillis == 0
-              ? null
-              : runs.followOnsSince(
-                  twinMillis,
-                  new SharedText(
-                      appKey,
-                      timers.predatesRestores(timer) ? timer.input() : HandlerRun.NO_INPUT)));
+          twinMillis == 0 ? null : runs.twins().since(twinMillis));
     }
 
     private void consume(Event event) {

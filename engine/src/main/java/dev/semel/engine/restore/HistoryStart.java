@@ -145,21 +145,26 @@ final class HistoryStart {
         found.withHolds(found.holds().without(hold -> hold == Hold.EXACT_RESTORE));
     if (cut.drill()) {
       return record.withHold(Hold.DRILL, Hold.CALLS_NOBODY);
-    } else if (exact && record.kind() == DestinationKind.FENCED) {
+    } else if (exact && record.kind() == DestinationKind.FENCED && !record.holds().awaitRetries()) {
       return record.withHolds(
           record
               .holds()
               .without(hold -> hold == Hold.RESTORE)
               .with(Hold.EXACT_RESTORE, Hold.RECEIVER_CONFIRMS));
     }
+    return record.withHold(Hold.RESTORE, whyHeld(record));
+  }
+
+  private String whyHeld(DestinationRecord record) {
+    if (cut.complete()) {
+      return record.holds().reasons().getOrDefault(Hold.RESTORE, "the cluster was restored");
+    } else if (record.kind() != DestinationKind.IDEMPOTENCY_KEY) {
+      return Hold.AWAITS_RETRIES;
+    }
     String address = record.calls().address();
-    return record.withHold(
-        Hold.RESTORE,
-        cut.complete() || record.kind() != DestinationKind.IDEMPOTENCY_KEY
-            ? record.holds().reasons().getOrDefault(Hold.RESTORE, "the cluster was restored")
-            : Hold.ADDRESS_UNCHECKED
-                + record.name()
-                + (address.isEmpty() ? " at its present url" : " only at " + address));
+    return Hold.ADDRESS_UNCHECKED
+        + record.name()
+        + (address.isEmpty() ? " at its present url" : " only at " + address);
   }
 
   /** Gives each open effect the progress that the ledger has for it. */

@@ -3,7 +3,6 @@ package dev.semel.engine.timer;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
 import dev.semel.format.effect.KeptNames;
@@ -103,8 +102,11 @@ public final class TimerWriter {
             outbox.watermark().latestPinSeconds());
   }
 
+  /**
+   * This needs no feature level, since a member of level 6 stores a field that it does not know.
+   */
   private void logOffsets() {
-    if (!offsets.equals(loggedOffsets) && log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+    if (!offsets.equals(loggedOffsets)) {
       loggedOffsets = offsets;
       log.setGroupFields(log.groupFields().with(GroupField.PIN_OFFSETS, offsets.encode()));
     }
@@ -114,7 +116,7 @@ public final class TimerWriter {
     AgreedTime time = ports.agreedTime();
     reachedMillis = time.reachedMillis();
     if (table.size() > 0 && loggedOffsets.equals(PinOffsets.NONE)) {
-      // Timers from below feature level 7 are taken to have been set by the present clocks.
+      // Timers that a build of level 6 set are taken to have been set by the present clocks.
       if (offsets.equals(PinOffsets.NONE) && time.presentMillis() != AgreedTime.UNKNOWN) {
         noteOffset(time.presentMillis());
       }
@@ -219,16 +221,6 @@ public final class TimerWriter {
   private long earliestDue(long dueMillis, long runMillis) {
     long delayMillis = Math.max(0, dueMillis - Math.max(presentMillis(), ports.wallMillis()));
     return Math.min(dueMillis, runMillis + delayMillis);
-  }
-
-  /** Whether every history has this very timer. */
-  public boolean predatesRestores(StoredTimer timer) {
-    return timer.fields().number(StoredTimer.Field.RESTORES) == 0;
-  }
-
-  /** Whether the group was restored behind another history, and has not been released since. */
-  public boolean mayTwinsStillRun() {
-    return !outbox.doubts().all().isEmpty() && twinsEndMillis() == Long.MAX_VALUE;
   }
 
   private long twinsEndMillis() {

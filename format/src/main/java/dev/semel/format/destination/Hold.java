@@ -19,9 +19,17 @@ public enum Hold {
    */
   EXACT_RESTORE(Scope.ALL_BUT_FENCES);
 
+  /**
+   * Starts the reason of a {@link #RESTORE} that needs an operator's word that retries are over.
+   */
+  public static final String INCOMPLETE = "the archive was incomplete";
+
+  /** The reason of such a hold, if it needs no other word. */
+  public static final String AWAITS_RETRIES = INCOMPLETE + ", so let clients finish their retries";
+
   /** Starts the reason of a {@link #RESTORE} that needs an operator's word on an address. */
   public static final String ADDRESS_UNCHECKED =
-      "the archive was incomplete, so check that the old cluster called ";
+      INCOMPLETE + ", so check that the old cluster called ";
 
   /** The reason of an {@link #EXACT_RESTORE}. */
   public static final String RECEIVER_CONFIRMS =

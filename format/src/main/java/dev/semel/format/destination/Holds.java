@@ -25,6 +25,11 @@ public record Holds(Map<Hold, String> reasons, Scope scope) {
     return reasons.containsKey(hold);
   }
 
+  /** Whether a client may yet retry a command that a restore has lost. */
+  public boolean awaitRetries() {
+    return reasons.getOrDefault(Hold.RESTORE, "").startsWith(Hold.INCOMPLETE);
+  }
+
   public boolean stop(Scope calls) {
     return scope.compareTo(calls) >= 0;
   }

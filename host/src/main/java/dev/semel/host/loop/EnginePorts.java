@@ -1,5 +1,6 @@
 package dev.semel.host.loop;
 
+import dev.semel.format.effect.Terms;
 import dev.semel.host.relay.GroupRelay;
 import dev.semel.host.relay.OpenClaims;
 import dev.semel.host.wire.Parcel;
@@ -12,6 +13,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -25,6 +27,7 @@ record EnginePorts(
     LongSupplier nanoClock,
     LongSupplier wallClock,
     Supplier<AgreedTime> agreedClock,
+    LongPredicate mayHavePassed,
     Executor readers,
     GroupExecutor executor,
     Sender sender,
@@ -53,6 +56,11 @@ record EnginePorts(
   @Override
   public AgreedTime agreedTime() {
     return agreedClock.get();
+  }
+
+  @Override
+  public boolean isOverdue(Terms terms) {
+    return terms.hasDeadline() && mayHavePassed.test(terms.notAfterMillis());
   }
 
   @Override

@@ -41,6 +41,14 @@ public final class MemberClocks {
     boolean holdsAt(long ownOffsetNow) {
       return Math.abs(ownOffsetNow - ownOffset) <= TOLERANCE_MILLIS;
     }
+
+    boolean countsAt(long now, long ownMillis) {
+      return holdsAt(ownMillis - now) && now >= spanStart && now - spanStart <= TOLERANCE_MILLIS;
+    }
+
+    long clockAt(long now) {
+      return now + Math.max(offset, earlierOffset);
+    }
   }
 
   private final int self;
@@ -94,12 +102,9 @@ public final class MemberClocks {
       if (member.node() == self) {
         shown[heard] = own;
         clocks[heard++] = own;
-      } else if (peer != null
-          && peer.holdsAt(own - now)
-          && now >= peer.spanStart
-          && now - peer.spanStart <= TOLERANCE_MILLIS) {
+      } else if (peer != null && peer.countsAt(now, own)) {
         shown[heard] = peer.shown - 1; // A clock has passed what came before its reading.
-        clocks[heard++] = now + Math.max(peer.offset, peer.earlierOffset);
+        clocks[heard++] = peer.clockAt(now);
       }
     }
     if (heard < members.majority()) {
@@ -117,6 +122,33 @@ public final class MemberClocks {
         latest - earliest > TOLERANCE_MILLIS
             ? AgreedTime.UNKNOWN
             : ownIsRight ? Math.max(own, latest) : latest);
+  }
+
+  /**
+   * Whether the true time may be past this one. It is not while a majority's clocks say so, since
+   * any majority holds a right clock. This node's clock decides if no majority has been heard, and
+   * can object if it is close to theirs, which look slow by a heartbeat's delay.
+   */
+  public boolean mayHavePassed(Members members, long millis) {
+    long now = monotonicMillis();
+    long own = ownMillis();
+    int heard = 0;
+    int notPast = 0;
+    int notFarBehind = 0;
+    for (int slot = 0; slot < members.size(); slot++) {
+      int node = members.slots().get(slot).node();
+      Samples peer = node == self ? null : peers.get(node);
+      if (peer == null ? node == self : peer.countsAt(now, own)) {
+        long clock = peer == null ? own : peer.clockAt(now);
+        heard++;
+        notPast += clock <= millis ? 1 : 0;
+        notFarBehind += own - clock <= TOLERANCE_MILLIS ? 1 : 0;
+      }
+    }
+    int majority = members.majority();
+    return heard < majority
+        ? own > millis
+        : notPast < majority || (own > millis && notFarBehind >= majority);
   }
 
   private long monotonicMillis() {

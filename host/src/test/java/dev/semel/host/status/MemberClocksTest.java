@@ -47,6 +47,14 @@ class MemberClocksTest {
   }
 
   @Test
+  void aDeadlineMayHavePassedThoughOneClockOfABareMajorityIsSlow() {
+    run(0, 0L, -DAY, null, null);
+    assertDeadlinesOnTime();
+    run(-DAY, 0L, 0L, null, null);
+    assertDeadlinesOnTime();
+  }
+
+  @Test
   void aClockThatIsSetBackDoesNotRunOnAsItWas() {
     run(0, 0L, 0L, -DAY, -DAY);
     long lastShownByThree = trueMillis;
@@ -86,7 +94,13 @@ class MemberClocksTest {
     assertOnTime();
   }
 
+  private void assertDeadlinesOnTime() {
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis)).isFalse();
+  }
+
   private void assertOnTime() {
+    assertDeadlinesOnTime();
     assertThat(time().reachedMillis()).isBetween(trueMillis - 3_000, trueMillis);
     assertThat(time().presentMillis()).isBetween(trueMillis - 1, trueMillis);
   }

@@ -14,6 +14,10 @@ import java.time.Duration;
  * @param cacheBytes the part of that for stored rows that were used lately
  * @param hashMask the bits that a new group keeps of its keys' hashes; fewer than all only in tests
  * @param timerQuota the timers beyond which clients' commands may add no more
+ * @param stableNames whether a run that is made again after a restore is declared to use the same
+ *     paths, messages' targets and timers' names. If so, its keyed calls need no operator. It is
+ *     off because a false declaration lets them act twice, and no node can check it: see
+ *     journal/decisions/restore/action-keys.md.
  */
 public record Limits(
     Duration idempotencyRetention,
@@ -23,9 +27,11 @@ public record Limits(
     long memoryBytes,
     long cacheBytes,
     long hashMask,
-    long timerQuota) {
+    long timerQuota,
+    boolean stableNames) {
   public static final Limits DEFAULT =
-      new Limits(Duration.ofDays(7), 8192, 8 << 20, 16_384, 1 << 30, 320 << 20, -1, 10_000_000);
+      new Limits(
+          Duration.ofDays(7), 8192, 8 << 20, 16_384, 1 << 30, 320 << 20, -1, 10_000_000, false);
 
   public Limits withIdempotencyRetention(Duration retention) {
     return new Limits(
@@ -36,7 +42,8 @@ public record Limits(
         memoryBytes,
         cacheBytes,
         hashMask,
-        timerQuota);
+        timerQuota,
+        stableNames);
   }
 
   public Limits withTimerQuota(long quota) {
@@ -48,7 +55,21 @@ public record Limits(
         memoryBytes,
         cacheBytes,
         hashMask,
-        quota);
+        quota,
+        stableNames);
+  }
+
+  public Limits withStableNames(boolean stable) {
+    return new Limits(
+        idempotencyRetention,
+        waitingRequests,
+        uncommittedBytes,
+        window,
+        memoryBytes,
+        cacheBytes,
+        hashMask,
+        timerQuota,
+        stable);
   }
 
   /** With these sizes in bytes, which a node derives from its heap. */
@@ -61,7 +82,8 @@ public record Limits(
         memory,
         cache,
         hashMask,
-        timerQuota);
+        timerQuota,
+        stableNames);
   }
 
   /** With this window and no caches, so that a small run already leans on the store. */
@@ -74,6 +96,7 @@ public record Limits(
         memoryBytes,
         0,
         hashMask,
-        timerQuota);
+        timerQuota,
+        stableNames);
   }
 }

@@ -26,13 +26,9 @@ public interface PrimaryPorts {
     return new AgreedTime(wallMillis(), wallMillis());
   }
 
-  /** Whether it is too late to start a call: by the group's time, or else by this node's. */
+  /** Whether it may be too late to start a call. Only {@link #agreedTime} can show that it is. */
   default boolean isOverdue(Terms terms) {
-    if (!terms.hasDeadline()) {
-      return false;
-    }
-    long millis = agreedTime().latestMillis();
-    return terms.isOverdue(millis == AgreedTime.UNKNOWN ? wallMillis() : millis);
+    return terms.isOverdue(wallMillis());
   }
 
   /** The number of the node that the primary is on. */

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReleaseRoutes {
   public static final String PATH = "/v1/release";
   private static final String ADDRESSES_CHECKED = "addresses-checked";
+  private static final String RETRIES_OVER = "retries-over";
   private static final String WITHOUT_RECEIVERS = "without-receivers";
 
   /**
@@ -47,11 +48,15 @@ public final class ReleaseRoutes {
       SortedSet<Integer> groups, Map<Integer, String> failures, List<String> stillStopped) {}
 
   private record Release(
-      @Nullable String destination, boolean addressesChecked, boolean withoutReceivers) {
+      @Nullable String destination,
+      boolean addressesChecked,
+      boolean retriesOver,
+      boolean withoutReceivers) {
     Release(@Nullable String destination, Map<String, String> parameters) {
       this(
           destination,
           RouteRequest.flag(parameters, ADDRESSES_CHECKED),
+          RouteRequest.flag(parameters, RETRIES_OVER),
           RouteRequest.flag(parameters, WITHOUT_RECEIVERS));
     }
 
@@ -85,7 +90,7 @@ public final class ReleaseRoutes {
   private void inCluster(RouteRequest request, Responder out) {
     Map<String, String> parameters =
         request.parametersAmong(
-            List.of("destination", "groups", ADDRESSES_CHECKED, WITHOUT_RECEIVERS));
+            List.of("destination", "groups", ADDRESSES_CHECKED, RETRIES_OVER, WITHOUT_RECEIVERS));
     Release release = new Release(parameters.get("destination"), parameters);
     List<Integer> groups = api.groups(parameters.get("groups"));
     survey
@@ -102,7 +107,8 @@ public final class ReleaseRoutes {
     int group = api.group(request.variable(0));
     Release release =
         new Release(
-            destination, request.parametersAmong(List.of(ADDRESSES_CHECKED, WITHOUT_RECEIVERS)));
+            destination,
+            request.parametersAmong(List.of(ADDRESSES_CHECKED, RETRIES_OVER, WITHOUT_RECEIVERS)));
     CompletableFuture<HttpResponse> answer =
         request.http().headers().contains(Api.CHECKED)
             ? send(release, group, request, out)
@@ -150,6 +156,14 @@ public final class ReleaseRoutes {
           "the archive was incomplete, and a key protects an effect only at one address. Give "
               + unchecked
               + " the url and account that the old cluster used last, and then add --addresses-checked (over HTTP, addresses-checked=true)");
+    }
+    if (!release.retriesOver
+        && !status
+            .destinationsWhere(
+                it -> release.covers(it) && String.valueOf(it.hold()).startsWith(Hold.INCOMPLETE))
+            .isEmpty()) {
+      throw Problem.CONFLICT.raise(
+          "the archive was incomplete, and after a release the retry of a lost command counts as new and can act again. Wait until clients and webhooks' senders have finished their retries, and then add --retries-over (over HTTP, retries-over=true)");
     }
     List<String> ahead =
         status.destinationsWhere(

@@ -33,6 +33,7 @@ public final class BackupSettings {
   private final String key;
   private final Duration retention;
   private final boolean effectsWait;
+  private final boolean stableNames;
   private final @Nullable BucketAccess bucket;
 
   BackupSettings(SettingsTable table, Path folder) {
@@ -46,6 +47,7 @@ public final class BackupSettings {
     }
     retention = table.duration("retention", Duration.ofDays(7));
     effectsWait = table.flag("effects-wait", true);
+    stableNames = table.flag("stable-names", false);
     bucket =
         url.startsWith("s3:")
             ? new BucketAccess(
@@ -73,6 +75,11 @@ public final class BackupSettings {
    */
   public boolean effectsWait() {
     return effectsWait;
+  }
+
+  /** See {@link dev.semel.primary.port.Limits#stableNames}. */
+  public boolean stableNames() {
+    return stableNames;
   }
 
   /** Reads the secrets, but does not yet touch the store. */

@@ -131,11 +131,14 @@ public record ClusterFile(
   private static ClusterFile of(SettingsTable top, Path folder) {
     int defaultLoops = Math.clamp(3L * Runtime.getRuntime().availableProcessors() / 4, 1, 8);
     Map<Integer, Address> webhookAddresses = new TreeMap<>();
+    Integer groups = top.has("groups") ? top.number("groups", 1, ClusterMap.MAX_GROUPS) : null;
+    BackupSettings backup =
+        top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null;
     return new ClusterFile(
         folder,
-        top.has("groups") ? top.number("groups", 1, ClusterMap.MAX_GROUPS) : null,
+        groups,
         top.number("loops", 1, MAX_LOOPS, defaultLoops),
-        limits(top),
+        limits(top).withStableNames(backup != null && backup.stableNames()),
         erasureDelay(top),
         replicaSettings(top),
         wait(top, "heal-after", DEFAULT_HEAL_AFTER)
@@ -150,7 +153,7 @@ public record ClusterFile(
         Webhooks.read(top, webhookAddresses),
         top.has("tracing") ? TracingSettings.read(top.table("tracing")) : null,
         top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
-        top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null,
+        backup,
         top.has(DETACHED) ? detached(top) : null);
   }
 

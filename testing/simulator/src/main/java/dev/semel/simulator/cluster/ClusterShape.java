@@ -104,7 +104,8 @@ public record ClusterShape(
         cacheBytes,
         // In half of the runs there are only 16 or 512 hashes, so that many keys share one.
         prng.oneOf(-1L, -1L, 3L << 62 | 3, 7L << 61 | 63),
-        usual.timerQuota());
+        usual.timerQuota(),
+        usual.stableNames());
   }
 
   private static Destination drawDestination(Provider provider, Prng prng) {

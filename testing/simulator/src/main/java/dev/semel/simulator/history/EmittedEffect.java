@@ -44,7 +44,12 @@ public record EmittedEffect(int number, int root, Provider provider, boolean han
   }
 
   public Effect call(String destination, byte[] body) {
-    Effect call = Effect.call(destination, path(), body);
+    return call(destination, body, 0);
+  }
+
+  /** The same action under another path, which has this many zeros before the number. */
+  public Effect call(String destination, byte[] body, int zeros) {
+    Effect call = Effect.call(destination, PATH + "0".repeat(zeros) + number, body);
     return shape() == null ? call : call.method("put").header("If-Match", "v" + number);
   }
 

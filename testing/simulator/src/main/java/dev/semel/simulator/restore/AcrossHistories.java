@@ -99,7 +99,12 @@ final class AcrossHistories implements Checker {
                 + step
                 + " did "
                 + acted;
-        if (order.state == Order.State.DROPPED && acted != null && !exported.contains(intent)) {
+        // An incomplete archive may hold a command and lack its later calls, so it cannot list
+        // them.
+        if (order.state == Order.State.DROPPED
+            && !order.mayBeLost
+            && acted != null
+            && !exported.contains(intent)) {
           throw new Violation("a dropped command's actions are listed", what);
         } else if (order.state == Order.State.SETTLED
             && order.outcomes != null

@@ -102,7 +102,8 @@ final class ErrandApp implements Application {
     }
     EmittedEffect call = errand.call();
     if (call != null) {
-      tx.emit(OrderApp.effectOf(call, catalogues).then(CALLED, Integer.toString(errand.number())));
+      tx.emit(
+          OrderApp.effectOf(call, catalogues, 0).then(CALLED, Integer.toString(errand.number())));
     }
     return runs;
   }

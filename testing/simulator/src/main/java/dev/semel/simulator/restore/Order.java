@@ -15,7 +15,7 @@ final class Order {
     SETTLED,
     /** The command's retry got 409. */
     DROPPED,
-    /** An incomplete archive lacked it. A retry could act again, so the client makes none. */
+    /** An incomplete archive lacked it, and the client makes no retry. */
     LOST
   }
 

@@ -18,8 +18,10 @@ import java.util.function.IntConsumer;
  * Each order makes its calls one after another, and waits on a timer before a third of them. They
  * are fixed beforehand, so that an action is the same one in every history. Its record has a letter
  * for each outcome: Y for a success, or N.
+ *
+ * @param zeros how many come before the number in the path of a call that chooses no key
  */
-record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailureHeard)
+record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailureHeard, int zeros)
     implements Application {
   static final String NAME = "orders";
   static final String PLACE = "place";
@@ -66,7 +68,7 @@ record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailure
 
   private int call(Transaction transaction, int step) {
     EmittedEffect call = orders.get(Integer.parseInt(transaction.key())).calls.get(step);
-    Effect effect = effectOf(call, catalogues);
+    Effect effect = effectOf(call, catalogues, zeros);
     if (call.number() % 5 == 1) {
       effect = effect.notAfter(transaction.now().plusMillis(call.number() % 4 * 300L));
     }
@@ -74,10 +76,10 @@ record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailure
     return step;
   }
 
-  static Effect effectOf(EmittedEffect call, Catalogues catalogues) {
+  static Effect effectOf(EmittedEffect call, Catalogues catalogues, int zeros) {
     byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
-    Effect effect = call.call(call.provider().destination(), body);
     String key = EmittedEffect.chosenKey(call.provider(), call.number());
+    Effect effect = call.call(call.provider().destination(), body, key == null ? zeros : 0);
     return key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number());
   }
 }

@@ -66,11 +66,18 @@ public final class RestoreRun {
 
   private final Errands errands;
   private final long startMillis;
+  private int takeOvers;
   private Cluster cluster;
   private Users users;
 
   /** The users of a cluster that has survived its take-over, who still send it orders. */
   private @Nullable Users stragglers;
+
+  /** Otherwise the orders' paths differ in each history, and the cluster file says so. */
+  private final boolean stableNames;
+
+  /** Whether clients retry the commands that an incomplete archive may have lost. */
+  private final boolean retries;
 
   private boolean exact = true;
   private boolean complete = true;
@@ -89,6 +96,8 @@ public final class RestoreRun {
             .filter(it -> !messages || it.groups() > 1)
             .findFirst()
             .orElseThrow();
+    stableNames = shape.limits().window() % 2 == 0;
+    retries = shape.limits().window() % 3 != 0;
     history = new History(world);
     history.add(checker);
     errands = new Errands(world, history, catalogues, shape.groups(), this::newCall);
@@ -96,7 +105,7 @@ public final class RestoreRun {
     archive = new FakeArchive(world, prng.chance(0.8), RETENTION);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     cluster.archiveTo(archive);
-    users = new Users(world, history, cluster, services.ledger(), orders, exact);
+    users = new Users(world, history, cluster, services.ledger(), orders, exact, retries);
     startMillis = nowMillis();
   }
 
@@ -271,7 +280,7 @@ public final class RestoreRun {
     if (drill != null) {
       world.reached(Rare.DRILL_RUN);
       drill.machines().forEach(Machine::start);
-      Users testers = new Users(world, own, drill, services.ledger(), List.of(), false);
+      Users testers = new Users(world, own, drill, services.ledger(), List.of(), false, false);
       for (int poll = 0; poll < 12; poll++) {
         testers.operate();
         load(1);
@@ -292,6 +301,7 @@ public final class RestoreRun {
       cluster.machines().forEach(Machine::destroy);
     }
     users.supersede();
+    takeOvers++;
     stragglers = survives ? users : null;
     cluster = requireNonNull(restore(true, atMillis, history, services, checker::onFinding));
     cluster.archiveTo(archive);
@@ -299,7 +309,7 @@ public final class RestoreRun {
     exact &= atMillis == null;
     errands.onRestored(complete);
     orders.forEach(order -> order.mayBeLost = !archive.effectsWait());
-    users = new Users(world, history, cluster, services.ledger(), orders, exact);
+    users = new Users(world, history, cluster, services.ledger(), orders, exact, retries);
     world.reached(survives ? Rare.RUNNING_CLUSTER_TAKEN_OVER : Rare.DESTROYED_CLUSTER_RESTORED);
   }
 
@@ -366,12 +376,12 @@ public final class RestoreRun {
   private Engine newEngine() {
     return new Engine(
         List.of(
-            new OrderApp(catalogues, orders, checker::onFailureHeard),
+            new OrderApp(catalogues, orders, checker::onFailureHeard, stableNames ? 0 : takeOvers),
             hosting.apply(errands.app),
             new MapAuthority()),
         Map.of(),
         services.configure(shape.destinations()),
-        shape.limits().withIdempotencyRetention(RETENTION));
+        shape.limits().withIdempotencyRetention(RETENTION).withStableNames(stableNames));
   }
 
   private long nowMillis() {

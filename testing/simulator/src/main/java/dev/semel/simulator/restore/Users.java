@@ -38,14 +38,16 @@ final class Users {
       Cluster cluster,
       ProviderLedger ledger,
       List<Order> orders,
-      boolean exact) {
+      boolean exact,
+      boolean retries) {
     this.world = world;
     this.history = history;
     this.cluster = cluster;
     this.ledger = ledger;
     this.orders = orders;
     this.exact = exact;
-    orders.forEach(order -> order.state = order.mayBeLost ? State.READING : State.SENDING);
+    orders.forEach(
+        order -> order.state = order.mayBeLost && !retries ? State.READING : State.SENDING);
   }
 
   void supersede() {
@@ -73,12 +75,14 @@ final class Users {
   }
 
   /**
-   * Releases every destination and the timers, and settles unknown effects from the services'
-   * records.
+   * Releases the timers, and every destination once the retries are over, and settles unknown
+   * effects from the services' records.
    */
   void operate() {
     for (int each = 0; each < cluster.shape().groups(); each++) {
-      ask(each, new GroupRequest.Release(null), _ -> {});
+      if (orders.stream().noneMatch(it -> it.mayBeLost && it.state == State.SENDING)) {
+        ask(each, new GroupRequest.Release(null), _ -> {});
+      }
       ask(each, new GroupRequest.SetTimersPaused(false), _ -> {});
       ask(
           each,

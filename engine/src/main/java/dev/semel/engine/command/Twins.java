@@ -1,0 +1,69 @@
+package dev.semel.engine.command;
+
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.DestinationQueue;
+import dev.semel.outbox.Outbox;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.PendingState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which runs may have a <i>twin</i>: the same run in a history that a restore left behind. A
+ * run that has none gets no {@link FollowOns}. See journal/decisions/restore/action-keys.md.
+ */
+record Twins(
+    PrimaryPorts ports, Limits limits, GroupClock clock, PendingState pending, Outbox outbox) {
+
+  @Nullable FollowOns ofOutcome(EffectRow effect) {
+    return outbox.doubts().covers(effect)
+        ? new FollowOns(
+            outbox.doubts(),
+            clock,
+            pending,
+            effect,
+            pending.find(LedgerCall.rowKey(effect)),
+            RestoreDoubts.twinMillis(effect),
+            limits.stableNames())
+        : null;
+  }
+
+  /**
+   * For a run that begins a chain, and that a lost history may have made from this wall time on.
+   */
+  @Nullable FollowOns since(long wallMillis) {
+    return outbox.doubts().all().isEmpty()
+        ? null
+        : new FollowOns(
+            outbox.doubts(), clock, pending, null, null, wallMillis, limits.stableNames());
+  }
+
+  /**
+   * Nothing tells the retry of a lost command from a new command. So each may be one, until an
+   * operator has said by a release that the retries are over.
+   */
+  @Nullable FollowOns ofCommand() {
+    if (outbox.doubts().all().isEmpty()) {
+      return null;
+    }
+    List<DestinationQueue> queues = outbox.destinations().all();
+    return !queues.isEmpty() && queues.stream().allMatch(it -> it.record().holds().awaitRetries())
+        ? since(outbox.doubts().partingMillis())
+        : null;
+  }
+
+  /**
+   * Whether a command's twin may have run in another period, and so drawn another root. Since the
+   * histories parted, neither's group time has gained more than the wall time has.
+   */
+  boolean mayPeriodDiffer() {
+    long nowMillis = Math.max(ports.wallMillis(), ports.agreedTime().latestMillis());
+    long apart = Math.ceilDiv(Math.abs(nowMillis - outbox.doubts().partingMillis()), 1000);
+    long period = Math.max(1, TimerRoots.periodSeconds(limits, outbox));
+    return Math.max(0, clock.seconds() - apart) / period != (clock.seconds() + apart) / period;
+  }
+}
