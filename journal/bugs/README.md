@@ -266,6 +266,7 @@
 | [A primary whose large packets were lost kept its groups down](replication/primary-loses-large-packets.md) | fixed |
 | [A replica missed a silence that fell between two of its ticks](replication/silence-between-two-ticks.md) | fixed |
 | [A snapshot over a slow link never ended](replication/snapshot-over-a-slow-link.md) | fixed |
+| [After two restarts, a hand-over waited for the slow disk that it fled](replication/hand-over-awaits-the-slow-disk.md) | fixed |
 | [Nodes that were full of uncommitted entries stopped for good](replication/uncommitted-entries-fill-every-node.md) | fixed |
 | [Old copies go on by themselves beside a member that saw them stop](replication/copies-beside-a-running-member.md) | fixed |
 | [One old disk outweighed two complete copies](replication/moved-folders-let-an-old-volume-win.md) | fixed |

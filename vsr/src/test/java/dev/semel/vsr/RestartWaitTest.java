@@ -2,6 +2,7 @@ package dev.semel.vsr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.vsr.message.Message.DoViewChange;
 import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.util.List;
@@ -64,6 +65,19 @@ class RestartWaitTest extends Script {
     runMillis(5_000);
     assertThat(primary().committed()).containsExactly("x");
     assertThat(primary().lastViewStart().followsFullRestart()).isFalse();
+  }
+
+  @Test
+  void aHolderWithASlowDiskIsAwaitedWhileAReportMayBeFromAnOldDisk() {
+    lose(post -> post.to() == d || post.to() == e);
+    commitAndRollBack(c);
+    slowDisks.add(b.self);
+    lose(post -> post.from() == b && post.message() instanceof DoViewChange);
+    List.of(b, c).forEach(ScriptedNode::restart);
+    runMillis(700);
+    heal();
+    runMillis(2_000);
+    assertThat(primary().committed()).containsExactly("x");
   }
 
   @Test

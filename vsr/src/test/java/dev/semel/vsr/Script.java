@@ -40,6 +40,7 @@ public abstract class Script {
   final Set<Member> replaced = new HashSet<>();
 
   public final Set<Member> cold = new HashSet<>();
+  final Set<Member> slowDisks = new HashSet<>();
 
   public final ScriptedNode a = addNode();
   public final ScriptedNode b = addNode();

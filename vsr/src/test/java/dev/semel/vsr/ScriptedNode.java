@@ -174,7 +174,8 @@ public final class ScriptedNode implements ReplicaHost {
 
   @Override
   public Health healthOf(Member member) {
-    return script.canTalk(self, member) ? Health.HEALTHY : Health.DOWN;
+    Health ifUp = script.slowDisks.contains(member) ? Health.SLOW_DISK : Health.HEALTHY;
+    return script.canTalk(self, member) ? ifUp : Health.DOWN;
   }
 
   @Override

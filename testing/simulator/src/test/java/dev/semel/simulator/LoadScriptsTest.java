@@ -279,6 +279,21 @@ class LoadScriptsTest {
   }
 
   @Test
+  void aSlowDiskCostsNoLongWaitThoughOtherNodesHaveRestartedInItsViews() {
+    for (Machine other : List.of(semel.cluster.machine(2), semel.cluster.machine(3))) {
+      other.kill();
+      load.run(SECOND);
+      other.start();
+      load.run(5 * SECOND);
+    }
+    victim.drive().slowBy(2 * SECOND);
+    Tally tally = load.run(4 * SECOND);
+
+    assertThat(leads(victim)).isZero();
+    assertThat(tally.longestWaitNanos).isLessThan(100 * MILLI);
+  }
+
+  @Test
   void nothingMovesWhileEveryDiskIsSlow() {
     long views = viewChanges();
     semel.cluster.machines().forEach(machine -> machine.drive().slowBy(500 * MILLI));

@@ -221,10 +221,14 @@ public final class NewPrimary {
       return false;
     }
     // A restarted replica may report from a rolled-back disk, so wait for every member that could
-    // contradict it.
+    // contradict it. Once a majority has caught up since its restarts, no slow disk is worth that.
+    long caughtUp = reports.values().stream().filter(it -> !it.restarted() || it.vouches()).count();
+    Health awaited = caughtUp >= majority ? Health.CANNOT_LEAD : Health.SLOW_DISK;
     return reportsWithoutRestart() >= majority
         || state.now() >= graceEndNanos
-        || silentMembers().filter(this::isUp).allMatch(abstaining::contains);
+        || silentMembers()
+            .filter(it -> state.looksAtLeast(awaited, it))
+            .allMatch(abstaining::contains);
   }
 
   /**
@@ -250,9 +254,5 @@ public final class NewPrimary {
 
   private Stream<Member> silentMembers() {
     return state.members().slots().stream().filter(member -> !reports.containsKey(member));
-  }
-
-  private boolean isUp(Member member) {
-    return state.looksAtLeast(Health.SLOW_DISK, member);
   }
 }
