@@ -168,6 +168,24 @@ class AdmissionTest {
   }
 
   @Test
+  void aNoisyHostKeepsNoQueueWhileItRefusesMostRequests() {
+    cluster.noiseNanos = MILLISECONDS.toNanos(3);
+    cluster.run(3, 5);
+    Tally tally = cluster.run(3, 10);
+    assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 8 / 10);
+    assertThat(tally.p99Millis()).isLessThan(100);
+  }
+
+  @Test
+  void aHiccupOfEveryLoopNearTheCapacityRefusesNothingAndCostsLittleMoreThanItself() {
+    cluster.run(0.95, 10);
+    IntStream.range(0, 5).forEach(loop -> cluster.pause(loop, 200));
+    Tally tally = cluster.run(0.95, 5);
+    assertThat(tally.refused).isZero();
+    assertThat(tally.waitMillis).allMatch(millis -> millis < 400);
+  }
+
+  @Test
   void fewerRequestsStartWhileOutcomesFallBehindInShortTurns() {
     cluster.outcomesATurn = 2;
     cluster.run(1.5, 20);
