@@ -33,10 +33,17 @@ import org.jspecify.annotations.Nullable;
  * leave to it whatever is unusual. Thread-safe.
  */
 public final class Codecs {
-  private static final ClassValue<ValueCodec> BY_CLASS =
+  /**
+   * A class that can be stored.
+   *
+   * @param isPlain whether Jackson binds it in the same way
+   */
+  private record Vetted(ValueCodec codec, boolean isPlain) {}
+
+  private static final ClassValue<Vetted> BY_CLASS =
       new ClassValue<>() {
         @Override
-        protected ValueCodec computeValue(Class<?> type) {
+        protected Vetted computeValue(Class<?> type) {
           return new Codecs().vet(type);
         }
       };
@@ -47,7 +54,7 @@ public final class Codecs {
         @Override
         protected ValueCodec computeValue(Class<?> type) {
           SubtypeCodec.requireTypeIdIfSealed(type);
-          return BY_CLASS.get(type);
+          return BY_CLASS.get(type).codec;
         }
       };
 
@@ -56,9 +63,8 @@ public final class Codecs {
       new ClassValue<>() {
         @Override
         protected Optional<ValueCodec> computeValue(Class<?> type) {
-          Codecs codecs = new Codecs();
           try {
-            return Optional.of(codecs.vet(type)).filter(_ -> codecs.isPlain);
+            return Optional.of(BY_CLASS.get(type)).filter(Vetted::isPlain).map(Vetted::codec);
           } catch (IllegalArgumentException notStorable) {
             return Optional.empty();
           }
@@ -92,7 +98,7 @@ public final class Codecs {
     }
     try {
       JsonOutput out = new JsonOutput(true, refused);
-      BY_CLASS.get(value.getClass()).write(value, out);
+      BY_CLASS.get(value.getClass()).codec.write(value, out);
       return out.toArray();
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
@@ -143,12 +149,12 @@ public final class Codecs {
       Object value = codec.get().read(in);
       in.end();
       return (T) value;
-    } catch (RuntimeException forJacksonToWord) {
+    } catch (Exception forJacksonToWord) {
       return null;
     }
   }
 
-  private ValueCodec vet(Class<?> actual) {
+  private Vetted vet(Class<?> actual) {
     JavaType type = mapper.constructType(nameOf(actual));
     ValueCodec codec = of(type, null);
     if (actual.isRecord()) {
@@ -165,7 +171,9 @@ public final class Codecs {
     } catch (IOException e) {
       throw new NotStorable("could not be read (" + e.getMessage() + ")", "Change its annotations");
     }
-    return codec;
+    records.values().forEach(RecordCodec::compile);
+    records.values().forEach(RecordCodec::share);
+    return new Vetted(codec, isPlain);
   }
 
   /** The class that a reader would ask for, to get an object of this one. */
@@ -185,7 +193,6 @@ public final class Codecs {
     ValueCodec codec = choose(type, format);
     isPlain &=
         codec instanceof ValueCodec.WithReader
-            || codec instanceof CommonScalar
             || codec instanceof RecordCodec
             || (codec instanceof SubtypeCodec typed && typed.hasTypeIds());
     return codec;

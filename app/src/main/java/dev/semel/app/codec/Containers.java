@@ -95,8 +95,7 @@ final class Containers {
     return (array, out) -> {
       out.open('[');
       for (int i = 0; i < Array.getLength(array); i++) {
-        CommonScalar.writeAny(
-            elements, array instanceof Object[] all ? all[i] : Array.get(array, i), out);
+        elements.writeOrNull(array instanceof Object[] all ? all[i] : Array.get(array, i), out);
       }
       out.close(']');
     };
@@ -111,11 +110,11 @@ final class Containers {
   static ValueCodec collection(ValueCodec elements, boolean elementsMayClash) {
     return (collection, out) -> {
       requireOnlyElements(collection);
-      Set<ByteBuffer> written = elementsMayClash && out.isRecord ? new HashSet<>() : null;
+      Set<ByteBuffer> written = elementsMayClash && out.isRecord() ? new HashSet<>() : null;
       out.open('[');
       for (Object element : (Collection<?>) collection) {
         int start = out.size();
-        CommonScalar.writeAny(elements, element, out);
+        elements.writeOrNull(element, out);
         if (written != null && !written.add(out.since(start))) {
           throw new NotStorable(
               "has a set in which two elements would read back as one", "Use a List");
@@ -176,13 +175,13 @@ final class Containers {
           throw new NotStorable("would have two entries named " + name, "Use another key");
         }
         out.name(name);
-        CommonScalar.writeAny(values, entry.getValue(), out);
+        values.writeOrNull(entry.getValue(), out);
       }
     }
   }
 
   private static @Nullable Object element(JsonInput in, ValueCodec codec) {
-    return in.isRecord && in.takesNull() ? null : CommonScalar.readAny(codec, in);
+    return in.isRecord && in.takesNull() ? null : codec.read(in);
   }
 
   private static void requireOnlyElements(Object container) {

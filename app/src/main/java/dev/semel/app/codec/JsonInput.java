@@ -1,5 +1,6 @@
 package dev.semel.app.codec;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,7 +14,7 @@ import java.util.HexFormat;
  */
 final class JsonInput {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack, and never leaves the package.
-  static final RuntimeException UNUSUAL = new Unusual();
+  private static final RuntimeException UNUSUAL = new Unusual();
 
   // These are below each limit that Jackson is given.
   private static final int MOST_DEPTH = 30;
@@ -42,6 +43,14 @@ final class JsonInput {
     }
   }
 
+  static RuntimeException unusual() {
+    return UNUSUAL;
+  }
+
+  void requireInInput(@Nullable Object value) {
+    require(value != null || isRecord);
+  }
+
   /** Enters an array or an object, and returns whether it has an element. */
   boolean open(char bracket, char closing) {
     require(takes(bracket) && ++depth <= MOST_DEPTH);
@@ -64,7 +73,7 @@ final class JsonInput {
   boolean takes(Token token) {
     skipSpace();
     boolean found = token.isAt(bytes, at);
-    at += found ? token.length : 0;
+    at += found ? token.length() : 0;
     return found;
   }
 
@@ -77,6 +86,10 @@ final class JsonInput {
     require(value || takes(FALSE));
     return value;
   }
+
+  int integer() {
+ return Math.toIntExact(whole());
+}
 
   long whole() {
     boolean isNegative = takes('-');

@@ -31,8 +31,7 @@ final class JsonOutput {
 
   private static final ThreadLocal<Spare> SPARE = ThreadLocal.withInitial(Spare::new);
 
-  /** False for a reply or an effect's body, which nobody reads back. */
-  final boolean isRecord;
+  private final boolean isRecord;
 
   /** The record classes that the document may not hold, each with why. */
   final Map<Class<?>, String> refused;
@@ -52,7 +51,7 @@ final class JsonOutput {
     spare.bytes = NO_BYTES;
   }
 
-  /** A field's name with its quotes and colon, for {@link #name(Token)}. */
+  /** A field's name with its quotes and colon, for {@link #token(Token)}. */
   static Token encodeName(String name) {
     JsonOutput out = new JsonOutput(false);
     out.name(name);
@@ -64,6 +63,11 @@ final class JsonOutput {
     spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
     return Arrays.copyOf(bytes, size - 1);
   }
+
+  /** False for a reply or an effect's body, which nobody reads back. */
+  boolean isRecord() {
+ return isRecord;
+}
 
   int size() {
     return size;
@@ -90,14 +94,14 @@ final class JsonOutput {
     bytes[size++] = ',';
   }
 
-  void name(Token encoded) {
-    makeRoom(encoded.length + Token.SHORT_BYTES);
+  void token(Token encoded) {
+    makeRoom(encoded.length() + Token.SHORT_BYTES);
     encoded.copyTo(bytes, size);
-    size += encoded.length;
+    size += encoded.length();
   }
 
   void constant(Token json) {
-    name(json);
+    token(json);
     bytes[size++] = ',';
   }
 

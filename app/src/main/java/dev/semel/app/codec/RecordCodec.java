@@ -1,5 +1,8 @@
 package dev.semel.app.codec;
 
+import java.util.concurrent.atomic.AtomicReference;
+import static java.util.Objects.requireNonNullElseGet;
+import static java.util.Objects.requireNonNull;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.RequiredFields;
@@ -14,42 +17,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a Java record from its fields, so that no accessor can stand in for one. */
 final class RecordCodec implements ValueCodec {
-  /** A field, with what each write and read of it needs. */
-  private static final class Slot {
-    final Part field;
-    final Token name;
+  /** The code that {@link RecordCompiler} generates for one record. */
+  abstract static class Compiled {
+    abstract void writeFields(Object record, JsonOutput out);
 
-    /** Jackson writes a reply from the accessors, which may differ from the fields. */
-    final MethodHandle accessor;
-
-    final boolean mayBeNull;
-    final boolean mayBeNullInInput;
-
-    Slot(Part field) {
-      RecordComponent component = field.component();
-      this.field = field;
-      name = JsonOutput.encodeName(field.name());
-      accessor = component == null ? field.getter() : RecordFields.accessorOf(component);
-      mayBeNull = component != null && !component.getType().isPrimitive();
-      mayBeNullInInput = component != null && mayBeNull && RequiredFields.isOptional(component);
-    }
+    abstract Object readFields(JsonInput in, boolean hasAny);
   }
 
+  /** A record that many others hold is compiled once, by Semel and by the JVM. */
+  private static final ClassValue<AtomicReference<@Nullable Compiled>> SHARED =
+      new ClassValue<>() {
+        @Override
+        protected AtomicReference<@Nullable Compiled> computeValue(Class<?> type) {
+          return new AtomicReference<>();
+        }
+      };
+
   private final Class<?> type;
-  private Slot[] slots = {};
-  private boolean hasParts;
-
-  /**
-   * The slots that have names in the JSON: its own, and in their places those of unwrapped parts.
-   */
-  private Slot[] named = {};
-
   private RecordFields fields = RecordFields.NONE;
-
-  /** Each gives the values of all slots, for a stored record and for a message. */
-  private MethodHandle fieldValues = RecordFields.allOf(Stream.of());
-
-  private MethodHandle accessorValues = fieldValues;
+  private boolean isWhole;
+  private @Nullable Compiled compiled;
 
   /** Every name that a reader takes as one of this record's, with those of its unwrapped parts. */
   private final Set<String> names = new HashSet<>();
@@ -61,10 +48,11 @@ final class RecordCodec implements ValueCodec {
   /** Called once, apart from the constructor, since a field's codec may be this one. */
   void define(RecordFields vetted) {
     fields = vetted;
-    slots = vetted.all().stream().map(Slot::new).toArray(Slot[]::new);
-    fieldValues = RecordFields.allOf(Stream.of(slots).map(slot -> slot.field.getter()));
-    accessorValues = RecordFields.allOf(Stream.of(slots).map(slot -> slot.accessor));
-    hasParts = vetted.all().stream().anyMatch(field -> field.role() == Role.UNWRAPPED);
+    isWhole = vetted.isWhole();
+  }
+
+  RecordFields fields() {
+    return fields;
   }
 
   /** Refuses two fields of one name. All the records that this one holds have been defined. */
@@ -78,59 +66,27 @@ final class RecordCodec implements ValueCodec {
             .at(type.getName());
       }
     }
-    named = namedSlots().toArray(Slot[]::new);
   }
 
-  private Stream<Slot> namedSlots() {
-    return Stream.of(slots)
-        .flatMap(it -> it.field.role() == Role.UNWRAPPED ? partIn(it).namedSlots() : Stream.of(it));
+  /** All the records that this one holds have had their names checked. */
+  void compile() {
+    compiled = requireNonNullElseGet(SHARED.get(type).get(), () -> RecordCompiler.compile(this));
   }
 
-  private static RecordCodec partIn(Slot unwrapped) {
-    return (RecordCodec) unwrapped.field.codec();
+  /** All the records that this one holds have been compiled. */
+  void share() {
+    if (type.getTypeParameters().length == 0) {
+      SHARED.get(type).compareAndSet(null, compiled);
+    }
   }
 
   @Override
   public Object read(JsonInput in) {
-    return fields.isWhole()
-        ? fields.construct(new Object[] {slots[0].field.codec().read(in)})
-        : readFields(in, in.open('{', '}'));
+    return readFields(in, isWhole || in.open('{', '}'));
   }
 
   Object readFields(JsonInput in, boolean hasAny) {
-    @Nullable Object[] values = new Object[named.length];
-    JsonInput.require(named.length <= Long.SIZE);
-    long seen = 0;
-    int index = 0;
-    for (boolean more = hasAny; more; more = in.next('}')) {
-      // Fields nearly always come in the order of the components.
-      for (int tried = 1; !in.takes(named[index].name); tried++) {
-        JsonInput.require(tried < named.length);
-        index = (index + 1) % named.length;
-      }
-      JsonInput.require((seen & (1L << index)) == 0);
-      seen |= 1L << index;
-      values[index] = in.takesNull() ? null : CommonScalar.readAny(named[index].field.codec(), in);
-      index = index + 1 == named.length ? 0 : index + 1;
-    }
-    for (int i = 0; i < values.length; i++) {
-      JsonInput.require(
-          values[i] != null || (in.isRecord ? named[i].mayBeNull : named[i].mayBeNullInInput));
-    }
-    return hasParts ? construct(values, 0) : fields.construct(values);
-  }
-
-  private Object construct(@Nullable Object[] values, int from) {
-    @Nullable Object[] arguments = new Object[slots.length];
-    for (int i = 0, next = from; i < slots.length; i++) {
-      if (slots[i].field.role() == Role.UNWRAPPED) {
-        arguments[i] = partIn(slots[i]).construct(values, next);
-        next += partIn(slots[i]).named.length;
-      } else {
-        arguments[i] = values[next++];
-      }
-    }
-    return fields.construct(arguments);
+    return requireNonNull(compiled).readFields(in, hasAny);
   }
 
   boolean hasName(String name) {
@@ -138,7 +94,7 @@ final class RecordCodec implements ValueCodec {
   }
 
   boolean isObject() {
-    return !fields.isWhole();
+    return !isWhole;
   }
 
   /** The names that the JSON of each of its values has. */
@@ -175,7 +131,7 @@ final class RecordCodec implements ValueCodec {
 
   @Override
   public void write(Object record, JsonOutput out) {
-    if (fields.isWhole()) {
+    if (isWhole) {
       writeFields(record, out);
     } else {
       out.open('{');
@@ -188,79 +144,25 @@ final class RecordCodec implements ValueCodec {
     if (!out.refused.isEmpty() && out.refused.containsKey(type)) {
       throw new IllegalStateException(out.refused.get(type));
     }
-    @Nullable Object[] values = valuesOf(out.isRecord ? fieldValues : accessorValues, record);
-    for (int i = 0; i < slots.length; i++) {
-      try {
-        writeField(slots[i], values[i], out);
-      } catch (NotStorable e) {
-        throw e.at(slots[i].field.place());
-      }
-    }
-    if (out.isRecord) {
-      int count = fields.components();
-      checkConstructor(count == values.length ? values : Arrays.copyOf(values, count));
-    }
+    requireNonNull(compiled).writeFields(record, out);
   }
 
-  private static @Nullable Object[] valuesOf(MethodHandle getters, Object record) {
-    return (Object[]) Objects.requireNonNull(RecordFields.call(getters, record));
+  /** What writes one of this record's fields after its name, if its value is not null. */
+  ValueCodec writerOf(Part field) {
+    ValueCodec codec = field.codec() instanceof WithReader it ? it.writer() : field.codec();
+    return switch (field.role()) {
+      case ALWAYS, UNLESS_NULL, WHOLE -> codec;
+      case UNWRAPPED -> ((RecordCodec) codec)::writeFields;
+      case REST ->
+          (map, out) -> ((Containers.Entries) codec).writeFields(map, new HashSet<>(names), out);
+      case IGNORED -> (_, _) -> {};
+    };
   }
 
-  private void writeField(Slot slot, @Nullable Object value, JsonOutput out) {
-    Part field = slot.field;
-    switch (field.role()) {
-      case ALWAYS, UNLESS_NULL -> {
-        if (value != null || field.role() == Role.ALWAYS) {
-          out.name(slot.name);
-          CommonScalar.writeAny(field.codec(), value, out);
-        }
-      }
-      case WHOLE -> field.codec().write(present(value), out);
-      case UNWRAPPED -> partIn(slot).writeFields(present(value), out);
-      case REST -> {
-        if (value != null) {
-          ((Containers.Entries)
-                  (field.codec() instanceof WithReader it ? it.writer() : field.codec()))
-              .writeFields(value, new HashSet<>(names), out);
-        }
-      }
-      case IGNORED -> {}
-    }
-  }
-
-  private static Object present(@Nullable Object value) {
-    if (value == null) {
-      throw new NotStorable("is null, and has no name in the JSON", "Give it a value");
-    }
-    return value;
-  }
-
-  /**
-   * Each read runs the constructor on what was stored. One that multiplies an amount, or that
-   * refuses a list which has changed since, would spoil the record, and only a call can show that.
-   */
-  private void checkConstructor(@Nullable Object[] arguments) {
-    Object copy;
-    try {
-      copy = fields.construct(arguments);
-    } catch (RuntimeException e) {
-      throw new NotStorable(
-              "has fields that its constructor refuses (" + e + ")",
-              "Change no value after it is constructed")
-          .at(type.getName());
-    }
-    @Nullable Object[] copied = valuesOf(fieldValues, copy);
-    for (int i = 0; i < arguments.length; i++) {
-      Part field = slots[i].field;
-      Object again = copied[i];
-      if (!Objects.equals(again, arguments[i])
-          && !Arrays.equals(
-              field.codec().toJson(again, true), field.codec().toJson(arguments[i], true))) {
-        throw new NotStorable(
-                "is changed by its record's constructor at each read",
-                "Make that change in a factory method")
-            .at(field.place());
-      }
-    }
+  NotStorable refusedByConstructor(Exception refusal) {
+    return new NotStorable(
+            "has fields that its constructor refuses (" + refusal + ")",
+            "Change no value after it is constructed")
+        .at(type.getName());
   }
 }

@@ -1,5 +1,8 @@
 package dev.semel.app.codec;
 
+import dev.semel.app.json.RequiredFields;
+import java.util.Objects;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -78,10 +81,59 @@ record RecordFields(
       Role role,
       MethodHandle getter,
       ValueCodec codec,
-      @Nullable RecordComponent component) {}
+      @Nullable RecordComponent component) {
+    Part {
+      Class<?> type = getter.type().returnType();
+      boolean isUnboxed = (type == int.class || type == long.class) && codec.equals(Scalars.of(type));
+      getter = getter.asType(MethodType.methodType(isUnboxed ? type : Object.class, Object.class));
+    }
 
-  Object construct(@Nullable Object[] arguments) {
-    return requireNonNull(call(constructor, arguments));
+    /** The type in which generated code holds its value. */
+    Class<?> carrier() {
+      return getter.type().returnType();
+    }
+
+    MethodHandle accessor() {
+      return component == null ? getter : accessorOf(component).asType(getter.type());
+    }
+
+    boolean isNamed() {
+      return role == Role.ALWAYS || role == Role.UNLESS_NULL;
+    }
+
+    Token token() {
+      return JsonOutput.encodeName(name);
+    }
+
+    boolean isPrimitive() {
+      return component != null && component.getType().isPrimitive();
+    }
+
+    /** Whether a command's input may leave it null. */
+    boolean isOptional() {
+      return component != null && RequiredFields.isOptional(component);
+    }
+
+    void writeNull(JsonOutput out) {
+      if (role == Role.WHOLE || role == Role.UNWRAPPED) {
+        throw new NotStorable("is null, and has no name in the JSON", "Give it a value");
+      } else if (role == Role.ALWAYS) {
+        out.name(name);
+        out.ascii("null");
+      }
+    }
+
+    boolean storesAlike(@Nullable Object given, @Nullable Object copied) {
+      return Objects.equals(copied, given)
+          || Arrays.equals(codec.toJson(copied, true), codec.toJson(given, true));
+    }
+
+    NotStorable changedByConstructor() {
+      return new NotStorable(
+              "is changed by its record's constructor at each read",
+              "Make that change in a factory method")
+          .at(place);
+    }
   }
 
   static RecordFields of(
@@ -107,6 +159,7 @@ record RecordFields(
           throw e.at(raw.getName() + "." + field.getName());
         }
       }
+      List<Class<?>> carriers = all.stream().<Class<?>>map(Part::carrier).toList();
       boolean isWhole = description.findJsonValueAccessor() != null;
       var listed = description.getClassAnnotations().get(JsonIgnoreProperties.class);
       Set<String> ignored = JsonIgnoreProperties.Value.from(listed).getIgnored();
@@ -119,7 +172,7 @@ record RecordFields(
           components.length,
           ignored,
           isWhole,
-          generic(make.asSpreader(Object[].class, components.length)));
+          make.asType(MethodType.methodType(Object.class, carriers)));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("an application's records are open to Semel", e);
     }
@@ -146,7 +199,7 @@ record RecordFields(
     if (role == Role.IGNORED) {
       MethodHandle zero = MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
       return new Part(
-          place, name, namesRead, role, generic(zero), (_, out) -> out.ascii("null"), component);
+          place, name, namesRead, role, zero, (_, out) -> out.ascii("null"), component);
     } else if ((role == Role.ALWAYS || role == Role.UNLESS_NULL)
         && owner.findProperties().stream().noneMatch(it -> it.getName().equals(name))) {
       throw new NotStorable("is renamed or hidden by another member", "Annotate the component");
@@ -159,7 +212,7 @@ record RecordFields(
         name,
         namesRead,
         role,
-        generic(MethodHandles.lookup().unreflectGetter(field)),
+        MethodHandles.lookup().unreflectGetter(field),
         codecs.apply(accessor.getType(), annotations.get(JsonFormat.class)),
         component);
   }
@@ -212,7 +265,7 @@ record RecordFields(
                 property.getName(),
                 Set.of(property.getName()),
                 inclusion(getter.getAnnotation(JsonInclude.class), owner),
-                generic(MethodHandles.lookup().unreflect(getter.getAnnotated())),
+                MethodHandles.lookup().unreflect(getter.getAnnotated()),
                 (value, out) -> out.raw(anyJson(value, mapper)),
                 null));
       }
@@ -228,39 +281,13 @@ record RecordFields(
     }
   }
 
-  static MethodHandle accessorOf(RecordComponent component) {
+  private static MethodHandle accessorOf(RecordComponent component) {
     Method accessor = component.getAccessor();
     accessor.setAccessible(true);
     try {
-      return generic(MethodHandles.lookup().unreflect(accessor));
+      return MethodHandles.lookup().unreflect(accessor);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("an application's records are open to Semel", e);
-    }
-  }
-
-  /** One handle that gives an array of these getters' results, for the price of one call. */
-  static MethodHandle allOf(Stream<MethodHandle> getters) {
-    MethodHandle[] all = getters.toArray(MethodHandle[]::new);
-    MethodHandle array =
-        MethodHandles.identity(Object[].class).asCollector(Object[].class, all.length);
-    return generic(
-        MethodHandles.permuteArguments(
-            MethodHandles.filterArguments(array, 0, all),
-            MethodType.methodType(Object[].class, Object.class),
-            new int[all.length]));
-  }
-
-  private static MethodHandle generic(MethodHandle handle) {
-    return handle.asType(MethodType.genericMethodType(1));
-  }
-
-  static @Nullable Object call(MethodHandle handle, Object argument) {
-    try {
-      return (Object) handle.invokeExact(argument);
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable checked) {
-      throw new UndeclaredThrowableException(checked);
     }
   }
 }

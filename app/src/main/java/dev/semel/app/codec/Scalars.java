@@ -178,10 +178,8 @@ final class Scalars {
             Duration.class, Duration::parse)
         .forEach((type, parse) -> addReader(all, type, in -> parsed(in.text(), parse)));
     ValueCodec whole = (it, out) -> out.number(((Number) it).longValue());
-    List.of(Byte.class, Short.class).forEach(it -> all.put(it, whole));
-    all.put(String.class, CommonScalar.STRING);
-    all.put(Integer.class, CommonScalar.INTEGER);
-    all.put(Long.class, CommonScalar.LONG);
+    List.of(Byte.class, Short.class, Integer.class, Long.class).forEach(it -> all.put(it, whole));
+    all.put(String.class, (it, out) -> out.text((String) it));
     all.put(Boolean.class, (it, out) -> out.ascii(it.toString()));
     all.put(Float.class, Scalars::writeFraction);
     all.put(Double.class, Scalars::writeFraction);
@@ -191,6 +189,9 @@ final class Scalars {
     all.put(char[].class, (it, out) -> out.text(new String((char[]) it)));
     all.put(Verbatim.class, (it, out) -> out.raw(((Verbatim) it).bytes()));
 
+    addReader(all, String.class, JsonInput::text);
+    addReader(all, Integer.class, JsonInput::integer);
+    addReader(all, Long.class, JsonInput::whole);
     addReader(all, Boolean.class, JsonInput::bool);
     addReader(all, Double.class, in -> exactDouble(in.decimal()));
     addReader(all, BigDecimal.class, in -> new BigDecimal(in.decimal()));

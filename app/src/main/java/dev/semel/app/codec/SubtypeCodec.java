@@ -147,7 +147,7 @@ final class SubtypeCodec implements ValueCodec {
         return subtype.record.readFields(in, in.next('}'));
       }
     }
-    throw JsonInput.UNUSUAL;
+    throw JsonInput.unusual();
   }
 
   @Override

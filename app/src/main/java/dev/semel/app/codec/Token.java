@@ -6,31 +6,26 @@ import java.util.Arrays;
  * A piece of JSON that is known beforehand, such as a field's name. Most fit two words, which are
  * compared and copied whole.
  */
-final class Token {
+record Token(byte[] bytes, int length, long first, long second) {
   static final int SHORT_BYTES = 2 * Long.BYTES;
 
-  final int length;
-  private final byte[] bytes;
-  private final long first;
-  private final long second;
-  private final long firstMask;
-  private final long secondMask;
-
   Token(byte[] bytes) {
-    this.bytes = bytes;
-    length = bytes.length;
-    byte[] padded = Arrays.copyOf(bytes, SHORT_BYTES);
-    first = Words.get(padded, 0);
-    second = Words.get(padded, Long.BYTES);
-    Arrays.fill(padded, 0, Math.min(length, SHORT_BYTES), (byte) -1);
-    firstMask = Words.get(padded, 0);
-    secondMask = Words.get(padded, Long.BYTES);
+    this(bytes, bytes.length, word(bytes, 0), word(bytes, Long.BYTES));
+  }
+
+  private static long word(byte[] bytes, int at) {
+    return Words.get(Arrays.copyOf(bytes, SHORT_BYTES), at);
+  }
+
+  /** Keeps the first so many bytes of a word. */
+  private static long mask(int count) {
+    return count >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, count))) - 1;
   }
 
   boolean isAt(byte[] json, int at) {
     if (length <= SHORT_BYTES && at <= json.length - SHORT_BYTES) {
-      return (Words.get(json, at) & firstMask) == first
-          && (Words.get(json, at + Long.BYTES) & secondMask) == second;
+      return (Words.get(json, at) & mask(length)) == first
+          && (Words.get(json, at + Long.BYTES) & mask(length - Long.BYTES)) == second;
     }
     return length <= json.length - at && Arrays.equals(json, at, at + length, bytes, 0, length);
   }

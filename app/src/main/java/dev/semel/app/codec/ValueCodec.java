@@ -18,7 +18,7 @@ interface ValueCodec {
    * @throws RuntimeException if Jackson must decide what the JSON means
    */
   default Object read(JsonInput in) {
-    throw JsonInput.UNUSUAL;
+    throw JsonInput.unusual();
   }
 
   default void writeOrNull(@Nullable Object value, JsonOutput out) {
