@@ -15,6 +15,11 @@ public final class BlockCompressor {
   /** The lowest that codes literals. Lower ones save time, but cost an eighth more disk. */
   private static final int LEVEL = 1;
 
+  /** In a frame below this size, a table of codes takes about as many bytes as it saves. */
+  private static final int LEAST_CODED_BYTES = 1024;
+
+  private static final int UNCODED_LEVEL = -1;
+
   /** A table of 2,048 places finds nearly all of a block's matches, and takes little cache. */
   private static final int HASH_LOG = 11;
 
@@ -35,7 +40,6 @@ public final class BlockCompressor {
   private static final class Workspace {
     final ZstdCompressCtx context =
         new ZstdCompressCtx()
-            .setLevel(LEVEL)
             .setHashLog(HASH_LOG)
             .setMagicless(true)
             .setDictID(false)
@@ -77,6 +81,7 @@ public final class BlockCompressor {
         space.context.loadDict(dictionary);
       }
       space.dictionary = dictionary;
+      space.context.setLevel(plainBytes < LEAST_CODED_BYTES ? UNCODED_LEVEL : LEVEL);
       space.context.setPledgedSrcSize(plainBytes);
       // Rows are only flushed even if no tail follows, so that every payload is read alike.
       int split = rows.size() == 0 ? 0 : feed(space, rows, EndDirective.FLUSH, 0);
