@@ -1,11 +1,11 @@
 package dev.semel.app.codec;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.json.Unicode;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the JSON that has only one meaning under every rule of binding. At anything else, the end
@@ -88,8 +88,8 @@ final class JsonInput {
   }
 
   int integer() {
- return Math.toIntExact(whole());
-}
+    return Math.toIntExact(whole());
+  }
 
   long whole() {
     boolean isNegative = takes('-');

@@ -66,8 +66,8 @@ final class JsonOutput {
 
   /** False for a reply or an effect's body, which nobody reads back. */
   boolean isRecord() {
- return isRecord;
-}
+    return isRecord;
+  }
 
   int size() {
     return size;

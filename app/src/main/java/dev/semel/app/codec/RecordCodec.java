@@ -1,17 +1,13 @@
 package dev.semel.app.codec;
 
-import java.util.concurrent.atomic.AtomicReference;
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
-import dev.semel.app.json.RequiredFields;
-import java.lang.invoke.MethodHandle;
-import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

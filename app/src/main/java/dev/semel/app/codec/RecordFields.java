@@ -1,10 +1,5 @@
 package dev.semel.app.codec;
 
-import dev.semel.app.json.RequiredFields;
-import java.util.Objects;
-import java.util.Arrays;
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
@@ -22,6 +17,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import dev.semel.app.json.RequiredFields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -30,11 +26,12 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -84,7 +81,8 @@ record RecordFields(
       @Nullable RecordComponent component) {
     Part {
       Class<?> type = getter.type().returnType();
-      boolean isUnboxed = (type == int.class || type == long.class) && codec.equals(Scalars.of(type));
+      boolean isUnboxed =
+          (type == int.class || type == long.class) && codec.equals(Scalars.of(type));
       getter = getter.asType(MethodType.methodType(isUnboxed ? type : Object.class, Object.class));
     }
 
@@ -198,8 +196,7 @@ record RecordFields(
     Collections.addAll(namesRead, aliases == null ? new String[0] : aliases.value());
     if (role == Role.IGNORED) {
       MethodHandle zero = MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
-      return new Part(
-          place, name, namesRead, role, zero, (_, out) -> out.ascii("null"), component);
+      return new Part(place, name, namesRead, role, zero, (_, out) -> out.ascii("null"), component);
     } else if ((role == Role.ALWAYS || role == Role.UNLESS_NULL)
         && owner.findProperties().stream().noneMatch(it -> it.getName().equals(name))) {
       throw new NotStorable("is renamed or hidden by another member", "Annotate the component");

@@ -1,0 +1,138 @@
+package dev.semel.app;
+
+import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.Unicode;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one run of a handler to its own thread, its own lifetime and its limit of bytes.
+ *
+ * <p>Only the thread that runs the handler may use the records. It reaches the owner's state only
+ * between {@link #enterOwner} and {@link #leaveOwner}, where none of the application's code runs.
+ * So that state is whole wherever a handler can stick, and a run that is left behind never reaches
+ * it.
+ */
+public abstract class ConfinedRun {
+  // Where the run is.
+  private static final int IN_HANDLER = 0;
+  private static final int IN_OWNER = 1;
+  private static final int LEFT_BEHIND = 2;
+
+  private final AtomicInteger place = new AtomicInteger(IN_HANDLER);
+
+  private long decidedBytes;
+  private boolean ended;
+  private volatile boolean stopped;
+  private BooleanSupplier isOnOwnThread = () -> true;
+
+  /** A broken rule that fails the run, even if the handler catches it. */
+  private volatile @Nullable RuntimeException violation;
+
+  ConfinedRun() {}
+
+  /**
+   * Makes any use of the records fail the run, unless it passes this test. The engine knows no
+   * threads, so whoever runs an application's handler calls this first.
+   */
+  public final void confine(BooleanSupplier isOnHandlersThread) {
+    isOnOwnThread = isOnHandlersThread;
+  }
+
+  /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
+  public final boolean isInTheStore() {
+    return place.get() == IN_OWNER;
+  }
+
+  /** From any thread: voids whatever the run decides, because it has gone on for too long. */
+  public final void markStopped() {
+    stopped = true;
+  }
+
+  public final boolean isStopped() {
+    return stopped;
+  }
+
+  /**
+   * From any thread, while the handler runs: cuts the run off from the owner for good, unless it is
+   * in the owner's code just now.
+   */
+  public final boolean tryLeaveBehind() {
+    return place.compareAndSet(IN_HANDLER, LEFT_BEHIND);
+  }
+
+  protected final boolean isLeftBehind() {
+    return place.get() == LEFT_BEHIND;
+  }
+
+  final void enterOwner() {
+    if (!place.compareAndSet(IN_HANDLER, IN_OWNER)) {
+      throw new IllegalStateException("a handler that was left behind cannot use its records");
+    }
+  }
+
+  final void leaveOwner() {
+    place.setRelease(IN_HANDLER);
+  }
+
+  final <T> T askOwner(Supplier<T> question) {
+    checkRunning();
+    enterOwner();
+    try {
+      return question.get();
+    } finally {
+      leaveOwner();
+    }
+  }
+
+  /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
+  static long utf8Length(String what, String text) {
+    int length = Unicode.utf8Length(text);
+    if (length == Unicode.MALFORMED) {
+      // Such text nearly always comes from a client, so a command gets 400 and the reason.
+      throw new MalformedInput(what + " has half of a surrogate pair");
+    }
+    return length;
+  }
+
+  final void spend(long bytes) {
+    decidedBytes += bytes;
+    checkWithinLimit(decidedBytes);
+  }
+
+  final void checkWithinLimit(long bytes) {
+    int most = HandlerLimits.DECISION_BYTES;
+    if (bytes > most) {
+      throw new OverLimit("a handler may write, emit and reply at most " + most + " bytes");
+    }
+  }
+
+  final void checkRunning() {
+    if (ended) {
+      throw new IllegalStateException("a handler's records cannot be used after it has returned");
+    } else if (!isOnOwnThread.getAsBoolean()) {
+      throw violated(
+          new IllegalStateException(
+              "a handler's records can be used only on its own thread, not in a parallel stream"
+                  + " or another task"));
+    }
+  }
+
+  /** Returns what to throw. The handler gets a wrapper, so it can add nothing to what is logged. */
+  protected final RuntimeException violated(RuntimeException rule) {
+    if (violation == null) {
+      violation = rule;
+    }
+    return new IllegalStateException(rule.getMessage());
+  }
+
+  /** Refuses every later use of the records, on whichever thread the handler may still run. */
+  final void endAndCheck() {
+    ended = true;
+    if (violation != null) {
+      throw violation;
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.semel.app;
+
+import static dev.semel.app.ConfinedRun.utf8Length;
+
+import dev.semel.api.Effect;
+import dev.semel.app.Decision.Emitted;
+import dev.semel.app.json.MalformedInput;
+import dev.semel.format.AppKey;
+import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.Shape;
+import dev.semel.format.effect.Terms;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The effects that one run has emitted and cancelled so far, and the limits on them. */
+final class EmittedEffects {
+  private static final int USUAL_EFFECTS = 6;
+
+  private final ConfinedRun run;
+  private final AppKey appKey;
+  private final List<Emitted> emitted = new ArrayList<>(USUAL_EFFECTS);
+  private List<String> cancelled = List.of();
+
+  EmittedEffects(ConfinedRun run, AppKey appKey) {
+    this.run = run;
+    this.appKey = appKey;
+  }
+
+  List<Emitted> emitted() {
+    return emitted;
+  }
+
+  List<String> cancelled() {
+    return cancelled;
+  }
+
+  void add(Effect effect, byte[] json, @Nullable Shape shape) {
+    int most = HandlerLimits.EFFECTS_PER_HANDLER;
+    if (emitted.size() == most) {
+      throw run.violated(new OverLimit("a handler may emit at most " + most + " effects"));
+    }
+    String handler = Objects.requireNonNullElse(effect.handler(), "");
+    byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
+    String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
+    Intent intent =
+        new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect), shape);
+    run.spend(
+        utf8Length("an outcome handler's name", handler)
+            + utf8Length("an effect's context", intent.context())
+            + intent.path().length()
+            + key.length()
+            + intent.shapeBytes()
+            + intent.body().length);
+    AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
+    run.spend(target == null ? 0 : target.prefix().length);
+    emitted.add(new Emitted(effect.destination(), intent, target));
+  }
+
+  /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
+  private byte[] sharedCopy(byte[] body) {
+    byte[] last = emitted.isEmpty() ? null : emitted.getLast().intent().body();
+    return last != null && Arrays.equals(body, last) ? last : body.clone();
+  }
+
+  void cancel(String name) {
+    checkEffectName(name);
+    for (int i = 0; i < emitted.size(); i++) {
+      Intent intent = emitted.get(i).intent();
+      if (intent.terms() != null && intent.terms().name().equals(name)) {
+        emitted.set(
+            i,
+            new Emitted(
+                emitted.get(i).destination(), intent.with(new Terms(name, Terms.LONG_AGO)), null));
+      }
+    }
+    if (cancelled.contains(name)) {
+      return;
+    } else if (cancelled.size() == HandlerLimits.EFFECTS_PER_HANDLER) {
+      throw run.violated(
+          new OverLimit("a handler may cancel at most " + cancelled.size() + " names"));
+    }
+    cancelled = cancelled.isEmpty() ? new ArrayList<>() : cancelled;
+    cancelled.add(name);
+  }
+
+  private @Nullable Terms termsOf(Effect effect) {
+    String name = effect.name();
+    Instant deadline = effect.deadline();
+    if (name != null) {
+      checkEffectName(name);
+    } else if (deadline == null) {
+      return null;
+    }
+    // Instant.MAX is a usual way to say that there is no deadline.
+    long millis =
+        deadline == null || deadline.isAfter(HandlerLimits.LATEST_TIME)
+            ? 0
+            : Math.max(
+                Terms.LONG_AGO, deadline.isBefore(Instant.EPOCH) ? 0 : deadline.toEpochMilli());
+    return new Terms(Objects.requireNonNullElse(name, ""), millis);
+  }
+
+  private void checkEffectName(String name) {
+    if (name.isEmpty()
+        || name.codePointCount(0, name.length()) > HandlerLimits.EFFECT_NAME_LENGTH) {
+      throw new MalformedInput(
+          "an effect's name has 1 to " + HandlerLimits.EFFECT_NAME_LENGTH + " characters");
+    }
+    run.spend(appKey.prefix().length + utf8Length("an effect's name", name));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.semel.app;
+
+import dev.semel.app.codec.Codecs;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Keeps a run from losing the fields of records that it has read as classes which lack them. */
+final class PartialReads {
+  /** By a record's name, what a class that the run has read it as lacks. */
+  private final Map<String, String> lacks = new HashMap<>();
+
+  /** Those classes. A copy made of one would lose fields once a later run deleted the original. */
+  private final Map<Class<?>, String> narrowClasses = new HashMap<>();
+
+  /**
+   * By identity, each array that {@code toJson} has made since then, and the value that it is of.
+   */
+  private final Map<Object, Object> jsonSources = new HashMap<>();
+
+  void add(String name, String lack, Collection<Class<?>> classes) {
+    lacks.put(name, lack);
+    for (Class<?> narrow : classes) {
+      narrowClasses.put(
+          narrow,
+          "this run cannot store a %s, which may be a copy of the record %s, because %s"
+              .formatted(narrow.getName(), name, lack));
+    }
+  }
+
+  void onPurged() {
+    lacks.clear();
+  }
+
+  void onJson(byte[] json, Object value) {
+    if (!narrowClasses.isEmpty()) {
+      jsonSources.put(
+          json, value instanceof byte[] ? jsonSources.getOrDefault(value, value) : value);
+    }
+  }
+
+  byte[] toRecord(Object value) {
+    if (value instanceof byte[] && jsonSources.containsKey(value)) {
+      var _ = Codecs.write(jsonSources.get(value), narrowClasses);
+    }
+    return Codecs.write(value, narrowClasses);
+  }
+
+  void checkReplacing(String name) {
+    String lack = lacks.get(name);
+    if (lack != null) {
+      throw new IllegalStateException(
+          "this run cannot replace or delete the record " + name + ", because " + lack);
+    }
+  }
+}
