@@ -15,7 +15,6 @@ import java.util.Map;
  */
 final class JsonOutput {
   private static final int CHARS_AT_ONCE = 48;
-  private static final int LEAST_COPIED_WHOLE = 32;
   private static final int LONGEST_ESCAPE = 6;
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
   private static final String SHORT_ESCAPES = "\"\\\b\t\n\f\r";
@@ -140,18 +139,14 @@ final class JsonOutput {
 
   /** Copies characters up to the first that needs more than its own byte, and counts them. */
   private int copyPlainStart(String text) {
-    int count = 0;
-    if (text.length() < LEAST_COPIED_WHOLE) {
-      byte[] to = bytes;
-      for (; count < text.length() && Words.isPlain(text.charAt(count)); count++) {
-        to[size + count] = (byte) text.charAt(count);
-      }
-    } else {
-      byte[] latin1 = text.getBytes(ISO_8859_1);
-      // The JDK puts a question mark in the place of any other character.
-      count = text.equals(new String(latin1, ISO_8859_1)) ? Words.endOfPlainText(latin1, 0) : 0;
-      System.arraycopy(latin1, 0, bytes, size, count);
-    }
+    byte[] latin1 = text.getBytes(ISO_8859_1);
+    System.arraycopy(latin1, 0, bytes, size, latin1.length);
+    bytes[size + latin1.length] = '"';
+    // The JDK puts a question mark in the place of any character beyond Latin-1.
+    int count = -1;
+    do {
+      count = Words.endOfPlainText(bytes, size + count + 1, '?') - size;
+    } while (count < latin1.length && text.charAt(count) == '?');
     size += count;
     return count;
   }

@@ -26,6 +26,13 @@ class TextByWordsTest {
   }
 
   @Test
+  void aQuestionMarkIsToldFromACharacterBeyondLatin1() throws IOException {
+    for (String text : new String[] {"??", "?Ж?", "a?b?€", "😀?", "?😀?a", "?\ud800?"}) {
+      assertThat(Codecs.write(text)).isEqualTo(new ObjectMapper().writeValueAsBytes(text));
+    }
+  }
+
+  @Test
   void aTokenDiffersInAnyOfItsBytesAndInNoLaterOne() {
     for (int length = 1; length < 20; length++) {
       Token token = new Token("a".repeat(length).getBytes(UTF_8));
