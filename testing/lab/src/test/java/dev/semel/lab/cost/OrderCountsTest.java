@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  * docs/performance.md, and then put the new count here.
  */
 class OrderCountsTest {
-  private static final double ALLOCATED_BYTES = 35_600;
+  private static final double ALLOCATED_BYTES = 32_000;
   private static final double LOGGED_BYTES = 805;
   private static final double STORE_READS = 4;
 
@@ -37,7 +37,7 @@ class OrderCountsTest {
         all -> {
           all.assertThat(mean(slices, 1))
               .as("allocated bytes")
-              .isCloseTo(ALLOCATED_BYTES, withinPercentage(10));
+              .isCloseTo(ALLOCATED_BYTES, withinPercentage(5));
           all.assertThat(mean(slices, 2))
               .as("logged bytes")
               .isCloseTo(LOGGED_BYTES, withinPercentage(5));
