@@ -2,6 +2,7 @@ package dev.semel.storage.blocks;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.rows.BlockReader;
 import dev.semel.rows.BucketPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -11,20 +12,25 @@ import dev.semel.storage.blockfile.FileIndex;
 import dev.semel.storage.blockfile.Frame;
 import dev.semel.storage.blockfile.FrameCursor;
 import dev.semel.storage.blockfile.IndexedFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of {@link Rows#expiringRows}, in the order of the files, so it opens each block
- * once.
+ * Reads one page of {@link Rows#expiringRows}, in the order of the files. Most versions in them are
+ * old, and its work is mostly to find out which.
  */
 final class BucketScan {
   private static final int ROW_OVERHEAD_BYTES = 64;
+
+  /** Bounds a page's work where few rows are wanted. */
+  private static final int MOST_SEEN_BYTES = 2 * Rows.PAGE_BYTES;
 
   private record Mark(int place, long id, int offset) {
     static Mark readFrom(ByteReader in) {
@@ -36,11 +42,25 @@ final class BucketScan {
     }
   }
 
+  /** A block: its file's place in the bucket, and its offset there. */
+  private record Place(int file, int offset) implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      return file == other.file ? offset - other.offset : file - other.file;
+    }
+  }
+
+  private record Version(Row row, Place place) {}
+
+  /** Each key's last value in the blocks that this page has read of one bucket. */
+  private final Map<ByteBuffer, Version> versions = new LinkedHashMap<>();
+
   private final FileBytes files;
   private final Predicate<byte[]> wanted;
   private final BlockSearch search;
   private final List<Row> rows = new ArrayList<>();
   private long seenBytes;
+  private long keptBytes;
 
   BucketScan(FileBytes files, Predicate<byte[]> wanted) {
     this.files = files;
@@ -57,9 +77,9 @@ final class BucketScan {
       if (bucket.seconds() <= firstBucket) {
         byte[] next =
             read(
-                state,
                 bucket,
                 bucket.seconds() == firstBucket && position.length > 0 ? position : new byte[6]);
+        addLiveRows(state, bucket);
         if (next != null) {
           return new BucketPage(rows, bucket.seconds(), next);
         }
@@ -69,7 +89,7 @@ final class BucketScan {
   }
 
   /** Returns the position at which the page was full, or null at the bucket's end. */
-  private byte @Nullable [] read(GroupState state, Bucket bucket, byte[] position) {
+  private byte @Nullable [] read(Bucket bucket, byte[] position) {
     ByteReader in = new ByteReader(position);
     Mark from = Mark.readFrom(in);
     Mark end = Mark.readFrom(in);
@@ -84,13 +104,18 @@ final class BucketScan {
       BlockFile file = bucket.files().get(place).file();
       int length = place == end.place ? end.offset : file.length();
       for (int offset = file.id() == from.id ? from.offset : 0; offset < length; ) {
-        if (seenBytes >= Rows.PAGE_BYTES / 2) {
+        if (keptBytes >= Rows.PAGE_BYTES / 2 || seenBytes >= MOST_SEEN_BYTES) {
           return end.writeTo(new Mark(place, file.id(), offset).writeTo(new ByteWriter()))
               .toArray();
         }
         Frame frame = FrameCursor.readOne(files, file, offset);
         if (!frame.isDictionary()) {
-          addLiveRows(state, bucket, place, offset);
+          byte[] dictionary = bucket.files().get(place).dictionaryOf(offset, files);
+          collect(
+              BlockReader.ofThread()
+                  .open(dictionary, frame.array(), frame.payloadOffset(), frame.payloadLength()),
+              bucket,
+              new Place(place, offset));
         }
         offset += frame.length();
       }
@@ -98,42 +123,70 @@ final class BucketScan {
     return null;
   }
 
-  private void addLiveRows(GroupState state, Bucket bucket, int place, int offset) {
-    Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
-    search
-        .open(bucket.files().get(place), offset)
-        .forEach(
-            (key, value) -> {
-              seenBytes += ROW_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
-              if (wanted.test(key)) {
-                values.compute(key, (_, _) -> value);
-              }
-            });
-    values.forEach(
+  private void collect(BlockReader block, Bucket bucket, Place at) {
+    block.forEach(
         (key, value) -> {
-          if (!hasLaterChange(state, bucket, place, offset, key)) {
-            rows.add(new Row(key, value, bucket.seconds()));
+          Version version =
+              value == null ? null : new Version(new Row(key, value, bucket.seconds()), at);
+          seenBytes += version == null ? ROW_OVERHEAD_BYTES + key.length : bytesOf(version);
+          if (wanted.test(key)) {
+            ByteBuffer name = ByteBuffer.wrap(key);
+            Version older = version == null ? versions.remove(name) : versions.put(name, version);
+            keptBytes += bytesOf(version) - bytesOf(older);
           }
         });
   }
 
-  private boolean hasLaterChange(
-      GroupState state, Bucket bucket, int place, int offset, byte[] key) {
-    long[] hashes = state.hashesOf(key);
-    for (int at = bucket.lastThatMayName(hashes, bucket.files().size());
-        at >= place;
-        at = bucket.lastThatMayName(hashes, at)) {
-      IndexedFile each = bucket.files().get(at);
-      long hash = hashes[state.rowHashes().indexOf(each.file().rowHash())];
-      for (int later = each.index().lastBefore(hash, each.file().length(), files);
-          later > (at == place ? offset : FileIndex.ABSENT);
-          later = each.index().lastBefore(hash, later, files)) {
-        // Another key may have the same hash.
-        if (search.open(each, later).find(key) != null) {
-          return true;
+  private static int bytesOf(@Nullable Version version) {
+    return version == null
+        ? 0
+        : ROW_OVERHEAD_BYTES + version.row.key().length + version.row.value().length;
+  }
+
+  /**
+   * Moves to the page the collected versions that no later block changes. Two keys may share a
+   * hash, so each later block that lists a key's hash must be opened. Taking those from the last
+   * one down opens each only once.
+   */
+  private void addLiveRows(GroupState state, Bucket bucket) {
+    TreeMap<Place, List<Version>> doubted = new TreeMap<>();
+    BiConsumer<Version, Place> lookBefore =
+        (version, limit) -> {
+          Place later = lastListing(state, bucket, version, limit);
+          if (later == null) {
+            rows.add(version.row);
+          } else {
+            doubted.computeIfAbsent(later, _ -> new ArrayList<>()).add(version);
+          }
+        };
+    Place end = new Place(bucket.files().size() - 1, bucket.files().getLast().file().length());
+    versions.values().forEach(version -> lookBefore.accept(version, end));
+    versions.clear();
+    while (!doubted.isEmpty()) {
+      Place at = doubted.lastKey();
+      for (Version version : doubted.pollLastEntry().getValue()) {
+        if (search.open(bucket.files().get(at.file), at.offset).find(version.row.key()) == null) {
+          lookBefore.accept(version, at);
         }
       }
     }
-    return false;
+  }
+
+  /** The last block between a version's own and {@code limit} that lists the hash of its key. */
+  private @Nullable Place lastListing(
+      GroupState state, Bucket bucket, Version version, Place limit) {
+    long[] hashes = state.hashesOf(version.row.key());
+    for (int at = bucket.lastThatMayName(hashes, limit.file + 1);
+        at >= version.place.file;
+        at = bucket.lastThatMayName(hashes, at)) {
+      IndexedFile each = bucket.files().get(at);
+      long hash = hashes[state.rowHashes().indexOf(each.file().rowHash())];
+      int before = at == limit.file ? limit.offset : each.file().length();
+      int offset = each.index().lastBefore(hash, before, files);
+      if (offset > (at == version.place.file ? version.place.offset : FileIndex.ABSENT)) {
+        return new Place(at, offset);
+      }
+    }
+    return null;
   }
 }

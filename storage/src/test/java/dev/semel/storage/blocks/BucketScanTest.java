@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +46,24 @@ class BucketScanTest {
     }
 
     assertThat(found.stream().filter(key -> key.contains("old")).count()).isEqualTo(ROWS);
+  }
+
+  /** Each block rewrites rows of ten earlier ones, as an order's outcomes do its progress. */
+  @Test
+  void aScanReadsOnceForEachBlockAndLiveRowAndNotForEachOldVersion() throws Exception {
+    StoreRig rig = new StoreRig(12 << 20, 1 << 20);
+    write(rig, 1, 1_000, number -> "row" + (number / 100 * 20 + number % 100 * 7 % 20));
+    long readsBefore = rig.disk.reads();
+
+    int rows = 0;
+    BucketPage page = new BucketPage(List.of(), BucketPage.FIRST, new byte[0]);
+    while (page.bucket() != BucketPage.END) {
+      page = rig.store.rows(0).expiringRows(page.bucket(), page.position(), _ -> true);
+      rows += page.rows().size();
+    }
+
+    assertThat(rows).isEqualTo(ROWS / 5 + 1);
+    assertThat(rig.disk.reads() - readsBefore).isLessThan((ROWS / 10 + rows) * 11L / 10);
   }
 
   private static void write(StoreRig rig, int op, long bucket, IntFunction<String> names) {

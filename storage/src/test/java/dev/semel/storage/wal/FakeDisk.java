@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A folder in memory that loses whatever {@link Disk} allows it to, and can fail at any call. */
 public final class FakeDisk implements Disk {
@@ -36,6 +37,7 @@ public final class FakeDisk implements Disk {
   private final Executor completions;
   private Map<String, File> names = new TreeMap<>();
   private Map<String, File> durableNames = new TreeMap<>();
+  private final LongAdder reads = new LongAdder();
   private int changes;
   private int failAt = -1;
   private int created;
@@ -55,6 +57,10 @@ public final class FakeDisk implements Disk {
   /** Makes this many of a file's next reads fail, as a bad sector does. */
   public void failReads(String name, int count) {
     names.get(name).failingReads = count;
+  }
+
+  public long reads() {
+    return reads.sum();
   }
 
   public int changes() {
@@ -139,6 +145,7 @@ public final class FakeDisk implements Disk {
 
   @Override
   public byte[] read(String name, long offset, int length) throws IOException {
+    reads.increment();
     if (file(name).failingReads > 0) {
       file(name).failingReads--;
       throw new IOException("Eingabe-/Ausgabefehler");
