@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records as JSON. A value that is JSON goes out as it was stored, so no digit of it
@@ -42,18 +43,22 @@ final class RecordJson {
   /** A later time would have five digits in its year, which few programs can read. */
   private static final long LATEST_SECONDS = Instant.parse("9999-12-31T00:00:00Z").getEpochSecond();
 
+  private static final byte[] APP = ",\"app\":\"".getBytes(UTF_8);
+  private static final byte[] KEY = "\",\"key\":\"".getBytes(UTF_8);
+  private static final byte[] NAME = "\",\"name\":\"".getBytes(UTF_8);
+  private static final byte[] VALUE = "\",\"value\":".getBytes(UTF_8);
+
   private final ByteWriter out;
-  private final Map<Long, String> times = new HashMap<>();
+
+  /** The field {@code expires}, by its time. A page has only a few. */
+  private final Map<Long, byte[]> expiries = new HashMap<>();
 
   private RecordJson(List<RecordReport> records) {
-    out =
-        new ByteWriter(
-            256
-                + records.stream()
-                    .mapToInt(
-                        it ->
-                            112 + it.rowKey().length + (it.value() == null ? 0 : it.value().length))
-                    .sum());
+    int bytes = 256;
+    for (RecordReport record : records) {
+      bytes += 112 + record.rowKey().length + (record.value() == null ? 0 : record.value().length);
+    }
+    out = new ByteWriter(bytes);
   }
 
   /** A page of a feed, as lines. The last one has the cursor. */
@@ -62,10 +67,19 @@ final class RecordJson {
     if (page.resets()) {
       json.raw("{\"reset\":true,\"group\":" + page.group() + "}\n");
     }
+    long op = -1;
+    byte[] start = {};
     for (RecordReport record : page.records()) {
-      json.raw("{\"group\":" + page.group() + ",\"op\":" + record.op() + ",")
-          .fields(record)
-          .raw("}\n");
+      if (record.op() != op) {
+        op = record.op();
+        start = ("{\"group\":" + page.group() + ",\"op\":" + op).getBytes(UTF_8);
+      }
+      json.raw(start).names(record.rowKey());
+      if (record.expiresMillis() != 0) {
+        json.raw(json.expiries.computeIfAbsent(record.expiresMillis(), RecordJson::expiry));
+      }
+      json.value(record.value());
+      json.out.int8('}').int8('\n');
     }
     json.raw(
         JsonNodeFactory.instance
@@ -97,30 +111,44 @@ final class RecordJson {
         .with(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
   }
 
-  private RecordJson fields(RecordReport record) {
-    ByteReader key = new ByteReader(record.rowKey());
-    key.skip(1);
-    raw("\"app\":\"").escaped(key.text()).raw("\",\"key\":\"").escaped(key.text());
-    raw("\",\"name\":\"").escaped(AppKey.nameOf(record.rowKey()));
-    if (record.expiresMillis() != 0) {
-      raw("\",\"expires\":\"")
-          .raw(times.computeIfAbsent(record.expiresMillis(), RecordJson::timeOf));
-    }
-    byte[] value = record.value();
+  private void names(byte[] rowKey) {
+    ByteReader in = new ByteReader(rowKey);
+    in.skip(1);
+    raw(APP).escaped(rowKey, in.skip(in.varint32()), in.position());
+    raw(KEY).escaped(rowKey, in.skip(in.varint32()), in.position());
+    raw(NAME).escaped(rowKey, in.position() + 1, rowKey.length);
+  }
+
+  private void value(byte @Nullable [] value) {
     if (value == null) {
-      return raw("\",\"deleted\":true");
-    } else if (!isJson(value)) {
-      return raw("\",\"base64\":\"").raw(Base64.getEncoder().encode(value)).raw("\"");
+      raw("\",\"deleted\":true");
+      return;
     }
-    raw("\",\"value\":").raw(value);
-    // In JSON a line break can only stand between tokens.
-    byte[] written = out.array();
-    for (int at = out.size() - value.length; at < out.size(); at++) {
-      if (written[at] == '\n' || written[at] == '\r') {
-        written[at] = ' ';
+    boolean isPlain = isPlain(value);
+    if (!isJson(value) || !(isPlain || ByteBufUtil.isText(Unpooled.wrappedBuffer(value), UTF_8))) {
+      raw("\",\"base64\":\"").raw(Base64.getEncoder().encode(value)).raw("\"");
+    } else if (isPlain) {
+      raw(VALUE).raw(value);
+    } else {
+      raw(VALUE);
+      // In JSON a line break can only stand between tokens.
+      for (byte each : value) {
+        out.int8(each == '\n' || each == '\r' ? ' ' : each);
       }
     }
-    return this;
+  }
+
+  /** Whether it is all ASCII from the space up. */
+  private static boolean isPlain(byte[] value) {
+    int signs = 0;
+    for (byte each : value) {
+      signs |= each - ' ';
+    }
+    return signs >= 0;
+  }
+
+  private static byte[] expiry(long millis) {
+    return ("\",\"expires\":\"" + timeOf(millis)).getBytes(UTF_8);
   }
 
   private static String timeOf(long millis) {
@@ -133,16 +161,20 @@ final class RecordJson {
       return false;
     }
     try (JsonParser json = JSON.createParser(value)) {
-      return json.nextToken() != null
-          && json.skipChildren().nextToken() == null
-          && ByteBufUtil.isText(Unpooled.wrappedBuffer(value), UTF_8);
+      return json.nextToken() != null && json.skipChildren().nextToken() == null;
     } catch (IOException notJson) {
       return false;
     }
   }
 
-  private RecordJson escaped(String text) {
-    return raw(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+  private void escaped(byte[] text, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (text[at] < ' ' || text[at] == '"' || text[at] == '\\') {
+        raw(JsonStringEncoder.getInstance().quoteAsUTF8(new String(text, from, to - from, UTF_8)));
+        return;
+      }
+    }
+    out.raw(text, from, to - from);
   }
 
   private RecordJson raw(String text) {
