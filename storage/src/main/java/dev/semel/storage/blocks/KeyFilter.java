@@ -39,6 +39,10 @@ final class KeyFilter {
     return (long) words.length * Long.BYTES;
   }
 
+  long keys() {
+    return keys;
+  }
+
   boolean isFull() {
     return keys > (long) words.length * KEYS_PER_WORD;
   }

@@ -16,6 +16,12 @@ final class PermanentKeys {
   /** Changes that may pass before even a small group is counted again. */
   private static final int LEAST_CHANGES = 8;
 
+  /**
+   * A filter that has filled counts up to this many keys that have gone since. A few rows that come
+   * and go quickly, as timers do, would otherwise have their tombstones scanned every few seconds.
+   */
+  private static final int MOST_PASSING_KEYS = 32_768;
+
   private static final long UNCOUNTED = -1;
 
   private final PermanentRows rows;
@@ -88,7 +94,8 @@ final class PermanentKeys {
       }
     }
     synchronized (this) {
-      counted = count;
+      KeyFilter full = filter;
+      counted = Math.max(count, full == null ? 0 : Math.min(full.keys(), MOST_PASSING_KEYS));
       changesSinceCount = 0;
     }
   }

@@ -187,6 +187,17 @@ class BlockStoreTest {
   }
 
   @Test
+  void rowsThatComeAndGoSeldomHaveTheKeyFilterBuiltAgain() throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
+    for (int round = 0; round < 100; round++) {
+      writePermanent(rig, 2 * round + 1, 100 * round, 100 * round + 100, key(0));
+      writePermanent(rig, 2 * round + 2, 100 * round, 100 * round + 100, null);
+      rig.maintain();
+    }
+    assertThat(rig.scans).isLessThan(20);
+  }
+
+  @Test
   void theLargestOpenFilesAreSealedWhenTheirIndexesExceedTheBudget() throws Exception {
     StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, 100_000);
     write(rig, 0, 0, 10);

@@ -21,6 +21,12 @@ final class StoreRig {
         }
 
         @Override
+        public synchronized Cursor openCursor(byte[] from, byte[] until) {
+          scans++;
+          return super.openCursor(from, until);
+        }
+
+        @Override
         protected void beforeChange() {
           try {
             disk.write(COUNTER, 0, new byte[0], 0);
@@ -39,6 +45,8 @@ final class StoreRig {
 
   /** How many peeks have reached the ordered store. */
   int peeks;
+
+  int scans;
 
   StoreRig(int fileBytes, long keyMapBytes) throws Exception {
     settings = new BlockStore.Settings(fileBytes, keyMapBytes, 0, 0);
