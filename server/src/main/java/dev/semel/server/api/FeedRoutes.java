@@ -14,7 +14,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The route to a group's feed. A node reads only a few pages at once, and writes their JSON off its
- * loops, so however many readers there are, commands keep the loops and most of the disk's readers. Its threads have the usual priority, since a reader that is starved must copy afresh, which costs far more.
+ * loops, so however many readers there are, commands keep the loops and most of the disk's readers.
+ * Its threads have the usual priority, since a reader that is starved must copy afresh, which costs
+ * far more.
  */
 final class FeedRoutes {
   private static final int PAGES_AT_ONCE = 4;

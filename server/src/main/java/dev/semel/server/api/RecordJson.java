@@ -3,8 +3,6 @@ package dev.semel.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -16,11 +14,8 @@ import dev.semel.http.HttpResponse;
 import dev.semel.primary.report.Excerpt;
 import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
@@ -34,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  * changes.
  */
 final class RecordJson {
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .build();
-
   /** A later time would have five digits in its year, which few programs can read. */
   private static final long LATEST_SECONDS = Instant.parse("9999-12-31T00:00:00Z").getEpochSecond();
 
@@ -120,31 +109,14 @@ final class RecordJson {
   }
 
   private void value(byte @Nullable [] value) {
-    if (value == null) {
-      raw("\",\"deleted\":true");
-      return;
-    }
-    boolean isPlain = isPlain(value);
-    if (!isJson(value) || !(isPlain || ByteBufUtil.isText(Unpooled.wrappedBuffer(value), UTF_8))) {
+    byte[] json = value == null ? null : JsonLine.of(value);
+    if (json != null) {
+      raw(VALUE).raw(json);
+    } else if (value != null) {
       raw("\",\"base64\":\"").raw(Base64.getEncoder().encode(value)).raw("\"");
-    } else if (isPlain) {
-      raw(VALUE).raw(value);
     } else {
-      raw(VALUE);
-      // In JSON a line break can only stand between tokens.
-      for (byte each : value) {
-        out.int8(each == '\n' || each == '\r' ? ' ' : each);
-      }
+      raw("\",\"deleted\":true");
     }
-  }
-
-  /** Whether it is all ASCII from the space up. */
-  private static boolean isPlain(byte[] value) {
-    int signs = 0;
-    for (byte each : value) {
-      signs |= each - ' ';
-    }
-    return signs >= 0;
   }
 
   private static byte[] expiry(long millis) {
@@ -153,18 +125,6 @@ final class RecordJson {
 
   private static String timeOf(long millis) {
     return Instant.ofEpochSecond(Math.min(millis / 1000, LATEST_SECONDS)).toString();
-  }
-
-  private static boolean isJson(byte[] value) {
-    // Most binary values show at once, which saves the parser's exception.
-    if (value.length == 0 || "{[\"-0123456789tfn \t\r\n".indexOf(value[0]) < 0) {
-      return false;
-    }
-    try (JsonParser json = JSON.createParser(value)) {
-      return json.nextToken() != null && json.skipChildren().nextToken() == null;
-    } catch (IOException notJson) {
-      return false;
-    }
   }
 
   private void escaped(byte[] text, int from, int to) {
