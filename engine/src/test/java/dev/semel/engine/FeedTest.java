@@ -69,6 +69,29 @@ class FeedTest {
   }
 
   @Test
+  void aCopyPausesAfterALateCommitButGetsItsChanges() {
+    app.run(tx -> IntStream.range(0, 10_000).forEach(i -> tx.put("n" + i, i)));
+    group.checkpoint();
+    group.backupsAnswer = false;
+    group.submit(app.command(_ -> 0));
+    group.run(Duration.ofMillis(50));
+    var first = group.submit(new GroupRequest.ReadChanges("shop", ""));
+    group.run(Duration.ofMillis(10));
+    group.backupsAnswer = true;
+    app.run(tx -> tx.put("changed", 1));
+    cursor = ((GroupReply.Changes) first.resultNow()).cursor();
+    group.checkpoint();
+
+    assertThat(readPage().state()).isEqualTo(State.WAITING);
+    assertThat(readPage().state()).isEqualTo(State.WAITING);
+    assertThat(copy).containsOnlyKeys("changed");
+
+    group.run(Duration.ofSeconds(4));
+    readAll();
+    assertThat(copy).containsKey("n9999");
+  }
+
+  @Test
   void rowsThatACheckpointOvertakesAreNotGivenUnderTheOldOp() {
     app.run(tx -> tx.put("late", 1));
     group.rows.beforeScan =

@@ -19,14 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Serves the readers of one group's feed, from its committed log and its store. */
-public record Feed(
-    GroupId group,
-    PrimaryLog primaryLog,
-    Rows store,
-    PrimaryPorts ports,
-    Counters counters,
-    DecisionLog log,
-    GroupClock clock) {
+public final class Feed {
   /**
    * Members keep a part of their logs for this long after the last read. A daily export is within
    * it.
@@ -37,6 +30,39 @@ public record Feed(
 
   /** How much of the compressed log one page may pass over. */
   private static final int LOG_BYTES = 2 << 20;
+
+  /** A commit that is this late shows that the nodes have little time to spare. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Copies then get only one page of rows in this time. Changes are never held back. */
+  private static final long COPY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private final GroupId group;
+  private final PrimaryLog primaryLog;
+  private final Rows store;
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final DecisionLog log;
+  private final GroupClock clock;
+  private long nextCopyNanos;
+
+  public Feed(
+      GroupId group,
+      PrimaryLog primaryLog,
+      Rows store,
+      PrimaryPorts ports,
+      Counters counters,
+      DecisionLog log,
+      GroupClock clock) {
+    this.group = group;
+    this.primaryLog = primaryLog;
+    this.store = store;
+    this.ports = ports;
+    this.counters = counters;
+    this.log = log;
+    this.clock = clock;
+    nextCopyNanos = ports.nanos();
+  }
 
   /** Whether a member that has come this far should keep checkpointed entries for readers. */
   public static boolean isRead(GroupMetadata metadata) {
@@ -59,7 +85,9 @@ public record Feed(
       log.setGroupFields(log.groupFields().with(GroupField.FEED_END, endSeconds));
     }
     FeedCursor.Codec codec = new FeedCursor.Codec(group, log.secret(), primaryLog, request.app());
-    FeedPage page = new FeedPage(store, request.app(), ports.wallMillis() - clock.millis());
+    boolean mayCopy = ports.nanos() - nextCopyNanos >= 0;
+    FeedPage page =
+        new FeedPage(store, request.app(), ports.wallMillis() - clock.millis(), mayCopy);
     if (request.cursor().isEmpty()) {
       ports.background(page::begin, _ -> then.accept(reply(page, true, codec)));
       return;
@@ -85,6 +113,9 @@ public record Feed(
   }
 
   private GroupReply reply(FeedPage page, boolean isFirst, FeedCursor.Codec codec) {
+    if (page.hasCopied && log.isCommitLate(LATE_NANOS, ports.nanos())) {
+      nextCopyNanos = ports.nanos() + COPY_PAUSE_NANOS;
+    }
     FeedCursor next = page.next;
     if (log.isStopped()) {
       return ViewFailures.NOT_PRIMARY;

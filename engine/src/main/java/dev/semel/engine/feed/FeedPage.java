@@ -40,14 +40,19 @@ final class FeedPage {
 
   State state = State.WAITING;
 
+  /** Whether it has read stored rows. */
+  boolean hasCopied;
+
   private final Rows store;
+  private final boolean mayCopy;
   private final byte[] prefix;
   private final long clockZeroMillis;
   private long bytes;
 
   /** An empty {@code app} stands for all. */
-  FeedPage(Rows store, String app, long clockZeroMillis) {
+  FeedPage(Rows store, String app, long clockZeroMillis, boolean mayCopy) {
     this.store = store;
+    this.mayCopy = mayCopy;
     this.clockZeroMillis = clockZeroMillis;
     prefix = app.isEmpty() ? new byte[] {RowKey.APP_KEY} : AppKey.prefixOf(app);
   }
@@ -73,10 +78,11 @@ final class FeedPage {
     }
     long storedOp = GroupMetadata.read(store).op();
     FeedCursor at = follow(from, entries, storedOp);
-    boolean isLevel = at.op() == storedOp && at.sent() == 0;
-    state = isLevel || at.op() < storedOp ? State.COPYING : State.WAITING;
+    boolean canCopy = mayCopy && at.op() == storedOp && at.sent() == 0;
+    state = canCopy || at.op() < storedOp ? State.COPYING : State.WAITING;
     next = at;
-    if (isLevel && records.isEmpty()) {
+    if (canCopy && records.isEmpty()) {
+      hasCopied = true;
       FeedCursor copied = at.bucket() == Row.PERMANENT ? copyPermanent(at) : copyExpiring(at);
       if (GroupMetadata.read(store).op() == storedOp) {
         next = copied;

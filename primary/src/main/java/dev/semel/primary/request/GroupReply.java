@@ -103,7 +103,7 @@ public sealed interface GroupReply {
     public enum State {
       /** It lacks records that have not changed since it began. */
       COPYING,
-      /** The same, and it can go on only after the primary's next checkpoint. */
+      /** The same, and it can go on only after the primary's next checkpoint, or a pause. */
       WAITING,
       /** It has every record, but more changes have been committed. */
       BEHIND,
