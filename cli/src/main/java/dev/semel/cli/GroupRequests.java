@@ -204,8 +204,7 @@ final class GroupRequests implements AutoCloseable {
     return admin.client().send(forwarder, request.method, request.target, request.body);
   }
 
-  private static JsonNode read(CompletableFuture<HttpResponse> sent, Request request)
-      throws IOException {
+  static JsonNode read(CompletableFuture<HttpResponse> sent, Request request) throws IOException {
     boolean changes = !request.method.equals("GET");
     HttpResponse response;
     try {
@@ -226,8 +225,9 @@ final class GroupRequests implements AutoCloseable {
     if (response.status() == 200) {
       return document;
     }
-    String detail = Columns.plain(document.path("detail").asText("HTTP " + response.status()));
-    if (!maybe && REFUSALS.contains(response.status())) {
+    String detail = Columns.plain(OperatorClient.detail(response));
+    // A missing route must not pass for a missing effect, which some commands leave unreported.
+    if (!maybe && REFUSALS.contains(response.status()) && !OperatorClient.lacksRoute(response)) {
       throw new Refused(response.status(), detail);
     }
     if (!maybe && document.path("code").asText().equals(Problem.NOT_READY.code())) {

@@ -181,13 +181,19 @@ public final class OperatorClient {
 
   /** Why a node did not do what it was asked. */
   public static String detail(HttpResponse refusal) {
-    if (!"application/problem+json".equals(refusal.headers().get("content-type"))) {
-      return "is this a Semel node?";
-    }
-    String detail = String.valueOf(StatusJson.read(refusal.body(), ProblemDocument.class).detail());
-    // Every release says this of a route that it lacks, and the caller asks only for its own.
-    return refusal.status() == 404 && detail.startsWith("no such path")
+    return lacksRoute(refusal)
         ? "the node does not know this request, so it may run an earlier release; upgrade every node"
-        : detail;
+        : statedDetail(refusal);
+  }
+
+  /** Every release says this of a route that it lacks, and has no code that tells it apart. */
+  public static boolean lacksRoute(HttpResponse refusal) {
+    return refusal.status() == 404 && statedDetail(refusal).startsWith("no such path");
+  }
+
+  private static String statedDetail(HttpResponse refusal) {
+    return "application/problem+json".equals(refusal.headers().get("content-type"))
+        ? String.valueOf(StatusJson.read(refusal.body(), ProblemDocument.class).detail())
+        : "the answer with status " + refusal.status() + " is not a Semel node's";
   }
 }
