@@ -10,4 +10,12 @@ import java.util.Map;
  */
 public record Hearing(long upMillis, Map<Integer, Long> unheardMillis, int featureLevel) {
   public static final Hearing NONE = new Hearing(0, Map.of(), 0);
+
+  /** Longer than any gap between heartbeats that the failure detector tolerates. */
+  private static final long MISSED_MILLIS = 1_500;
+
+  /** Whether the node expects heartbeats from this peer, and gets none. */
+  public boolean misses(int peer) {
+    return unheardMillis.getOrDefault(peer, 0L) > MISSED_MILLIS;
+  }
 }

@@ -76,8 +76,28 @@ public record NodeAdvice(ClusterStatus status) {
         return Optional.of(
             "no other member of group %d is ready to lead it".formatted(group.group()));
       }
+      List<Integer> staying =
+          group.members().stream().filter(it -> !missing.contains(it)).sorted().toList();
+      if (staying.stream()
+          .filter(heirs::contains)
+          .noneMatch(heir -> 2 * reachedBy(heir, staying) > group.members().size())) {
+        return Optional.of(
+            "links between nodes %s are broken, so none that could lead group %d would reach a majority"
+                .formatted(staying, group.group()));
+      }
     }
     return Optional.empty();
+  }
+
+  /** A primary needs a link in both directions to each backup. Backups need none to each other. */
+  private long reachedBy(int node, List<Integer> others) {
+    return others.stream().filter(it -> hears(node, it) && hears(it, node)).count();
+  }
+
+  /** A node of an earlier release does not say whom it hears, and passes for hearing all. */
+  private boolean hears(int node, int other) {
+    LivenessReport report = Objects.requireNonNull(status.answers().get(node)).liveness();
+    return report == null || !report.hearing().misses(other);
   }
 
   /** In a quiet group, a member counts as caught up even if it can store nothing more. */
