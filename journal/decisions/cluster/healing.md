@@ -30,6 +30,6 @@ Two nodes frozen together for 22 s changed nothing, and `status` gave the reason
 
 ## What it leaves
 
-Sizes are means over a node's replicas, so one very large group can still fill a disk. A node that answers HTTP is never dead, however broken it is. Copies for a repair have no limit of bytes a second, only of transfers at a time.
+Sizes are means over a node's replicas, so one very large group can still fill a disk. A node that answers HTTP is never dead, however broken it is. The copies were [paced later](../../bugs/cluster/healing-has-no-pace.md).
 
 A second death just after a return once [stopped healing](../../bugs/cluster/healing-ignores-a-returned-node.md).

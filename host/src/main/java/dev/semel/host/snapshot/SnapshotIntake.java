@@ -27,10 +27,31 @@ final class SnapshotIntake {
   private static final int SLOTS_PER_SOURCE = 2;
 
   /**
-   * A transfer that only moves a replica repairs nothing, and must not crowd out the log on the
-   * network. It gets a quarter of the rate, and no more than this.
+   * What a snapshot is for, which sets its share of the node's rate and its most bytes a second.
    */
-  private static final long MOVE_BYTES_PER_SECOND = 30_000_000;
+  enum Purpose {
+    /**
+     * The node is a member that lags or has lost its disk, or the group cannot commit without it.
+     */
+    CATCH_UP(1, Long.MAX_VALUE),
+
+    /**
+     * The node replaces a member that is down. No operator chose the time, which may be the peak,
+     * and many nodes may be copying from the same sources.
+     */
+    HEAL(0.5, 100_000_000),
+
+    /** The group lacks no copy, so nothing is gained by crowding out the log on the network. */
+    MOVE(0.25, 30_000_000);
+
+    private final double share;
+    private final long mostBytesPerSecond;
+
+    Purpose(double share, long mostBytesPerSecond) {
+      this.share = share;
+      this.mostBytesPerSecond = mostBytesPerSecond;
+    }
+  }
 
   /**
    * An urgent transfer that found no slot keeps others out for this long, within which its primary
@@ -51,8 +72,7 @@ final class SnapshotIntake {
 
   private final LongSupplier nanoTime;
 
-  /** The tokens that one byte of a move takes. */
-  private final double moveCost;
+  private final long bytesPerSecond;
 
   /** The source of each transfer under way. */
   private final List<Member> sources = new ArrayList<>();
@@ -63,7 +83,7 @@ final class SnapshotIntake {
   private long slowestChunkNanos;
 
   SnapshotIntake(long bytesPerSecond, LongSupplier nanoTime) {
-    moveCost = Math.max(4, (double) bytesPerSecond / MOVE_BYTES_PER_SECOND);
+    this.bytesPerSecond = bytesPerSecond;
     this.nanoTime = nanoTime;
     urgentUntilNanos = nanoTime.getAsLong();
     double capacity = CREDIT_NANOS / 1e9 * bytesPerSecond;
@@ -106,9 +126,11 @@ final class SnapshotIntake {
   }
 
   /** Counts a received chunk, and returns how long to wait before asking for the next. */
-  synchronized long pauseNanosAfter(int bytes, boolean repair) {
+  synchronized long pauseNanosAfter(int bytes, Purpose purpose) {
+    double tokensPerByte =
+        Math.max(1 / purpose.share, (double) bytesPerSecond / purpose.mostBytesPerSecond);
     bucket.refill(nanoTime.getAsLong());
-    bucket.take((double) bytes * (repair ? 1 : moveCost));
+    bucket.take(bytes * tokensPerByte);
     return bucket.debtNanos();
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.snapshot.SnapshotIntake.Purpose;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.SnapshotMessage;
@@ -86,7 +87,7 @@ public final class SnapshotReceiver {
 
   private Step step = Step.PREPARING;
   private int index;
-  private boolean repair;
+  private Purpose purpose = Purpose.MOVE;
   private int unstoredChunks;
   private long bytes;
   private long helperBytes;
@@ -203,18 +204,19 @@ public final class SnapshotReceiver {
     index++;
     unstoredChunks++;
     bytes += chunk.bytes().length;
-    repair = lacksCopy(chunk.checkpoint().members());
-    dueNanos = now() + intake.pauseNanosAfter(chunk.bytes().length, repair);
+    purpose = purposeAmong(chunk.checkpoint().members());
+    dueNanos = now() + intake.pauseNanosAfter(chunk.bytes().length, purpose);
     queue.add(() -> requireNonNull(install).add(chunk.bytes()), () -> onStored(chunk));
     askIfDue();
   }
 
-  private boolean lacksCopy(Members members) {
-    return members.slots().stream()
-        .anyMatch(
-            member ->
-                member.node() == cluster.self.node()
-                    || cluster.health().healthOf(member) == Health.DOWN);
+  private Purpose purposeAmong(Members members) {
+    if (urgent || members.slots().stream().anyMatch(it -> it.node() == cluster.self.node())) {
+      return Purpose.CATCH_UP;
+    }
+    return members.slots().stream().anyMatch(it -> cluster.health().healthOf(it) == Health.DOWN)
+        ? Purpose.HEAL
+        : Purpose.MOVE;
   }
 
   private void onStored(Chunk chunk) {
@@ -270,7 +272,7 @@ public final class SnapshotReceiver {
       dueNanos = now() + RESEND_NANOS;
       byte[] inventory = index == 0 ? requireNonNull(install).inventory() : new byte[0];
       // A move has a low rate, which a window would spend in bursts.
-      int window = repair ? intake.windowChunks() : 1;
+      int window = purpose == Purpose.MOVE ? 1 : intake.windowChunks();
       GetChunk request = new GetChunk(transfer, index, window, urgent, helper != null, inventory);
       sender.accept(asked(), request);
     }
