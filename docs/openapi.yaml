@@ -665,6 +665,21 @@ paths:
               schema: { type: object }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/cluster/moved:
+    post:
+      operationId: announceAddresses
+      tags: [Node]
+      summary: Say that a node listens at a new HTTP address
+      description: A node that has moved sends this. The primary of the map's group calls both addresses before it changes the map.
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, description: The `listens` of the node's status. }
+      responses:
+        "204": { description: The announcement was read. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/cluster/refresh:
     post:
       operationId: refreshClusterMap

@@ -51,7 +51,9 @@
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
 | [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
+| [Commands said "no such path" during an upgrade](cluster/no-such-path-at-an-earlier-release.md) | fixed |
 | [Every user of a machine could read a node's data](cluster/data-folder-is-open-to-all.md) | fixed |
+| [Healing copied replicas as fast as the network allowed](cluster/healing-has-no-pace.md) | fixed |
 | [Healing stopped for good beside a node that was back](cluster/healing-ignores-a-returned-node.md) | fixed |
 | [Killed nodes counted as a partition](cluster/killed-nodes-count-as-a-partition.md) | fixed |
 | [Nodes held the operator's token](cluster/nodes-hold-the-operators-token.md) | fixed |
@@ -65,6 +67,7 @@
 | [`may-stop` counted a member whose disk had stopped](cluster/may-stop-counts-a-stuck-disk.md) | fixed |
 | [`nodes add` committed addresses at which nothing listened](cluster/nodes-add-takes-dead-addresses.md) | fixed |
 | [`nodes add` ended a drain](cluster/nodes-add-ends-a-drain.md) | fixed |
+| [`nodes may-stop` ignored broken links](cluster/may-stop-ignores-broken-links.md) | fixed |
 | [`semel certs` signed with the key of a retired authority](cluster/certs-signs-with-the-retired-key.md) | fixed |
 | [`semel status` gave advice that did not work for another spelling of an address](cluster/status-fails-on-another-spelling.md) | fixed |
 | [`semel status` said "unreachable" and gave no reason](cluster/status-says-unreachable-with-no-reason.md) | fixed |
@@ -178,7 +181,6 @@
 | Page | Status |
 |---|---|
 | [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | open |
-| [Between a move and its `nodes add`, nodes answer 503 while every check passes](network/ready-while-forwards-fail.md) | open |
 | [A 401, 425 or 429 from a gateway that had passed the call on](network/turned-away-after-forwarding.md) | fixed |
 | [A TLS reply that was cut short was kept as whole](network/cut-tls-reply-is-kept-as-whole.md) | fixed |
 | [A body over the limit emptied a balancer](network/large-body-empties-the-balancer.md) | fixed |
@@ -197,6 +199,7 @@
 | [A wait that was sent again outlasted its deadline](network/client-wait-outlasts-its-deadline.md) | fixed |
 | [A whole TLS reply was flagged as cut](network/whole-tls-reply-loses-its-body.md) | fixed |
 | [Another body got the first answer](network/other-body-same-fingerprint.md) | fixed |
+| [Between a move and its `nodes add`, nodes answer 503 while every check passes](network/ready-while-forwards-fail.md) | fixed |
 | [Keys were counted in UTF-16](network/keys-are-counted-in-utf-16.md) | fixed |
 | [Most of 300 waits got 503 at a second change of primary](network/forwarder-rations-waits-away.md) | fixed |
 | [One `Error` in a callback stopped the client](network/one-callback-error-stops-the-client.md) | fixed |

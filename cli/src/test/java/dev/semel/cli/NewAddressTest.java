@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.config.FreePorts;
+import dev.semel.server.map.Address;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -11,22 +12,29 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Node 1 has restarted at a new HTTP address, which the map does not have yet. */
+/** Node 1 restarts with another HTTP address in its cluster file. */
 class NewAddressTest extends ProcessTest {
+  private Address old;
+
   @BeforeEach
-  void moveTheFirstNode() throws Exception {
+  void found() throws Exception {
     cluster.configure(CopiedFoldersTest.ONE_GROUP, 3).startAll();
-    String old = "\"" + cluster.file().nodes().getFirst().http() + "\"";
-    String next = "\"127.0.0.1:" + FreePorts.next() + "\"";
-    Files.writeString(cluster.config(), Files.readString(cluster.config()).replace(old, next));
+    old = cluster.file().nodes().getFirst().http();
+  }
+
+  private void restartTheFirstNodeAt(String next) throws Exception {
+    String file = Files.readString(cluster.config());
+    Files.writeString(cluster.config(), file.replace("\"" + old + "\"", "\"" + next + "\""));
     cluster.start(1);
     cluster.await(ClusterStatus::ready);
   }
 
   @Test
-  void statusShowsItUntilTheMapHasTheAddress() throws Exception {
+  void whileTheOldAddressStillLeadsToItStatusShowsTheDifferenceAndOnlyAnOperatorEndsIt()
+      throws Exception {
+    restartTheFirstNodeAt("localhost:" + old.port());
+
     Run.on(cluster, "status", "--wait").succeeded();
     assertThat(Run.on(cluster, "status").exitedWith(3).out())
         .contains("Nodes [1] are not at the map's addresses", "file that those nodes run with");
@@ -38,8 +46,8 @@ class NewAddressTest extends ProcessTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: ready-while-forwards-fail")
   void aNodeThatStayedForwardsToIt() throws Exception {
+    restartTheFirstNodeAt("127.0.0.1:" + FreePorts.next());
     Run.on(cluster, "nodes", "drain", "2").succeeded();
     Run.on(cluster, "nodes", "drain", "3").succeeded();
     cluster.await(it -> it.ledBy(1) == 1);

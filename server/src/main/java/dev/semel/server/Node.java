@@ -11,6 +11,7 @@ import dev.semel.http.server.HttpServer;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.admin.AddressChanges;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.ClusterSurvey;
 import dev.semel.server.admin.Healer;
@@ -90,6 +91,7 @@ public final class Node implements AutoCloseable {
   private final HostSupervisor supervisor;
   private final MapKeeper maps;
   private final Healer healer;
+  private final AddressChanges addresses;
   private final NodeJars jars;
   private final DeploymentKeeper deployments;
   private final StuckRunReporter stuckRuns;
@@ -155,6 +157,8 @@ public final class Node implements AutoCloseable {
             supervisor::host,
             surveys,
             threads.maintenance());
+    OperatorClient moves = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
+    addresses = new AddressChanges(self, listed, maps, hostAccess, moves, threads.maintenance());
     NodeApplications applications = engineFactory.engine().applications();
     OperatorClient jarCalls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     jars =
@@ -219,6 +223,7 @@ public final class Node implements AutoCloseable {
     node.threads.maintenance().execute(node::reloadTokens);
     node.deployments.start();
     node.healer.start();
+    node.addresses.start();
     node.stuckRuns.start();
     node.threads.logStalls();
     return node;
@@ -315,6 +320,7 @@ public final class Node implements AutoCloseable {
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 
     healer.addTo(router, threads.bulk());
+    addresses.addTo(router);
     HttpServer.start(
         threads.workers(),
         address,

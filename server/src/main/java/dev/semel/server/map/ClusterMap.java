@@ -174,7 +174,7 @@ public record ClusterMap(
   }
 
   /** The nodes, with the addresses of those entries that have their numbers. */
-  private List<NodeEntry> nodesAt(List<NodeEntry> entries) {
+  List<NodeEntry> nodesAt(List<NodeEntry> entries) {
     return nodes.stream()
         .map(
             node ->

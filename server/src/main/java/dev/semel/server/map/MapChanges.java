@@ -25,6 +25,13 @@ public final class MapChanges {
     return placed(map, with(map.nodes(), addedNodes), dead, map.placement());
   }
 
+  /** Gives a node other addresses, and changes nothing else. */
+  public static ClusterMap readdress(ClusterMap map, NodeEntry moved) {
+    List<NodeEntry> nodes = map.nodesAt(List.of(moved));
+    NodeEntry.checkDistinct(nodes);
+    return map.next(nodes, map.placement());
+  }
+
   /** Marks nodes as leaving, and gives their replicas to the others. */
   public static ClusterMap remove(ClusterMap map, Collection<Integer> leavers) {
     return placed(map, marked(map, leavers, State.LEAVING), map.dead(), map.placement());

@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.host.status.ArchiveStatus;
+import dev.semel.host.status.Hearing;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.MapChanges;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,7 @@ class ClusterStatusTest {
           Map.of());
 
   private final Map<Integer, NodeStatus> answers = new HashMap<>();
+  private final Map<Integer, Map<Integer, Long>> unheard = new HashMap<>();
   private final ClusterStatus clusterStatus = new ClusterStatus(MAP, answers, Map.of());
 
   @Test
@@ -74,6 +78,21 @@ class ClusterStatusTest {
   }
 
   @Test
+  void theNodesThatStayNeedOneThatReachesAMajorityInBothDirections() {
+    unheard.put(3, Map.of(4, 5_000L, 5, 100L));
+    MEMBERS.forEach(node -> answer(node, node == 1 ? 5L : null, MEMBERS, health(true, true)));
+    NodeAdvice advice = new NodeAdvice(clusterStatus);
+    assertThat(advice.whyNotStop(List.of(1, 2))).as("node 5 reaches both").isEmpty();
+
+    unheard.put(5, Map.of(3, 5_000L));
+    answer(5, null, MEMBERS, health(true, true));
+
+    assertThat(advice.whyNotStop(List.of(1))).isEmpty();
+    assertThat(advice.whyNotStop(List.of(1, 2)).orElseThrow())
+        .contains("links between nodes [3, 4, 5] are broken");
+  }
+
+  @Test
   void deadMembersCanBeReplacedButLiveOnesNotByTheDead() {
     List.of(1, 2, 3, 6, 7).forEach(node -> answer(node, null, List.of(1, 2, 3)));
 
@@ -96,6 +115,24 @@ class ClusterStatusTest {
       assertThatThrownBy(() -> clusterStatus.checkSafe(next))
           .hasMessageContaining("node " + id + " does not listen at n" + id + ":1 and wrong:2");
     }
+  }
+
+  @Test
+  void aNodeThatAnnouncesAnAddressGetsItOnlyIfItServesThereAloneAndIsNoStrayCopy() {
+    MEMBERS.forEach(node -> answer(node, null, MEMBERS));
+    Optional<NodeStatus> itself = Optional.of(answers.get(1));
+    Optional<NodeStatus> another = Optional.of(answers.get(2));
+    Optional<NodeStatus> none = Optional.empty();
+    NodeEntry former =
+        new NodeEntry(1, new Address("old", 1), new Address("old", 2), "", NodeEntry.State.ACTIVE);
+    ClusterMap map = MapChanges.readdress(MAP, former);
+    List<NodeEntry> file = List.of(node(1));
+
+    assertThat(AddressChanges.hasMoved(map, file, node(1), itself, none)).isTrue();
+    assertThat(AddressChanges.hasMoved(map, file, node(1), itself, another)).isTrue();
+    assertThat(AddressChanges.hasMoved(map, file, node(1), itself, itself)).isFalse();
+    assertThat(AddressChanges.hasMoved(map, file, node(1), another, none)).isFalse();
+    assertThat(AddressChanges.hasMoved(map, List.of(former), node(1), itself, none)).isFalse();
   }
 
   @Test
@@ -214,7 +251,12 @@ class ClusterStatusTest {
             List.of(),
             0,
             0,
-            null));
+            unheard.containsKey(node) ? liveness(node) : null));
+  }
+
+  private LivenessReport liveness(int node) {
+    Hearing hearing = new Hearing(60_000, unheard.get(node), 7);
+    return new LivenessReport(MAP.cluster(), node, hearing, LivenessReport.NEVER, 0, 0, 0, 0);
   }
 
   private static ClusterMap placedOn(Integer... nodes) {

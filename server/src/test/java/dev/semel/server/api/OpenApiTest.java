@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
+import dev.semel.server.admin.AddressChanges;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.Healer;
 import dev.semel.server.admin.ReleaseRoutes;
@@ -49,6 +50,7 @@ class OpenApiTest {
     new ReleaseRoutes(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
     new Healer(1, 0, null, null, null, null).addTo(router, null);
+    new AddressChanges(null, null, null, null, null, null).addTo(router);
 
     new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router, null);
     Map<String, Access> served = router.routes();
