@@ -172,9 +172,9 @@
 | Page | Status |
 |---|---|
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
-| [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | open |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
+| [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | fixed |
 
 ## Network
 

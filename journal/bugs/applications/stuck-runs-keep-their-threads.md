@@ -2,8 +2,6 @@
 
 Status: open.
 
-Open.
-
 **Found by** the project itself, as a limit in its manual.
 
 **How it showed.** A node that has left eight runs of one handler behind fails that handler on every key, until one ends, a bar is lifted or the node

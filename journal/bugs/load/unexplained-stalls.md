@@ -2,8 +2,6 @@
 
 Status: open.
 
-Open.
-
 **Found by.** Models, measuring on several machines.
 
 **How it showed.** A hot group was silent for 9 s. One run had 69 false view changes, and another 199,057 calls that met expired leases. One CI run
@@ -24,4 +22,8 @@ So want of processor time is enough to silence groups. In five runs on 16 cores,
 
 Three later runs on 16 cores logged every safepoint through a silence and a return. The longest took 49 and 73 ms, and 141 ms while the host withheld a tenth of the cores, mostly in reaching it. No node logged a stall, and none of the three stalls came back.
 
-**Test.** None shows these stalls, and no deterministic one can until a cause is known. `StallLogTest` shows what the next one will leave in the log.
+**Why it stays open.** Since then, 15 machines have taken 145 million orders in 30 minutes with no refusal. Their longest wait, 2.3 s, came at a hand-over. But the stalls were rare, so their absence closes nothing.
+The [miscompiled branch](compiler-takes-the-wrong-branch.md) could have struck any of those builds, and nothing ties it to them.
+
+**Test.** None, and no deterministic one can exist yet. A test must set up a cause, and none is known. The simulator has no collector, compiler or host that withholds processors, and a test that
+froze a node by itself would only show that a frozen node is silent. `StallLogTest` shows what the next stall will leave in the log.

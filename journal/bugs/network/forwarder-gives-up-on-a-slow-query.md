@@ -19,4 +19,11 @@ so a node that is cut off refuses within a second. A command still gets 503, sin
 
 **Why there is no fix for the rest.** A node with no replica has no word of the primary but the probes. To it, a run of 1 s looks like a split, in which it must refuse within a second.
 
+Two more designs were weighed, and neither was built.
+
+| Design | Why not |
+|---|---|
+| Answer probes on a thread that runs no handler | A connection is accepted, and its TLS begun, on a handler's loop, so a first probe would still wait. Moving that to one thread would queue every client's handshake at a fail-over. |
+| Wait past 0.9 s while the last heartbeat is fresh | If only the HTTP port is cut off, heartbeats go on, and the refusal would come after the promised second. |
+
 **Test.** `SlowQueryTest`, whose `aNodeWithNoReplicaOfTheGroupAwaitsItToo` and `aRunOfNearlyASecondIsAwaitedToo` are expected to fail.

@@ -2,8 +2,6 @@
 
 Status: open.
 
-Open.
-
 **Found by** a model, in the lab.
 
 **How it showed.** On a full disk, outcomes that write over 512 bytes each wait until room is made, and a write that finds no room halts its node.

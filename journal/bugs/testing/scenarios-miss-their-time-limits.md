@@ -2,8 +2,6 @@
 
 Status: open.
 
-Open.
-
 **Found by** the lab's own claims, on 32 cores, and again by a model on 8 and on 22.
 
 **How it showed.** On 22 quiet cores, `starved-node` took 8 s against 3, `zone-loss` 4.1 s against 1, and `in-doubt` 7.2 s against 3. `rolling-restart` had waits of 483 ms against 150.
@@ -23,4 +21,5 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
   [Logged answers](../../decisions/effects/logged-answers.md) have since ended both causes. Only the follow-ons, and the calls that were never made, can still be late.
 
 **Test.** `bin/larkfield chaos --scenario NAME` at full size shows them. They have no
-deterministic test, because their claims are times on real processors.
+deterministic test, because their claims are times on real processors. The simulator gives code no cost, so it cannot miss a limit for want of CPU or of compiled code.
+An `@ExpectedToFail` test of real times would pass or fail with the machine. The scenarios stand in for it, and exit with a failure when a claim is missed.

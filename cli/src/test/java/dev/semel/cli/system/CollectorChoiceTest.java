@@ -48,6 +48,16 @@ class CollectorChoiceTest {
     }
   }
 
+  @Test
+  void aMachinesDefaultsDoNotMakeANodesCollectorGenerational(@TempDir Path folder)
+      throws Exception {
+    Map<String, String> defaults = Map.of("JAVA_TOOL_OPTIONS", "-XX:ShenandoahGCMode=generational");
+    try (Program shell =
+        new Program(folder, defaults, "bash", "-c", SHOW_HEAP, Program.CHECKOUT, "8g")) {
+      assertThat(shell.awaitSuccess()).contains("-XX:ShenandoahGCMode=satb ");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "SEMEL_JAVA_OPTS, -XX:+UseG1GC, -XX:G1HeapRegionSize=1048576",
