@@ -190,8 +190,13 @@ class BlockStoreTest {
   void rowsThatComeAndGoSeldomHaveTheKeyFilterBuiltAgain() throws Exception {
     StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
     for (int round = 0; round < 100; round++) {
-      writePermanent(rig, 2 * round + 1, 100 * round, 100 * round + 100, key(0));
-      writePermanent(rig, 2 * round + 2, 100 * round, 100 * round + 100, null);
+      List<Change> changes = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        changes.add(new Change(("\1t" + round + "-" + i).getBytes(UTF_8), null, Row.PERMANENT));
+        changes.add(
+            new Change(("\1t" + (round + 1) + "-" + i).getBytes(UTF_8), key(0), Row.PERMANENT));
+      }
+      rig.store.write(0, Model.checkpoint(round + 1), new GroupChanges(changes, List.of(), 0));
       rig.maintain();
     }
     assertThat(rig.scans).isLessThan(20);

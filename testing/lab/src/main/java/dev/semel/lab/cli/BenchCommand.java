@@ -71,6 +71,9 @@ final class BenchCommand implements Callable<Integer> {
         bed.cluster().node(node).kill();
       }
       report = Trial.run(bed, workload, script, out);
+      if (script instanceof FeedBench feed) {
+        feed.finish();
+      }
     }
     int status = output.publish(report, out);
     return script instanceof FeedBench feed && !feed.report() ? 1 : status;

@@ -78,15 +78,17 @@ public final class FeedBench implements Trial.Script {
     }
   }
 
-  /**
-   * Ends the reader, prints how it did, and returns whether it got every order as it was placed.
-   */
-  public boolean report() throws InterruptedException {
+  /** Lets the reader get the last changes, and ends it. The nodes must still be running. */
+  public void finish() throws InterruptedException {
     long giveUpMicros = WallClock.micros() + PATIENCE_MICROS;
     while (!(audit.isWhole() && verdict().clean()) && WallClock.micros() < giveUpMicros) {
       Thread.sleep(1000);
     }
     reader.interrupt();
+  }
+
+  /** Prints how the reader did, and returns whether it got every order as it was placed. */
+  public boolean report() {
     if (!audit.isWhole()) {
       out.printf(
           "Feed       FAILED: not current after %,d MB and %d fresh copies%n",
