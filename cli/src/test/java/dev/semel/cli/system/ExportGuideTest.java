@@ -27,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("external")
 @Timeout(300)
 class ExportGuideTest {
+  private static final String DELETED_LATER = "order-1|rorder";
+
   @TempDir Path folder;
 
   @Test
@@ -73,6 +75,7 @@ class ExportGuideTest {
           () ->
               assertThat(run("psql -XAtc 'select state from cursors'"))
                   .isEqualTo("current\n".repeat(4)));
+      eventually(() -> assertThat(rows()).contains(DELETED_LATER));
     }
 
     try (SemelClient client = Requests.client(cluster.urls())) {
@@ -95,12 +98,13 @@ class ExportGuideTest {
       eventually(() -> assertThat(run("psql -XAtf unpaid.sql")).isEqualTo("it's \\é|5\n"));
       eventually(
           () -> assertThat(run("psql -XAtc 'select count(*) from rejected'")).isEqualTo("2\n"));
-      eventually(
-          () ->
-              assertThat(run("psql -XAtc 'select key, name from records'"))
-                  .doesNotContain("order-1|rorder"));
+      eventually(() -> assertThat(rows()).doesNotContain(DELETED_LATER));
       assertThat(resumed.output()).doesNotContain("afresh");
     }
+  }
+
+  private String rows() throws Exception {
+    return run("psql -XAtc 'select key, name from records'");
   }
 
   private Program start(String script) throws IOException {
