@@ -6,6 +6,7 @@
 
 | Page | Status |
 |---|---|
+| [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |

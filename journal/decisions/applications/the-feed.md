@@ -45,3 +45,36 @@ A copy is still dear. An old version of a row is known to be old only by opening
 
 Three processes under uneven writes, with a node killed, the export killed for 10 s and a node frozen for 13 s, gave 9,266 changes and no 410. The file's last lines equalled what the clients had written.
 The simulator catches the three planted mistakes at seeds 2, 273 and 28.
+
+## With a check against the orders
+
+`bin/larkfield bench --feed TIME` now runs the export's reader, times each order from its answer to its line, and compares its bytes with what was sent.
+At 25,000 orders a second on 16 cores, a reader that began after 700,000 orders was current only after 37.7 s, when the load had ended. It had all 1.5 million orders right.
+
+A profile of that copy gave the feed 84 µs an order. Of those, 43 went into finding that a row's version is old: an order leaves about four old versions of its progress, and each opened a later block.
+JSON took 22, half of it in checking that a value is JSON. So a page now keeps only each key's last version among its blocks, sorts the rest by the later block that lists their hash, and opens each of those once.
+Trusting the hash would open none, but two keys of one family share one once in four billion pairs, and the copy would then lack a record.
+
+## The floor and the limits
+
+An order is about seven lines and 1.5 KB, so the peak is 120 MB/s. A primary must unpack the order's blocks, which takes 2 µs, and then check, copy and encrypt those bytes, which we put at 2 more. The reader must decrypt them.
+So the floor is about 4 µs an order at the nodes and 1.5 in the reader. Following now takes 9.1 µs off the loops, and 4.8 in the reader. At the peak that would be 0.7 and 0.4 cores.
+
+These are profiles of single runs, at 20,000 or 25,000 orders a second on 16 cores, whose host varied in speed by a third.
+
+| Limit | Change | Before | After |
+|---|---|---|---|
+| Finding that a version is old | Open each later block once for a page | 16 times the cost of reading the rows; 1,918 reads in `BucketScanTest` | About twice; under 1,000 |
+| Strings for each line | Copy the row's bytes | 1.1 times the cost of Jackson's check | 0.8 times |
+| Checking that a value is JSON | One pass of our own, tested against Jackson | 9.3 µs, during a copy | 4.2 µs, during a quicker one |
+| Half a megabyte for each round trip. At the peak the busiest group writes 5 MB/s, so trips of 100 ms lose it. | A page covers a quarter of what the reader lacks, up to 4 MiB | In `FeedTest` the lag grows without end | It stays under four trips |
+| At the peak one round of log is about 280 MB a node, and readers may have 320. Backups took four fifths of that. | Backups get half as much, and a primary keeps three rounds | In `LogRetentionTest` the primaries keep nothing | Three rounds |
+| A copy competes with commands | It pauses for 4 s after a late commit | p99 of 60 to 400 ms, on a slower host | 30 to 130 |
+
+The fourth and fifth were found by arithmetic, and not in a run at the peak. One run before the fourth had overloaded nodes that refused an eighth of the orders. Its feed got a fifth of a core, and 16 groups were copied afresh.
+The threads that write pages then ran at low priority. That was the wrong way round, since following is cheap and losing the log is dear. Their priority and the page's size changed together, and that overload was not run again.
+
+With every change, a reader that began after about 840,000 orders was current in 25 s, and in 44 s in another run. It then lagged by 151 ms at the median, 293 at the p99 and 538 at most, over 800,000 orders. Most of that is its own pause of 250 ms.
+[The copy still lengthens waits](../../bugs/applications/a-copy-lengthens-waits.md). A third of its reading is now one read of a file's index for each row.
+
+**A false alarm.** One run ended with one order of 2.1 million not final in the feed. The lab had stopped the nodes before its reader's last page. With the same seed, that line came 0.7 s after the audit had ended, and no record had gone back.

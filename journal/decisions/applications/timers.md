@@ -95,3 +95,11 @@ The flows then passed short runs of `restore` and of `random` with seeds 1 and 7
 - Seed 7 of `random` left 31 of the partner's calls unknown, since a clock had jumped past their keys' lifetime. That too is as promised, so the script now settles those from the partner's records.
 - The flows' audit could not have seen a doubled timer, whose second call draws the same key and so is no new action. Such a call now has another path.
 - The same second look-up could start a fetch of an absent row that the run then wrote, which broke an invariant and halted the node. A write now ends the row's fetch.
+
+## Where the rest of the cost lies
+
+One more pair at 25,000 orders a second gave 291 and 378 µs, or 1.30 times, though only the second ran under a profiler. The loops took 48 more and the store's threads 23.
+Two parts stand out, and neither was changed. Looking for pins takes 11 µs. The store's maintainer takes 9 to count RocksDB's keys and fill their filter again.
+The required 1.15 times allows 44 µs, so removing both would not be enough.
+
+The flows have since passed full-length runs of `restore` (seed 866137806; 12,373 orders) and `random` (seed 755983532; 24,773 orders, 17 kinds of fault), with `--flows 100`.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private final TestGroup group = new TestGroup(1);
@@ -89,6 +90,18 @@ class FeedTest {
     group.run(Duration.ofSeconds(4));
     readAll();
     assertThat(copy).containsKey("n9999");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: a-copy-lengthens-waits")
+  void aCopyPausesOnAFullLoopBeforeAnyCommitIsLate() {
+    app.run(tx -> IntStream.range(0, 10_000).forEach(i -> tx.put("n" + i, i)));
+    group.checkpoint();
+    group.busyShare = 1;
+    group.run(Duration.ofSeconds(1));
+
+    readPage();
+    assertThat(readPage().records()).isEmpty();
   }
 
   @Test
