@@ -174,6 +174,7 @@
 |---|---|
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
+| [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
 | [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | fixed |
 

@@ -31,6 +31,7 @@
 | [Fifteen machines in three zones](faults/fifteen-machines.md) | latest |
 | [Runs at full size on separate machines](faults/at-full-size.md) | latest |
 | [Where a fault's time goes on a nearly full machine](faults/faults-near-the-peak.md) | latest |
+| [Where a hand-over's and a return's time goes](faults/a-hand-overs-time.md) | latest |
 | [Where a returning node's time goes](faults/a-returning-node.md) | latest |
 
 ## Speed

@@ -33,4 +33,6 @@ Heartbeats keep their format: a node that is behind says that it is not `stable`
 | 15 s in which every node is behind, and one after another is spared | 7 | 0 |
 | Ten stalls of every disk, which end up to 180 ms apart | 11 | 0 |
 
+At 33,000 orders a second on 16 cores that were short throughout, one run of each build made 21 hand-overs before, and 2 after. Both refused many orders, and the host differed too much between them to compare that.
+
 A first test had two groups a node, and passed before the change too: no move of half a node's load is ever worth it.

@@ -214,6 +214,12 @@ public final class Group
     return held == null ? 0 : held.replica.log().checkpoint().op();
   }
 
+  @Override
+  public void onLead() {
+    demand.onLead(executor.loop().nanoTime(), cluster.health().offeredToAGroup());
+    demand.announceTo(executor.loop());
+  }
+
   /** Takes a request that came from outside the host. */
   void offer(GroupRequest request, Consumer<GroupReply> then) {
     if (!(request instanceof GroupRequest.Operation) && cluster.leadsHere(number)) {

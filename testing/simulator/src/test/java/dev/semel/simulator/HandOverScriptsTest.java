@@ -74,6 +74,29 @@ class HandOverScriptsTest {
     assertThat(replies).allMatch(reply -> reply instanceof GroupReply.Done);
   }
 
+  /** Its cold handlers fill its loop, so it is moved to one of its own. */
+  @Test
+  void aNewPrimaryRefusesNothingWhileItsCodeIsCompiledThoughItChangesLoops() {
+    semel = new ScriptedCluster(5, 1, 2, HostSettings.DEFAULTS, 0);
+    primary = semel.primary(0);
+    ScriptedLoad load = new ScriptedLoad(semel, 300);
+    load.run(2 * SECOND);
+    requireNonNull(primary.process()).withHost(Host::handOverAll);
+    semel.await("notice", () -> !transferTargets().isEmpty());
+    NodeProcess next =
+        requireNonNull(semel.cluster.machine(transferTargets().getFirst().node()).process());
+    semel.onCount =
+        () -> {
+          IntStream.range(0, 400).forEach(_ -> next.chargeRun());
+          next.chargeCpu(16 * MILLI); // A compiler is as busy.
+        };
+    next.slowDown(MILLI / 50, 2_800 * MILLI);
+
+    ScriptedLoad.Tally tally = load.run(5 * SECOND);
+    assertThat(tally.refused).isZero();
+    assertThat(tally.longestWaitNanos).isGreaterThan(SECOND);
+  }
+
   @Test
   void aPrimaryWhoseReadsAreStuckLeavesAtOnce() {
     semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
