@@ -287,7 +287,7 @@ public final class Acknowledgements {
       log.entry().close(number, effect.sequence);
     }
     sequences.close(effect.sequence);
-    progress.onClosed(effect.row());
+    progress.onClosed(effect);
     return table.remove(effect);
   }
 

@@ -106,6 +106,7 @@ public final class OpenEffect {
 
   private EffectRow row;
   private boolean answered;
+  private boolean unknown;
   private long op;
   private int bytes;
   private Stage stage = Stage.NEW;
@@ -133,6 +134,7 @@ public final class OpenEffect {
     this.row = row;
     this.op = op;
     answered = row.progress() instanceof EffectProgress.Answered;
+    unknown = row.progress() instanceof EffectProgress.Unknown;
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
     choosesKey = row.intent().hasChosenKey();
@@ -325,6 +327,7 @@ public final class OpenEffect {
     row = next;
     hasTerms = next.intent().terms() != null;
     answered = next.progress() instanceof EffectProgress.Answered;
+    unknown = next.progress() instanceof EffectProgress.Unknown;
     op = nextOp;
   }
 
@@ -482,8 +485,12 @@ public final class OpenEffect {
     return answered && row.isKeptRefusal();
   }
 
+  public boolean isUnknown() {
+    return unknown;
+  }
+
   public boolean needsOperator() {
-    return isKeptRefusal() || row.progress() instanceof EffectProgress.Unknown;
+    return isKeptRefusal() || unknown;
   }
 
   public EffectId id() {

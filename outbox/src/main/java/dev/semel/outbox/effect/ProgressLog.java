@@ -136,8 +136,10 @@ public final class ProgressLog {
     }
   }
 
-  public void onClosed(EffectRow row) {
-    count(row, -1);
+  public void onClosed(OpenEffect effect) {
+    if (effect.isAnswered() || effect.isUnknown()) {
+      count(effect.row(), -1);
+    }
   }
 
   /** Counts an inherited row when it is first loaded. */

@@ -22,11 +22,12 @@ public record RestartCheck(
 
   /** Whether a lost history may have called a third party for this effect. */
   public boolean covers(EffectRow effect) {
-    return isUnreleased(effect) && destinationState.record().kind() != DestinationKind.FENCED;
+    // The kind goes first, because the row is out of the cache by the time of its call.
+    return destinationState.record().kind() != DestinationKind.FENCED && isUnreleased(effect);
   }
 
   private boolean isUnreleased(EffectRow effect) {
-    return restart.op() > 0 // The row is out of the cache by the time of its call.
+    return restart.op() > 0
         && restart.earliestMillis(effect) != 0
         && destinationState.record().fields().number(DestinationField.RELEASED_OP) < restart.op();
   }

@@ -2,7 +2,6 @@ package dev.semel.outbox.send;
 
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
-import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
@@ -103,7 +102,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
       confirmed = asked;
       asked = null;
     }
-    if (busy && asked == null && !isConfirmedWithin(SEND_WINDOW_MILLIS / 4)) {
+    if (busy
+        && asked == null
+        && !isConfirmedWithin(SEND_WINDOW_MILLIS / 4, nowNanos, ports.wallMillis())) {
       asked = new Round(primaryLog.requestRound(), nowNanos, ports.wallMillis());
     }
   }
@@ -115,7 +116,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public boolean maySend(long nowNanos) {
-    return isConfirmedWithin(SEND_WINDOW_MILLIS / 2);
+    return isConfirmedWithin(SEND_WINDOW_MILLIS / 2, nowNanos, ports.wallMillis());
   }
 
   @Override
@@ -163,12 +164,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
               || destination.account().getAsLong() != account
               || longerMillis(nowNanos - madeNanos, nowMillis - madeWallMillis) >= keyMillis;
         };
-    Intent intent = effect.row().intent();
     return new EffectCall.ThirdParty(
         effect.sequence,
         // The mark decides, so that a repeat goes exactly where the first attempt went.
-        intent.path().isEmpty() && markOf(effect).address().endsWith("/") ? "/" : intent.path(),
-        intent.body(),
+        effect.path.isEmpty() && markOf(effect).address().endsWith("/") ? "/" : effect.path,
+        effect.body,
         effect.shape,
         effect.row().idempotencyKey(effect.id()),
         deadline);
@@ -196,7 +196,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
-    Reading reading = destination.replies().read(effect.row().intent().path(), response);
+    Reading reading = destination.replies().read(effect.path, response);
 
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
@@ -315,10 +315,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
     return byWall > byGroup - lifetime / 10
         ? lifetime - lifetime / 10 - Math.max(byWall, byGroup)
         : 0;
-  }
-
-  private boolean isConfirmedWithin(long millis) {
-    return isConfirmedWithin(millis, ports.nanos(), ports.wallMillis());
   }
 
   private boolean isConfirmedWithin(long millis, long nowNanos, long nowMillis) {

@@ -1,6 +1,7 @@
 package dev.semel.primary.port;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -262,9 +263,12 @@ public record ReplyRules(
         || any(preset, rule -> rule.matches().getFirst().needsField(status));
   }
 
-  /** Most responses are a success whose JSON nothing looks into. */
+  /** Nothing looks into the JSON of most successes and server errors. */
   private boolean needsJson(int status) {
-    return status / 100 != 2 || needsField(status) || any(replays, it -> it.needsField(status));
+    return status / 100 == 4
+        || (status / 100 != 2 && !preset.isEmpty())
+        || needsField(status)
+        || any(replays, it -> it.needsField(status));
   }
 
   /** Every response comes this way several times, and a stream costs more than the search. */
@@ -322,7 +326,7 @@ public record ReplyRules(
 
   /** Nearly every response is a success, so of those only the fields that rules name are built. */
   private JsonNode parse(Result.Response response) {
-    try (JsonParser in = JSON.createParser(response.body())) {
+    try (JsonParser in = parserOf(response.body())) {
       JsonNode json =
           in.nextToken() == JsonToken.START_OBJECT && response.status() / 100 == 2
               ? readNamedFields(in)
@@ -331,6 +335,12 @@ public record ReplyRules(
     } catch (IOException notJson) {
       return MissingNode.getInstance();
     }
+  }
+
+  /** With no table of names, Jackson would set up a decoder and its buffers for each body. */
+  private static JsonParser parserOf(byte[] body) throws IOException {
+    boolean isUtf8Object = body.length > 1 && body[0] == '{' && body[1] != 0;
+    return isUtf8Object ? JSON.createParser(new String(body, UTF_8)) : JSON.createParser(body);
   }
 
   private JsonNode readNamedFields(JsonParser in) throws IOException {
