@@ -141,3 +141,18 @@ So the longer step counts against Semel: the median send lag rose from 0.7 ms to
 One shopper for 40,000 orders a second was tried too. On a starved host it fell 8 s behind, so a shopper still takes 30,000.
 
 A service's call still costs 4.5 µs without TLS, and no method has more than 0.3. Services with their own HTTP/2 would save about 9 µs an order, by estimate.
+
+## A fifth attempt
+
+A write costs the lab 40 to 55 µs whatever its size, and the services' three syncs 8.4 µs an order. So this attempt makes fewer of both.
+
+| Change | Effect, by arithmetic |
+|---|---|
+| Replies leave every 10 ms, or 20 at payment and courier, and not every 5 | 0.4 times the writes, which took 11.3 µs |
+| A third party syncs every tenth of its median delay | 0.77 times the syncs |
+| A shopper has whole groups of the same nodes | Four shoppers write to 8 nodes in a step, and not to 20 |
+
+A delay is rounded to the nearest step, so medians and tails stay. The ledger has the rounded delay, and a follow-on's dispatch runs from there; before, a reply left about 2 ms after the time that the ledger gave.
+**Fewer writes also save the nodes reads, which is the lab's gain and not theirs.**
+
+We first assumed that group *g* is led by node *g* mod 5. It is not, so the load asks `Placement`. A customer's number is now its rank, and the audit's shoppers share one table of versions.

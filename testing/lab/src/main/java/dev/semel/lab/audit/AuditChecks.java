@@ -46,9 +46,9 @@ final class AuditChecks {
   AuditChecks(RunDescription run, Predicate<Action> unfenced) {
     this.run = run;
     this.unfenced = unfenced;
-    int customers = Math.ceilDiv(run.customers(), run.shoppers());
+    int[] customers = KeyCheck.newCustomers(run.customers(), run.preloaded() ? 1 : 0);
     for (int shopper = 0; shopper < run.shoppers(); shopper++) {
-      KeyCheck keys = new KeyCheck(violations, shopper, customers, run.preloaded() ? 1 : 0);
+      KeyCheck keys = new KeyCheck(violations, shopper, customers);
       shopperAudits.add(new ShopperAudit(violations, keys, newTimeline()));
     }
   }

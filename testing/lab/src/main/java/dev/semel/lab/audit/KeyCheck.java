@@ -29,11 +29,17 @@ final class KeyCheck {
   /** The (customer, version) of commands that were answered beyond a gap. */
   private final LongOpenHashSet beyondGap = new LongOpenHashSet();
 
-  KeyCheck(Violations violations, int shopper, int customerCount, int firstVersion) {
+  KeyCheck(Violations violations, int shopper, int[] customers) {
     this.violations = violations;
     this.shopper = shopper;
-    this.customers = new int[Math.multiplyExact(customerCount, FIELDS)];
+    this.customers = customers;
+  }
+
+  /** All shoppers' checks share it, each with its own customers. */
+  static int[] newCustomers(int count, int firstVersion) {
+    int[] customers = new int[Math.multiplyExact(count, FIELDS)];
     Arrays.fill(customers, firstVersion);
+    return customers;
   }
 
   /** What a request that leaves now must at least see. */

@@ -1,11 +1,22 @@
 package dev.semel.lab.load;
 
 import dev.semel.client.Keys;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.Placement;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
- * One shopper's customers. The customers are ranked by how often they order, and dealt out to the
- * shoppers in that order, so that each key has one shopper and each shopper about the same load.
+ * One shopper's customers, each known by its rank in how often it orders. Each key has one shopper,
+ * and each shopper about the same load.
+ *
+ * <p>A step costs a write for each loop that it has a request for. So where there are enough
+ * groups, a shopper gets whole groups, and those that a new cluster of five leads from the same
+ * nodes.
  */
 final class Customers {
   static final int SOMEONE_ELSES = -1;
@@ -16,9 +27,18 @@ final class Customers {
   /** How far each rank's strip reaches below it, at least. That of rank 2 reaches the least far. */
   private static final double SURE_REACH = 2 - position(area(2.5) - Math.pow(2, -EXPONENT));
 
+  private static final int NODES = 5;
+
+  /** With fewer, the shoppers' loads would differ too much, and they are dealt ranks in turn. */
+  private static final int LEAST_GROUPS_A_SHOPPER = 10;
+
   private final Workload workload;
   private final int shopper;
   private final int shoppers;
+
+  /** Empty if ranks are dealt. */
+  private final BitSet ownGroups = new BitSet();
+
   private final double leastArea = area(1.5) - 1;
   private final double mostArea;
 
@@ -27,21 +47,52 @@ final class Customers {
     this.shopper = shopper;
     this.shoppers = shoppers;
     this.mostArea = area(workload.customers + 0.5);
+    int groups = workload.groups;
+    if (shoppers > 1 && !workload.oneGroup && groups >= LEAST_GROUPS_A_SHOPPER * shoppers) {
+      byFirstPrimary(groups)
+          .subList(shopper * groups / shoppers, (shopper + 1) * groups / shoppers)
+          .forEach(ownGroups::set);
+    }
   }
 
-  int count() {
-    return Math.ceilDiv(workload.customers - shopper, shoppers);
+  /** It asks no cluster, since all of a run's processes must come to the same order. */
+  private static List<Integer> byFirstPrimary(int groups) {
+    Address any = Address.parse("localhost:1");
+    List<NodeEntry> nodes =
+        IntStream.rangeClosed(1, NODES)
+            .mapToObj(id -> new NodeEntry(id, any, any, "", NodeEntry.State.ACTIVE))
+            .toList();
+    List<List<Integer>> members = Placement.first(nodes, groups);
+    return IntStream.range(0, groups)
+        .boxed()
+        .sorted(Comparator.comparing(group -> members.get(group).getFirst()))
+        .toList();
+  }
+
+  /** The first of its customers from this rank on, or {@link #SOMEONE_ELSES}. */
+  int firstFrom(int rank) {
+    for (int each = rank; each < workload.customers; each++) {
+      if (owns(each)) {
+        return each;
+      }
+    }
+    return SOMEONE_ELSES;
+  }
+
+  private boolean owns(int rank) {
+    return ownGroups.isEmpty()
+        ? rank % shoppers == shopper
+        : ownGroups.get(Keys.groupOf(key(rank), workload.groups));
   }
 
   /** Draws from all the customers. A Poisson stream thinned in this way is still Poisson. */
   int draw(RandomGenerator random) {
     int rank = drawRank(random) - 1;
-    return rank % shoppers == shopper ? rank / shoppers : SOMEONE_ELSES;
+    return owns(rank) ? rank : SOMEONE_ELSES;
   }
 
   /** Scatters the ranks over the keys, so that the busiest customers do not have adjacent keys. */
-  String key(int customer) {
-    long rank = (long) customer * shoppers + shopper;
+  String key(int rank) {
     String key = "c" + (1_000_000 + rank * PRIME % workload.customers);
     String candidate = key;
     for (int salt = 0; workload.oneGroup && Keys.groupOf(candidate, workload.groups) != 0; salt++) {

@@ -37,6 +37,7 @@ final class Preload implements Shopper.Job {
   Preload(SemelClient client, Customers customers, Workload workload) {
     this.client = client;
     this.customers = customers;
+    next = customers.firstFrom(0);
     this.patienceMicros = MICROSECONDS.convert(workload.patience);
     this.repeatWithinMicros = MICROSECONDS.convert(workload.retention.minus(workload.deadline));
   }
@@ -49,10 +50,11 @@ final class Preload implements Shopper.Job {
     while (!toRepeat.isEmpty()) {
       toRepeat.remove().send();
     }
-    while (next < customers.count() && inFlight < WINDOW) {
-      new Registration(customers.key(next++)).send();
+    while (next != Customers.SOMEONE_ELSES && inFlight < WINDOW) {
+      new Registration(customers.key(next)).send();
+      next = customers.firstFrom(next + 1);
     }
-    return next == customers.count() && inFlight == 0;
+    return next == Customers.SOMEONE_ELSES && inFlight == 0;
   }
 
   private final class Registration implements Callback {

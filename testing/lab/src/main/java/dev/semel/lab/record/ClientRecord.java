@@ -86,7 +86,7 @@ public sealed interface ClientRecord {
    * A request left.
    *
    * @param ticket pairs it with its {@link Ended}
-   * @param customer counts from 0 within this shopper
+   * @param customer its rank among all of the run's customers, from 0
    * @param customerHash {@link String#hashCode} of the customer's key
    * @param digest CRC-32C of the order as it was submitted
    */

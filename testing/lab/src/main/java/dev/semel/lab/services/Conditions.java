@@ -97,6 +97,14 @@ public record Conditions(
     return (int) Math.min(Math.round(delay), MAX_DELAY_MILLIS);
   }
 
+  /**
+   * Replies leave in every so many ticks, since each such tick costs a write for each connection.
+   * Rounding to that step moves a delay by at most a sixth of the median, and as often up as down.
+   */
+  int ticksAReplyStep() {
+    return Math.clamp((long) (medianMillis / 3 / Turns.TICK_MILLIS), 1, 4);
+  }
+
   /** Picks the same effects at every attempt. */
   boolean isStuck(int group, long sequence) {
     return stuckRate > 0 && scatter(((long) group << 48) ^ sequence) < stuckRate;

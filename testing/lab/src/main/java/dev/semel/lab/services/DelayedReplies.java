@@ -6,7 +6,7 @@ import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class DelayedReplies {
 
   private final EventLoop loop;
   private final Turns turns;
-  private final BooleanSupplier onHold;
+  private final Supplier<Conditions> conditions;
   private final @Nullable ReplyBatch[] wheel = new ReplyBatch[SLOTS];
   private final ReplyBatch.Visitor send = this::send;
   private ReplyBatch held = new ReplyBatch();
@@ -34,10 +34,18 @@ final class DelayedReplies {
   private boolean ticking;
   private volatile int heldCount;
 
-  DelayedReplies(EventLoop loop, Turns turns, BooleanSupplier onHold) {
+  DelayedReplies(EventLoop loop, Turns turns, Supplier<Conditions> conditions) {
     this.loop = loop;
     this.turns = turns;
-    this.onHold = onHold;
+    this.conditions = conditions;
+  }
+
+  /** The delay that a reply gets in place of the one that was drawn for it. */
+  int round(int delayMillis) {
+    long stepMillis = (long) conditions.get().ticksAReplyStep() * TICK_MILLIS;
+    long nowMillis = turns.millis();
+    long dueMillis = (nowMillis + delayMillis + stepMillis / 2) / stepMillis * stepMillis;
+    return delayMillis == 0 ? 0 : (int) Math.max(0, dueMillis - nowMillis);
   }
 
   /** Call on the loop, with the turn that makes the decision durable. */
@@ -47,7 +55,7 @@ final class DelayedReplies {
       nextTick = turns.tick();
       scheduleTick();
     }
-    roomAt(Math.max(nextTick, turns.tick() + delayMillis / TICK_MILLIS))
+    roomAt(Math.max(nextTick, (turns.millis() + delayMillis) / TICK_MILLIS - 1))
         .add(responder, decision.response(), decision.effectId(), decision.awaitsDisk() ? turn : 0);
   }
 
@@ -56,7 +64,7 @@ final class DelayedReplies {
   }
 
   private void tick() {
-    boolean holding = onHold.getAsBoolean();
+    boolean holding = conditions.get().holdReplies();
     if (!holding && held.size() > 0) {
       held.forEach(
           (responder, response, id, turn) -> roomAt(nextTick).add(responder, response, id, turn));
@@ -96,10 +104,11 @@ final class DelayedReplies {
     }
   }
 
-  /** Counts one more reply as waiting, and gives the batch to which it must be added. */
+  /** Counts one more reply as waiting, and gives the first batch to leave once that tick ends. */
   private ReplyBatch roomAt(long tick) {
     waiting++;
-    int slot = (int) (tick % SLOTS);
+    int step = conditions.get().ticksAReplyStep();
+    int slot = (int) ((tick / step * step + step - 1) % SLOTS);
     ReplyBatch batch = wheel[slot];
     if (batch == null) {
       batch = new ReplyBatch();

@@ -43,12 +43,8 @@ public final class RunningService implements AutoCloseable {
    */
   public record Doubt(long open, long closed) {}
 
-  /**
-   * The journal syncs at most every 10 ms. Most replies are delayed far longer anyway, and the
-   * nodes may share the disk.
-   */
-  private static final FileJournal.Settings JOURNAL =
-      new FileJournal.Settings(Duration.ofMillis(10), 16 << 20);
+  private static final int SYNC_MILLIS = 10;
+  private static final int LONGEST_SYNC_MILLIS = 30;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -66,7 +62,7 @@ public final class RunningService implements AutoCloseable {
     JournalFiles files = JournalFiles.open(settings.data().resolve("journal"));
     ledgerFile = new RecordFile(settings.data().resolve("ledger"), files.participantPosition());
     ledger = new Ledger(ledgerFile);
-    journal = FileJournal.start(files, ledger, JOURNAL);
+    journal = FileJournal.start(files, ledger, journalSettings(settings));
     provider =
         settings.thirdParty()
             ? new KeyedProvider(settings.token(), journal, ledger)
@@ -96,6 +92,16 @@ public final class RunningService implements AutoCloseable {
           return JSON.writeValueAsBytes(
               handler.changeConditions(changes.isBlank() ? "{}" : changes));
         });
+  }
+
+  /**
+   * Syncs are spaced, since most replies are delayed far longer anyway, and the nodes may share the
+   * disk. No fence waits for a third party's, so those are a tenth of its median delay apart.
+   */
+  private static FileJournal.Settings journalSettings(ServiceSettings settings) {
+    long millis = settings.thirdParty() ? (long) (settings.conditions().medianMillis() / 10) : 0;
+    return new FileJournal.Settings(
+        Duration.ofMillis(Math.clamp(millis, SYNC_MILLIS, LONGEST_SYNC_MILLIS)), 16 << 20);
   }
 
   public InetSocketAddress address() {

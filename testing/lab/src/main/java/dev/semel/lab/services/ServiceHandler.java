@@ -87,7 +87,7 @@ final class ServiceHandler implements HttpHandler {
       }
       return;
     }
-    int delayMillis = now.drawDelayMillis(loopState.random());
+    int delayMillis = loopState.replies().round(now.drawDelayMillis(loopState.random()));
     Decision decision = effect.decide(requested, now, delayMillis);
     long turn = loopState.turns().current();
     if (decision.acted() && loopState.random().nextDouble() < now.lostRate()) {
@@ -128,7 +128,6 @@ final class ServiceHandler implements HttpHandler {
 
   private synchronized LoopState newLoopState(EventLoop loop) {
     Turns turns = new Turns((PacedLoop) loop, journal);
-    return new LoopState(
-        seeds.split(), turns, new DelayedReplies(loop, turns, () -> conditions.holdReplies()));
+    return new LoopState(seeds.split(), turns, new DelayedReplies(loop, turns, () -> conditions));
   }
 }

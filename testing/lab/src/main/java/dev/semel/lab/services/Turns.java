@@ -52,6 +52,11 @@ final class Turns {
     return (System.nanoTime() - startNanos) / TICK_NANOS;
   }
 
+  /** The time since tick 0 began. */
+  long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
   /** Negative once that tick has begun. */
   long nanosUntil(long tick) {
     return startNanos + tick * TICK_NANOS - System.nanoTime();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -38,15 +39,33 @@ class WorkloadTest {
   void everyKeyHasOneShopper() {
     workload.customers = 1000;
     workload.oneGroup = true;
-    List<String> keys =
-        IntStream.range(0, 3)
-            .mapToObj(shopper -> new Customers(workload, shopper, 3))
-            .flatMap(own -> IntStream.range(0, own.count()).mapToObj(own::key))
-            .toList();
+    List<String> keys = IntStream.range(0, 3).boxed().flatMap(each -> keysOf(each, 3)).toList();
     assertThat(keys)
         .hasSize(1000)
         .doesNotHaveDuplicates()
         .allMatch(key -> Keys.groupOf(key, 64) == 0);
+  }
+
+  @Test
+  void shoppersGetWholeGroups() {
+    workload.customers = 10_000;
+    assertThat(IntStream.range(0, 4).boxed().flatMap(each -> keysOf(each, 4)))
+        .hasSize(10_000)
+        .doesNotHaveDuplicates();
+    for (int shopper = 0; shopper < 4; shopper++) {
+      List<Integer> groups =
+          keysOf(shopper, 4).map(key -> Keys.groupOf(key, 64)).distinct().toList();
+      assertThat(groups).hasSize(16);
+    }
+  }
+
+  private Stream<String> keysOf(int shopper, int shoppers) {
+    Customers own = new Customers(workload, shopper, shoppers);
+    return IntStream.iterate(
+            own.firstFrom(0),
+            rank -> rank != Customers.SOMEONE_ELSES,
+            rank -> own.firstFrom(rank + 1))
+        .mapToObj(own::key);
   }
 
   @Test
