@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import dev.semel.http.TlsHandler;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
 import io.netty.bootstrap.Bootstrap;
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -38,7 +40,7 @@ final class Connector {
         new Bootstrap()
             .group(loop)
             .channel(Transport.socketChannel())
-            .option(ChannelOption.RECVBUF_ALLOCATOR, new ResponseReads(loop))
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new ResponseReads(loop, options.http2))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
     Transport.limitDelivery(bootstrap, options.deliveryTimeout);
   }
@@ -82,7 +84,10 @@ final class Connector {
   private ClientConnection setUp(ChannelPipeline pipeline, ClientConnection.Pool pool) {
     Channel channel = pipeline.channel();
     if (tls != null) {
-      SslHandler handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
+      SslHandler handler =
+          new TlsHandler(
+              tls.newEngine(channel.alloc(), origin.host(), origin.port()),
+              ApplicationProtocolNames.HTTP_2);
       handler.setHandshakeTimeoutMillis(0); // The client decides how long connecting may take.
       if (!origin.isLiteral()) {
         // By itself, the JDK names no server whose name has no dot.

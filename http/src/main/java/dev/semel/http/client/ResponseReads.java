@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import dev.semel.http.ThreadBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -18,14 +19,16 @@ final class ResponseReads implements RecvByteBufAllocator {
   /** Once the turn has had its bytes, each further socket gets one read of this size. */
   private static final int LIGHT_BYTES = 16 << 10;
 
-  /** This is what Netty gives a socket by itself. */
-  private final RecvByteBufAllocator usual =
-      new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(16);
+  private final RecvByteBufAllocator usual;
 
   private final EventLoop loop;
   private int bytes;
 
-  ResponseReads(EventLoop loop) {
+  ResponseReads(EventLoop loop, boolean http2) {
+    // A pool may have thousands of HTTP/1.1 connections, and each one's decoder may keep its
+    // buffer.
+    usual =
+        http2 ? ThreadBuffer.reads() : new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(16);
     this.loop = loop;
   }
 

@@ -1,5 +1,6 @@
 package dev.semel.http.server;
 
+import dev.semel.http.TlsHandler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -59,7 +61,11 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     connections.add(channel);
     ChannelPipeline pipeline = channel.pipeline();
     if (tls != null) {
-      pipeline.addLast(tls.newHandler(channel.alloc(), handshakes.of(channel)));
+      pipeline.addLast(
+          new TlsHandler(
+              tls.newEngine(channel.alloc()),
+              ApplicationProtocolNames.HTTP_2,
+              handshakes.of(channel)));
     }
     Newcomer newcomer = new Newcomer(channel);
     channel.closeFuture().addListener(done -> newcomer.onClosed());

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.ByteReader;
 import dev.semel.host.port.Network;
+import dev.semel.http.ThreadBuffer;
+import dev.semel.http.TlsHandler;
 import dev.semel.http.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -90,8 +92,9 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       Transport.abort(unidentified.removeFirst());
     }
     unidentified.add(channel);
+    channel.config().setRecvByteBufAllocator(ThreadBuffer.reads());
     if (tls != null) {
-      channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
+      channel.pipeline().addLast(new TlsHandler(tls.accepting().newEngine(channel.alloc()), null));
     }
     Frames frames = new Frames();
     channel

@@ -2,6 +2,7 @@ package dev.semel.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.http.TlsHandler;
 import dev.semel.http.Transport;
 import dev.semel.server.map.Address;
 import io.netty.bootstrap.Bootstrap;
@@ -240,7 +241,10 @@ final class PeerLink {
       if (tls != null) {
         fresh
             .pipeline()
-            .addLast(tls.dialling().newHandler(fresh.alloc(), address.bareHost(), address.port()));
+            .addLast(
+                new TlsHandler(
+                    tls.dialling().newEngine(fresh.alloc(), address.bareHost(), address.port()),
+                    null));
       }
       fresh
           .pipeline()
