@@ -53,7 +53,7 @@ public final class ByteWriter {
 
   /** Seven bits a byte, low bits first. A negative value takes ten bytes. */
   public ByteWriter varint(long value) {
-    reserve(10);
+    reserve(varintBytes(value));
     long rest = value;
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
       array[size++] = (byte) (rest | 0x80);
@@ -62,13 +62,28 @@ public final class ByteWriter {
     return this;
   }
 
+  public static int varintBytes(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
   /** The length, then the bytes. */
   public ByteWriter bytes(byte[] value) {
     return varint(value.length).raw(value, 0, value.length);
   }
 
   public ByteWriter text(String value) {
-    return bytes(value.getBytes(UTF_8));
+    int start = size;
+    int length = value.length();
+    varint(length).reserve(length);
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      allBits |= value.charAt(i);
+      array[size + i] = (byte) value.charAt(i);
+    }
+    // Most text is ASCII, which thus needs no array of its own.
+    boolean isAscii = allBits < 0x80;
+    size = isAscii ? size + length : start;
+    return isAscii ? this : bytes(value.getBytes(UTF_8));
   }
 
   /** The bytes alone. */

@@ -1,5 +1,6 @@
 package dev.semel.format;
 
+import static dev.semel.base.ByteWriter.varintBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.ByteReader;
@@ -90,11 +91,12 @@ public final class Fields<F extends Fields.Field> {
   public Fields<F> with(int tag, byte[] value) {
     int start = offsetOf(tag);
     int end = offsetOf(tag + 1);
-    ByteWriter out = new ByteWriter(encoded.length + value.length + 24).raw(encoded, 0, start);
+    int added = value.length == 0 ? 0 : varintBytes(tag) + varintBytes(value.length) + value.length;
+    ByteWriter out = new ByteWriter(encoded.length - (end - start) + added).raw(encoded, 0, start);
     if (value.length > 0) {
       out.varint(tag).bytes(value);
     }
-    return new Fields<>(out.raw(encoded, end, encoded.length - end).toArray(), tags | (1 << tag));
+    return new Fields<>(out.raw(encoded, end, encoded.length - end).array(), tags | (1 << tag));
   }
 
   /** Where the first field with this tag or a higher one starts. */

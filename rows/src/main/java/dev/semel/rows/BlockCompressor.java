@@ -133,7 +133,8 @@ public final class BlockCompressor {
   private static void part(
       int plainBytes, boolean compressed, byte[] source, int offset, int length, ByteWriter out) {
     long start = 2L * plainBytes + (compressed ? 1 : 0);
-    int startLength = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(start | 1), 7);
-    out.varint((long) startLength + length).varint(start).raw(source, offset, length);
+    out.varint((long) ByteWriter.varintBytes(start) + length)
+        .varint(start)
+        .raw(source, offset, length);
   }
 }

@@ -3,6 +3,7 @@ package dev.semel.app.codec;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import dev.semel.app.codec.RecordCompiler.Compiled;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
 import java.util.HashSet;
@@ -13,13 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a Java record from its fields, so that no accessor can stand in for one. */
 final class RecordCodec implements ValueCodec {
-  /** The code that {@link RecordCompiler} generates for one record. */
-  abstract static class Compiled {
-    abstract void writeFields(Object record, JsonOutput out);
-
-    abstract Object readFields(JsonInput in, boolean hasAny);
-  }
-
   /** A record that many others hold is compiled once, by Semel and by the JVM. */
   private static final ClassValue<AtomicReference<@Nullable Compiled>> SHARED =
       new ClassValue<>() {
@@ -47,10 +41,6 @@ final class RecordCodec implements ValueCodec {
     isWhole = vetted.isWhole();
   }
 
-  RecordFields fields() {
-    return fields;
-  }
-
   /** Refuses two fields of one name. All the records that this one holds have been defined. */
   void checkNames() {
     Set<String> ignored = new HashSet<>();
@@ -66,7 +56,13 @@ final class RecordCodec implements ValueCodec {
 
   /** All the records that this one holds have had their names checked. */
   void compile() {
-    compiled = requireNonNullElseGet(SHARED.get(type).get(), () -> RecordCompiler.compile(this));
+    compiled =
+        requireNonNullElseGet(
+            SHARED.get(type).get(),
+            () ->
+                new RecordCompiler(
+                        type, fields, this::writerOf, it -> ((RecordCodec) it.codec()).fields)
+                    .compile());
   }
 
   /** All the records that this one holds have been compiled. */
@@ -144,7 +140,7 @@ final class RecordCodec implements ValueCodec {
   }
 
   /** What writes one of this record's fields after its name, if its value is not null. */
-  ValueCodec writerOf(Part field) {
+  private ValueCodec writerOf(Part field) {
     ValueCodec codec = field.codec() instanceof WithReader it ? it.writer() : field.codec();
     return switch (field.role()) {
       case ALWAYS, UNLESS_NULL, WHOLE -> codec;
@@ -153,12 +149,5 @@ final class RecordCodec implements ValueCodec {
           (map, out) -> ((Containers.Entries) codec).writeFields(map, new HashSet<>(names), out);
       case IGNORED -> (_, _) -> {};
     };
-  }
-
-  NotStorable refusedByConstructor(Exception refusal) {
-    return new NotStorable(
-            "has fields that its constructor refuses (" + refusal + ")",
-            "Change no value after it is constructed")
-        .at(type.getName());
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.app.codec;
 
+import static dev.semel.app.codec.HiddenClass.call;
 import static java.lang.constant.ConstantDescs.CD_Exception;
 
 import dev.semel.app.codec.RecordFields.Part;
@@ -10,6 +11,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +19,13 @@ import java.util.stream.Stream;
  * there, so the JVM inlines them, and a whole number is never boxed.
  */
 final class RecordCompiler {
+  /** The code that is generated for one record. */
+  abstract static class Compiled {
+    abstract void writeFields(Object record, JsonOutput out);
+
+    abstract Object readFields(JsonInput in, boolean hasAny);
+  }
+
   /** A field, and the local variable that holds its value. */
   private record Local(Part field, TypeKind kind, int slot) {
     static Local of(Part field, CodeBuilder code) {
@@ -39,27 +48,41 @@ final class RecordCompiler {
   private static final int IN = 1;
   private static final int HAS_ANY = 2;
 
-  private final HiddenClass generated = new HiddenClass(RecordCodec.Compiled.class);
-  private final RecordCodec codec;
+  private final HiddenClass generated = new HiddenClass(Compiled.class);
+  private final Class<?> type;
   private final RecordFields fields;
+  private final Function<Part, ValueCodec> writerOf;
+  private final Function<Part, RecordFields> fieldsOfUnwrapped;
 
-  private RecordCompiler(RecordCodec codec) {
-    this.codec = codec;
-    fields = codec.fields();
+  RecordCompiler(
+      Class<?> type,
+      RecordFields fields,
+      Function<Part, ValueCodec> writerOf,
+      Function<Part, RecordFields> fieldsOfUnwrapped) {
+    this.type = type;
+    this.fields = fields;
+    this.writerOf = writerOf;
+    this.fieldsOfUnwrapped = fieldsOfUnwrapped;
   }
 
-  static RecordCodec.Compiled compile(RecordCodec codec) {
-    RecordCompiler compiler = new RecordCompiler(codec);
-    compiler.generated.implement("writeFields", compiler::writeFields);
-    compiler.generated.implement("readFields", compiler::readFields);
-    return (RecordCodec.Compiled) compiler.generated.newInstance();
+  Compiled compile() {
+    generated.implement("writeFields", this::writeFields);
+    generated.implement("readFields", this::readFields);
+    return (Compiled) generated.newInstance();
+  }
+
+  static NotStorable refusedByConstructor(Exception refusal, String className) {
+    return new NotStorable(
+            "has fields that its constructor refuses (" + refusal + ")",
+            "Change no value after it is constructed")
+        .at(className);
   }
 
   private void writeFields(CodeBuilder code) {
     List<Local> locals = fields.all().stream().map(it -> Local.of(it, code)).toList();
     for (Local local : locals) {
       // Jackson writes a reply from the accessors, which may differ from the fields.
-      HiddenClass.call(code.aload(OUT), JsonOutput.class, "isRecord")
+      call(code.aload(OUT), JsonOutput.class, "isRecord")
           .ifThenElse(
               then -> generated.invoke(then, local.field.getter(), it -> it.aload(RECORD)),
               other -> generated.invoke(other, local.field.accessor(), it -> it.aload(RECORD)))
@@ -71,11 +94,9 @@ final class RecordCompiler {
           catches ->
               catches.catching(
                   HiddenClass.describe(NotStorable.class),
-                  it ->
-                      HiddenClass.call(it.ldc(local.field.place()), NotStorable.class, "at")
-                          .athrow()));
+                  it -> call(it.ldc(local.field.place()), NotStorable.class, "at").athrow()));
     }
-    HiddenClass.call(code.aload(OUT), JsonOutput.class, "isRecord")
+    call(code.aload(OUT), JsonOutput.class, "isRecord")
         .ifThen(then -> checkConstructor(locals.subList(0, fields.components()), then))
         .return_();
   }
@@ -85,17 +106,17 @@ final class RecordCompiler {
     if (local.isObject()) {
       Label present = code.newLabel();
       generated.constant(local.load(code).ifnonnull(present), Part.class, local.field).aload(OUT);
-      HiddenClass.call(code, Part.class, "writeNull").goto_(end).labelBinding(present);
+      call(code, Part.class, "writeNull").goto_(end).labelBinding(present);
     }
     if (local.field.isNamed()) {
-      HiddenClass.call(loadName(local, code.aload(OUT)), JsonOutput.class, "token");
+      call(loadName(local, code.aload(OUT)), JsonOutput.class, "token");
     }
     if (local.isObject()) {
-      local.load(generated.constant(code, ValueCodec.class, codec.writerOf(local.field)));
-      HiddenClass.call(code.aload(OUT), ValueCodec.class, "write");
+      local.load(generated.constant(code, ValueCodec.class, writerOf.apply(local.field)));
+      call(code.aload(OUT), ValueCodec.class, "write");
     } else {
       local.load(code.aload(OUT)).conversion(local.kind, TypeKind.LONG);
-      HiddenClass.call(code, JsonOutput.class, "number");
+      call(code, JsonOutput.class, "number");
     }
     code.labelBinding(end);
   }
@@ -114,10 +135,9 @@ final class RecordCompiler {
         catches ->
             catches.catching(
                 CD_Exception,
-                it -> {
-                  generated.constant(it, RecordCodec.class, codec).swap();
-                  HiddenClass.call(it, RecordCodec.class, "refusedByConstructor").athrow();
-                }));
+                it ->
+                    call(it.ldc(type.getName()), RecordCompiler.class, "refusedByConstructor")
+                        .athrow()));
     for (Local local : components) {
       Label same = code.newLabel();
       Local again = Local.of(local.field, code);
@@ -130,10 +150,10 @@ final class RecordCompiler {
       }
       if (local.isObject()) {
         again.load(local.load(generated.constant(code, Part.class, local.field)));
-        HiddenClass.call(code, Part.class, "storesAlike").ifne(same);
+        call(code, Part.class, "storesAlike").ifne(same);
       }
       generated.constant(code, Part.class, local.field);
-      HiddenClass.call(code, Part.class, "changedByConstructor").athrow().labelBinding(same).nop();
+      call(code, Part.class, "changedByConstructor").athrow().labelBinding(same).nop();
     }
   }
 
@@ -168,17 +188,17 @@ final class RecordCompiler {
     for (int i = 0; i < locals.size(); i++) {
       Local local = locals.get(i);
       Label other = code.newLabel();
-      HiddenClass.call(loadName(local, code.aload(IN)), JsonInput.class, "takes").ifeq(other);
+      call(loadName(local, code.aload(IN)), JsonInput.class, "takes").ifeq(other);
       code.lload(seen).ldc(1L << i).land().lconst_0().lcmp().ifne(unusual);
       code.lload(seen).ldc(1L << i).lor().lstore(seen);
       if (local.field.isPrimitive()) {
         primitives |= 1L << i;
         read(local, code);
       } else {
-        HiddenClass.call(code.aload(IN), JsonInput.class, "takesNull")
+        call(code.aload(IN), JsonInput.class, "takesNull")
             .ifThen(Opcode.IFEQ, then -> read(local, then));
       }
-      HiddenClass.call(code.aload(IN).bipush('}'), JsonInput.class, "next").ifeq(end);
+      call(code.aload(IN).bipush('}'), JsonInput.class, "next").ifeq(end);
       code.labelBinding(other);
     }
     code.lload(seen).lload(seenBefore).lcmp().ifne(pass);
@@ -186,7 +206,7 @@ final class RecordCompiler {
     code.labelBinding(end).lload(seen).ldc(primitives).land().ldc(primitives).lcmp().ifne(unusual);
     for (Local local : locals) {
       if (local.isObject() && !local.field.isOptional()) {
-        HiddenClass.call(local.load(code.aload(IN)), JsonInput.class, "requireInInput");
+        call(local.load(code.aload(IN)), JsonInput.class, "requireInInput");
       }
     }
     construct(fields, locals.iterator(), code).areturn();
@@ -195,19 +215,23 @@ final class RecordCompiler {
   private void read(Local local, CodeBuilder code) {
     if (local.isObject()) {
       generated.constant(code, ValueCodec.class, local.field.codec());
-      HiddenClass.call(code.aload(IN), ValueCodec.class, "read");
+      call(code.aload(IN), ValueCodec.class, "read");
     } else {
       String reader = local.kind == TypeKind.INT ? "integer" : "whole";
-      HiddenClass.call(code.aload(IN), JsonInput.class, reader);
+      call(code.aload(IN), JsonInput.class, reader);
     }
     code.storeLocal(local.kind, local.slot);
   }
 
   /** The components that have names in the JSON: its own, and those of its unwrapped parts. */
-  private static Stream<Part> leavesOf(RecordFields record) {
+  private Stream<Part> leavesOf(RecordFields record) {
     return record.all().stream()
         .limit(record.components())
-        .flatMap(it -> it.role() == Role.UNWRAPPED ? leavesOf(fieldsIn(it)) : Stream.of(it));
+        .flatMap(
+            it ->
+                it.role() == Role.UNWRAPPED
+                    ? leavesOf(fieldsOfUnwrapped.apply(it))
+                    : Stream.of(it));
   }
 
   private CodeBuilder construct(RecordFields record, Iterator<Local> leaves, CodeBuilder code) {
@@ -217,7 +241,7 @@ final class RecordCompiler {
         it -> {
           for (Part field : record.all().subList(0, record.components())) {
             if (field.role() == Role.UNWRAPPED) {
-              construct(fieldsIn(field), leaves, it);
+              construct(fieldsOfUnwrapped.apply(field), leaves, it);
             } else {
               leaves.next().load(it);
             }
@@ -225,15 +249,11 @@ final class RecordCompiler {
         });
   }
 
-  private static RecordFields fieldsIn(Part unwrapped) {
-    return ((RecordCodec) unwrapped.codec()).fields();
-  }
-
   private CodeBuilder loadName(Local local, CodeBuilder code) {
     return generated.constant(code, Token.class, local.field.token());
   }
 
   private static void giveUp(CodeBuilder code) {
-    HiddenClass.call(code, JsonInput.class, "unusual").athrow();
+    call(code, JsonInput.class, "unusual").athrow();
   }
 }

@@ -8,7 +8,6 @@ import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
-import dev.semel.app.stack.HandlerStack;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.engine.bars.Bars;
 import dev.semel.engine.purge.Purge;
@@ -31,7 +30,6 @@ import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
-import dev.semel.primary.state.RowListings;
 import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
 import java.util.ArrayList;
@@ -141,25 +139,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     }
   }
 
-  /**
-   * Thrown to unwind a handler whose run cannot go on. The handler might catch it, so {@link #run}
-   * checks the rows itself and does not rely on seeing it.
-   */
-  private static final class Abandoned extends Error {
-    private static final long serialVersionUID = 1;
-
-    Abandoned() {
-      super("the run is abandoned, and will start afresh", null, false, false);
-    }
-  }
-
   private final Factory primary;
   private final TimerWriter timers;
   private final Restarts restarts;
-  private final long beganNanos;
-
-  /** How long earlier runs of this tick had waited for the disk. No tick comes during a run. */
-  private final long waitedBeforeNanos;
+  private final RunRows rows;
 
   /** The effect whose outcome the run handles, or null if the run begins a chain. */
   private @Nullable EffectRow parent;
@@ -187,20 +170,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   private @Nullable RowRef answerRow;
 
   private @Nullable Pins pins;
-  private int rowsReadInPlace;
-  private boolean wasAbandoned;
   private boolean lackedTime;
-
-  /** Those of its timers, and those that stand for its lists of names. */
-  private List<RowRef> otherRows = List.of();
 
   /** Whether the run has ended after it was left behind. */
   private volatile boolean hasWoken;
-
-  private @Nullable RuntimeException storeFailure;
-
-  /** The size of the stored values of the records that it has used. */
-  private long loadedBytes;
 
   private HandlerRun(
       Factory primary,
@@ -214,8 +187,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     this.primary = primary;
     purge = primary.purgeOf(appKey);
     this.timers = timers;
-    beganNanos = primary.pending.nanosLessWaits();
-    waitedBeforeNanos = primary.pending.waitedNanos();
+    rows = new RunRows(primary.pending, restarts);
   }
 
   /**
@@ -244,9 +216,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
               primary.bars.onLeftBehind(which.get(), key(), () -> hasWoken);
               ifStuck.accept(new Hung(which.get(), "could not be stopped, and is barred"));
             });
-    if (storeFailure != null) {
-      throw storeFailure;
-    } else if (isStopped()) {
+    rows.rethrowStoreFailure();
+    if (isStopped()) {
       primary.bars.onStopped(which.get(), key());
       return new Threw(new Hung(which.get(), "ran for too long and was stopped"));
     }
@@ -266,7 +237,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     }
     if (lackedTime) {
       return new Threw(new NotReady("the clocks of this group's nodes disagree"));
-    } else if (loadedBytes > primary.pending.mostRunBytes()) {
+    } else if (rows.areTooLarge()) {
       return new Threw(
           new OverLimit(
               "with this node's heap, the records that a handler reads, replaces or deletes may"
@@ -394,46 +365,32 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   /** The rows that this run has touched, after some others. */
   List<RowRef> rowsWith(List<RowRef> others) {
-    List<RowRef> rows = new ArrayList<>(others);
-    records().forEach(record -> rows.add(record.row()));
-    rows.addAll(otherRows);
-    if (pins != null) {
-      pins.addRowsTo(rows);
-    }
+    List<RowRef> all = new ArrayList<>(others);
+    records().forEach(record -> all.add(record.row()));
+    addOtherRowsTo(all);
+    return all;
+  }
+
+  private void addOtherRowsTo(List<RowRef> all) {
+    rows.addOthersTo(all);
     if (keys != null) {
-      keys.addRowsTo(rows);
+      keys.addRowsTo(all);
     }
-    return rows;
+    if (pins != null) {
+      pins.addRowsTo(all);
+    }
   }
 
   /** A row that the run used and that must be fetched first; or null. */
   private @Nullable RowRef missingRow() {
-    List<RowRef> missing = new ArrayList<>(0);
+    List<RowRef> doubtful = new ArrayList<>(0);
     for (Touched<RowRef> record : records()) {
       if (!record.row().isLoaded()) {
-        missing.add(record.row());
+        doubtful.add(record.row());
       }
     }
-    for (int i = 0; i < otherRows.size(); i++) {
-      if (!otherRows.get(i).isLoaded()) {
-        missing.add(otherRows.get(i));
-      }
-    }
-    if (keys != null) {
-      keys.addRowsTo(missing);
-      missing.removeIf(RowRef::isLoaded);
-    }
-    if (pins != null) {
-      pins.addRowsTo(missing);
-      missing.removeIf(RowRef::isLoaded);
-    }
-    // In a run that was not abandoned, these were written or deleted without being read.
-    int rows = rowsReadInPlace + missing.size();
-    missing.removeIf(
-        ref ->
-            ref.isLoaded()
-                || (!wasAbandoned && readsInPlace(rows) && primary.pending.tryLoadNow(ref)));
-    return missing.isEmpty() ? null : missing.getFirst();
+    addOtherRowsTo(doubtful);
+    return doubtful.isEmpty() ? null : rows.firstMissing(doubtful);
   }
 
   private End attempt(Function<Transaction, Object> handler) {
@@ -501,24 +458,12 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   @Override
   protected byte @Nullable [] read(RowRef ref) {
-    if (loadedBytes > primary.pending.mostRunBytes()) {
-      throw new Abandoned();
+    if (rows.areTooLarge()) {
+      throw new RunRows.Abandoned();
     } else if (purge != null && purge.hides(ref.key)) {
       return null;
-    } else if (ref.isLoaded()) {
-      return primary.pending.read(ref);
     }
-    HandlerStack.requireRoom();
-    if (HandlerStack.isInInitialiser()) {
-      return fromStore(() -> primary.pending.readFromStore(ref));
-    } else if (readsInPlace(rowsReadInPlace + 1)
-        && fromStore(() -> primary.pending.tryLoadNow(ref))) {
-      rowsReadInPlace++;
-      loadedBytes += ref.valueBytes();
-      return primary.pending.read(ref);
-    }
-    wasAbandoned = true;
-    throw new Abandoned();
+    return rows.read(ref);
   }
 
   @Override
@@ -531,21 +476,19 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     long millis = timers.presentMillis();
     if (millis == AgreedTime.UNKNOWN) {
       lackedTime = true;
-      throw new Abandoned();
+      throw new RunRows.Abandoned();
     }
     return millis;
   }
 
   @Override
   protected RowRef findTimer(String name) {
-    otherRows = otherRows.isEmpty() ? new ArrayList<>(2) : otherRows;
-    otherRows.add(findRow(TimerTable.rowKey(appKey, name)));
-    return otherRows.getLast();
+    return rows.findOther(TimerTable.rowKey(appKey, name));
   }
 
   @Override
   protected RowRef find(String name) {
-    return findRow(appKey.record(name));
+    return rows.find(appKey.record(name));
   }
 
   @Override
@@ -553,45 +496,6 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     if (purge != null && !purge.isSwept()) {
       return purge.keptNames();
     }
-    RowListings.Listed listed =
-        fromStore(() -> primary.pending.listings().records(appKey, prefix, after, limit));
-    otherRows = otherRows.isEmpty() ? new ArrayList<>(2) : otherRows;
-    otherRows.addAll(listed.sources());
-    if (!listed.isComplete()) {
-      wasAbandoned = true;
-      throw new Abandoned();
-    }
-    return listed.keys().stream().map(AppKey::nameOf).toList();
-  }
-
-  private RowRef findRow(byte[] key) {
-    RowRef ref = primary.pending.refOf(key);
-    if (!fromStore(() -> primary.pending.findInIndex(ref))) {
-      HandlerStack.requireRoom();
-      fromStore(() -> primary.pending.load(ref));
-    }
-    loadedBytes += ref.valueBytes();
-    return ref;
-  }
-
-  private boolean readsInPlace(int rows) {
-    if (restarts.shouldReadInPlace(rows)
-        && (restarts.isLastResort() || primary.pending.hasTimeToWaitForDisk())) {
-      return true;
-    }
-    long waitedNanos = primary.pending.waitedNanos() - waitedBeforeNanos;
-    return restarts.isCheaperToWait(primary.pending.nanosLessWaits() - beganNanos, waitedNanos);
-  }
-
-  /** A damaged store must fail the node, not the handler. So must a look-up that was cut short. */
-  private <T extends @Nullable Object> T fromStore(Supplier<T> lookUp) {
-    try {
-      return lookUp.get();
-    } catch (RuntimeException failure) {
-      storeFailure = failure;
-    } catch (Error failure) {
-      storeFailure = new IllegalStateException("a row's look-up failed", failure);
-    }
-    throw new Abandoned();
+    return rows.names(appKey, prefix, after, limit);
   }
 }

@@ -110,10 +110,13 @@ final class Outcomes {
     List<OpenEffect> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
     long sum = 0;
     for (OpenEffect effect : effects) {
+      LiveChain chain = effect.chain();
       sum += effect.row().commandId() + effect.rowHashes().length;
+      sum += chain == null ? 0 : chain.waitingHandlers();
     }
     for (OpenEffect effect : effects) {
       sum += effect.row().appKey().prefix().length + effect.row().intent().context().length();
+      sum += effect.row().fields().encodedBytes();
     }
     for (OpenEffect effect : effects) {
       sum += effect.row().appKey().key().length() + pending.touch(effect.rowHashes(), false);

@@ -8,6 +8,10 @@ public final class LiveChain {
   private int waitingHandlers;
   private boolean hasCountRows;
 
+  public int waitingHandlers() {
+    return waitingHandlers;
+  }
+
   public void onEmitted() {
     waitingHandlers++;
   }
