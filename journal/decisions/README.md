@@ -198,6 +198,7 @@
 | [Binding a word at a time, and the JVM's options again](values/binding-by-words.md) | in force |
 | [Binding records directly, for the second time](values/binding-directly.md) | in force |
 | [Binding values for less](values/binding-for-less.md) | in force |
+| [Compiling each record's codec](values/compiled-codecs.md) | in force |
 | [One binder, and one bound on numbers](values/one-binder.md) | partly replaced |
 | [Values that changed silently](values/values-that-changed.md) | partly replaced |
 | [Binding plain records without Jackson](values/binding-without-jackson.md) | replaced |

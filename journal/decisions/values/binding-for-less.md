@@ -24,3 +24,4 @@ The method handle alone had [gained 1% before](../../measurements/speed/regainin
 ## Not built
 
 Generated classes for each record would remove the boxing and the interface calls, which are about 4% of the profile. They would be a second copy of every rule of binding.
+They were [built later](compiled-codecs.md), in place of the loops.

@@ -126,3 +126,11 @@ loop must lose about a quarter of its work, which means moving both compression 
 The first makes appending an entry asynchronous, in the code that hand-overs and epochs rest on. The second runs an
 application's code outside its handler. We built neither for a case that takes a quarter of Larkfield's peak in one group;
 its busiest group gets 3,200.
+
+## One group, with the plain jar
+
+With [compiled codecs](../../decisions/values/compiled-codecs.md), third parties and TLS, one group settled 7,100 of 14,000 orders a second. That is one run on 16 cores,
+under the profiler, while the host withheld 9% of them. It shows no gain over the earlier 8,800, and **30,000 is missed.**
+
+The group's loop was 93% busy, and needed 132 µs an order, where that target allows 33. Outcomes took 43, requests 36, calls and the outbox's ticks 16, and writing to the backups 10.
+Compression and JSON are about 30 of those together, so moving both off the loop would not be enough. The keys of one group would have to run on several loops.
