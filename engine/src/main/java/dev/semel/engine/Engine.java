@@ -143,7 +143,7 @@ public final class Engine {
    * compressed together in an entry, and are stored one by one.
    */
   public static long growthInStore(Entry entry) {
-    return entry.kind() == Entry.Kind.DECISIONS ? Applier.packedStepsGrowth(entry.body()) : 0;
+    return entry.kind() == Entry.Kind.DECISIONS ? Applier.packedStepsGrowth(entry) : 0;
   }
 
   /**

@@ -24,7 +24,7 @@ public record EntryTime(long wallMillis, long hybrid) {
    * or that was written below {@link FeatureLevel#TAGGED_FIELDS}.
    */
   public static @Nullable EntryTime of(Entry entry) {
-    ByteReader in = new ByteReader(entry.body());
+    ByteReader in = entry.bodyReader();
     return entry.kind() == Entry.Kind.DECISIONS
             && FeatureLevel.read(in, "an entry") >= FeatureLevel.TAGGED_FIELDS
         ? readFrom(in)

@@ -42,7 +42,7 @@ final class ReadAhead {
     long bytes =
         segment.runs().stream()
             .flatMap(run -> run.entries().stream())
-            .mapToLong(entry -> entry.body().length)
+            .mapToLong(entry -> entry.bodyLength())
             .sum();
     window = Math.clamp(USUAL_BYTES / (bytes + 1), 1, Math.min(window + 1, MOST_SEGMENTS));
     return segment;

@@ -244,9 +244,12 @@ public final class Applier {
     Invariant.check(entry.op() == metadata.op + 1, "entries follow the stored state with no gap");
     metadata.op = entry.op();
     if (entry.kind() == Entry.Kind.DECISIONS) {
-      byte[] body = entry.body();
-      boolean old = FeatureLevel.read(new ByteReader(body), "an entry") == 1;
-      read(old ? translate(body) : body, effects);
+      if (FeatureLevel.read(entry.bodyReader(), "an entry") == 1) {
+        byte[] body = translate(entry.body());
+        read(new ByteReader(body), body, effects);
+      } else {
+        read(entry.bodyReader(), entry.array(), effects);
+      }
     } else if (entry.followsFullRestart()) {
       FullRestart.noteIn(metadata);
     } else if (entry.followsRestore()) {
@@ -272,8 +275,7 @@ public final class Applier {
     }
   }
 
-  private void read(byte[] body, PackedEffects effects) {
-    ByteReader in = new ByteReader(body);
+  private void read(ByteReader in, byte[] body, PackedEffects effects) {
     isTagged = in.int8() >= FeatureLevel.TAGGED_FIELDS;
     if (isTagged) {
       metadata.time = EntryTime.readFrom(in);
@@ -303,8 +305,9 @@ public final class Applier {
   }
 
   /** How much larger an entry's steps are unpacked. It reads only the start of the entry. */
-  public static long packedStepsGrowth(byte[] body) {
-    ByteReader in = new ByteReader(body);
+  public static long packedStepsGrowth(Entry entry) {
+    byte[] body = entry.array();
+    ByteReader in = entry.bodyReader();
     int level = FeatureLevel.read(in, "an entry");
     if (level == 1) {
       return 0;

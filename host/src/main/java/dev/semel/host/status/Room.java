@@ -27,7 +27,7 @@ public record Room(
 
   /** What an entry adds to the log's plain position. */
   public static long plainBytesOf(Entry entry) {
-    return entry.body().length + Engine.growthInStore(entry);
+    return entry.bodyLength() + Engine.growthInStore(entry);
   }
 
   public boolean allowsSnapshot() {
@@ -41,6 +41,6 @@ public record Room(
   boolean allowsWhenNeeded(List<Entry> entries, long logPosition) {
     long bytes = entries.stream().mapToLong(Room::plainBytesOf).sum();
     return (!checkpointsAreBehind && logPosition + bytes <= logLimit)
-        || entries.stream().allMatch(it -> it.body().length <= TINY_BYTES);
+        || entries.stream().allMatch(it -> it.bodyLength() <= TINY_BYTES);
   }
 }

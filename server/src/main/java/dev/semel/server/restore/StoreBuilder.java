@@ -166,7 +166,7 @@ public final class StoreBuilder {
 
   private void add(StreamSegment.Run run) throws IOException {
     batch.computeIfAbsent(run.group(), _ -> new ArrayList<>()).addAll(run.entries());
-    long bytes = run.entries().stream().mapToLong(entry -> entry.body().length).sum();
+    long bytes = run.entries().stream().mapToLong(entry -> entry.bodyLength()).sum();
     bytesRead.add(bytes);
     batchBytes += bytes + 64L * run.entries().size();
     if (batchBytes >= BATCH_BYTES) {

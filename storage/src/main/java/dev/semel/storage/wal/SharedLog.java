@@ -76,7 +76,7 @@ public final class SharedLog implements AutoCloseable {
   // filling.
   private final ArrayDeque<LogBatch> unsynced = new ArrayDeque<>();
   private @Nullable LogBatch filling;
-  private @Nullable LogBatch reusable;
+  private final ArrayDeque<LogBatch> reusable = new ArrayDeque<>();
   private boolean writerBusy = true;
 
   private volatile long appended;
@@ -136,8 +136,7 @@ public final class SharedLog implements AutoCloseable {
     boolean wake;
     synchronized (this) {
       if (filling == null || filling.size() + length > sizes.batchBytes()) {
-        filling = reusable == null ? new LogBatch() : reusable;
-        reusable = null;
+        filling = reusable.isEmpty() ? new LogBatch() : reusable.remove();
         filling.begin(appended, ports.nanoTime().getAsLong());
         unsynced.add(filling);
       }
@@ -219,7 +218,9 @@ public final class SharedLog implements AutoCloseable {
     long end = batch.end();
     synchronized (this) {
       unsynced.remove();
-      reusable = batch;
+      if (reusable.size() < 2) { // One fills while the other is written.
+        reusable.add(batch);
+      }
     }
     onSynced(end);
   }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One position in a group's log. Two logs that agree on an entry's op, view and hash agree on
@@ -17,9 +18,17 @@ import java.util.zip.Checksum;
  *     one log
  * @param hash covers this entry and the hash of the one before. It tells apart the entries that a
  *     primary wrote before and after it was put back with its memory. 0 before feature level 5.
- * @param body never modified
+ * @param array holds the body, and perhaps those of other entries; it is never modified
  */
-public record Entry(long op, long view, long previousView, long hash, Kind kind, byte[] body) {
+public record Entry(
+    long op,
+    long view,
+    long previousView,
+    long hash,
+    Kind kind,
+    byte[] array,
+    int bodyOffset,
+    int bodyLength) {
   /** What an entry's body holds. The order is part of the stored and wire formats. */
   public enum Kind {
     /** A batch of the engine's decisions, opaque to replication. */
@@ -39,14 +48,30 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
   private static final byte FOLLOWS_RESTARTS = 2;
   private static final byte FOLLOWS_FULL_RESTART = 4;
 
+  public Entry(long op, long view, long previousView, long hash, Kind kind, byte[] body) {
+    this(op, view, previousView, hash, kind, body, 0, body.length);
+  }
+
   /** An entry with no hash. */
   public Entry(long op, long view, long previousView, Kind kind, byte[] body) {
     this(op, view, previousView, 0, kind, body);
   }
 
+  /** It must not be modified. It is a copy if the array holds more than this entry. */
+  public byte[] body() {
+    return bodyLength == array.length
+        ? array
+        : Arrays.copyOfRange(array, bodyOffset, bodyOffset + bodyLength);
+  }
+
+  /** Reads the body where it lies, so the reader's positions are those in {@link #array}. */
+  public ByteReader bodyReader() {
+    return new ByteReader(array, bodyOffset, bodyLength);
+  }
+
   /** This entry, with the hash that it has after an entry with the given one. */
   public Entry chainedTo(long previousHash) {
-    return new Entry(op, view, previousView, hashAfter(previousHash), kind, body);
+    return new Entry(op, view, previousView, hashAfter(previousHash), kind, body());
   }
 
   /** Whether this entry was made after one with the given hash, as far as both have hashes. */
@@ -61,7 +86,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
     long joined = 0;
     for (Checksum crc : new Checksum[] {new CRC32C(), new CRC32()}) {
       crc.update(head);
-      crc.update(body);
+      crc.update(array, bodyOffset, bodyLength);
       joined = joined << Integer.SIZE | crc.getValue();
     }
     return joined;
@@ -83,7 +108,9 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
    * power cut from snapshots of all their disks that were put back.
    */
   public boolean followsFullRestart() {
-    return kind == Kind.VIEW_START && body.length > 0 && (body[0] & FOLLOWS_FULL_RESTART) != 0;
+    return kind == Kind.VIEW_START
+        && bodyLength > 0
+        && (array[bodyOffset] & FOLLOWS_FULL_RESTART) != 0;
   }
 
   /**
@@ -91,7 +118,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
    * is sure to have had too. It is empty if that is the state just before this entry.
    */
   public byte[] commonState() {
-    return Arrays.copyOfRange(body, 1, body.length);
+    return Arrays.copyOfRange(body(), 1, bodyLength);
   }
 
   /**
@@ -99,7 +126,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
    * committed, so an effect that is open here may have been sent, or even settled, since.
    */
   public boolean followsRestore() {
-    return isRiskyViewStart() && body[0] == FOLLOWS_RESTORE;
+    return isRiskyViewStart() && array[bodyOffset] == FOLLOWS_RESTORE;
   }
 
   /**
@@ -107,7 +134,7 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
    * among copied or restarted disks.
    */
   public boolean isRiskyViewStart() {
-    return kind == Kind.VIEW_START && body.length > 0 && body[0] != FOLLOWS_FULL_RESTART;
+    return kind == Kind.VIEW_START && bodyLength > 0 && array[bodyOffset] != FOLLOWS_FULL_RESTART;
   }
 
   public void writeTo(ByteWriter out) {
@@ -117,10 +144,19 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
     } else {
       out.int8(kind.ordinal() | HASHED).int64(hash);
     }
-    out.bytes(body);
+    out.varint(bodyLength).raw(array, bodyOffset, bodyLength);
   }
 
   public static Entry readFrom(ByteReader in) {
+    return readFrom(in, null);
+  }
+
+  /**
+   * Reads what {@link #writeTo} wrote.
+   *
+   * @param lasting the reader's array, if the entry may keep that in place of a copy of its body
+   */
+  public static Entry readFrom(ByteReader in, byte @Nullable [] lasting) {
     long op = in.varint();
     long view = in.varint();
     long previousView = view - in.varint();
@@ -130,6 +166,10 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
       throw new ByteReader.Malformed("an entry has the unknown kind " + kind);
     }
     long hash = kind == flaggedKind ? 0 : in.int64();
-    return new Entry(op, view, previousView, hash, KINDS[kind], in.bytes());
+    if (lasting == null) {
+      return new Entry(op, view, previousView, hash, KINDS[kind], in.bytes());
+    }
+    int length = in.varint32();
+    return new Entry(op, view, previousView, hash, KINDS[kind], lasting, in.skip(length), length);
   }
 }

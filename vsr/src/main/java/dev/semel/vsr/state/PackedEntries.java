@@ -51,7 +51,8 @@ final class PackedEntries {
 
     Entry read(long op) {
       int start = starts[indexOf(op)];
-      return Entry.readFrom(new ByteReader(bytes.array(), start, bytes.array().length - start));
+      byte[] array = bytes.array();
+      return Entry.readFrom(new ByteReader(array, start, array.length - start), array);
     }
   }
 
@@ -60,7 +61,7 @@ final class PackedEntries {
 
   /** Adds the entry that follows the last one, with the log's count of bytes through it. */
   void add(Entry entry, long bytesThrough) {
-    int length = HEADER_BYTES + entry.body().length;
+    int length = HEADER_BYTES + entry.bodyLength();
     if (pages.isEmpty() || !pages.getLast().fits(length)) {
       long held = pages.isEmpty() ? 0 : bytesThrough - pages.getFirst().bytesThrough[0];
       int size = held < LARGE_PAGE / 4 ? (int) held / 2 + SMALLEST_PAGE : LARGE_PAGE;
@@ -91,7 +92,7 @@ final class PackedEntries {
 
   /**
    * The entries with {@code afterOp < op <= throughOp}, and then {@code rest}. Each is unpacked
-   * when it is read, which may be later and on another thread.
+   * when it is read, which may be later and on another thread. Its body stays in its page.
    */
   List<Entry> between(long afterOp, long throughOp, List<Entry> rest) {
     List<Page> held = List.copyOf(pages);

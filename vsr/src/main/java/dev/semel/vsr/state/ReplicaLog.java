@@ -361,7 +361,7 @@ public final class ReplicaLog {
     check(
         entry.op() == lastOp() + 1 && entry.previousView() == lastView(),
         "an entry follows on from the one before");
-    long bytes = bytesThrough(lastOp()) + entry.body().length + ENTRY_OVERHEAD_BYTES;
+    long bytes = bytesThrough(lastOp()) + entry.bodyLength() + ENTRY_OVERHEAD_BYTES;
     tail.add(new TailEntry(entry, ticket, bytes));
   }
 
