@@ -464,6 +464,11 @@ public final class Group
   }
 
   @Override
+  public void runOutcomes(long mostNanos) {
+    ifHeld(replica -> replica.runOutcomes(mostNanos));
+  }
+
+  @Override
   public void makeCalls() {
     ifHeld(HostedReplica::makeCalls);
   }
