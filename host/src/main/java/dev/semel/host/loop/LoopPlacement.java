@@ -97,9 +97,10 @@ final class LoopPlacement {
 
   /** Loops that wait for processors look busy, but many more of them would only wait longer. */
   private boolean areEnough(int count, double sharedWork) {
+    double processors = sharedWork * processorShare.value();
     return count < Placement.FEW_LOOPS
-        ? sharedWork <= Placement.FULL_SHARE * count
-        : sharedWork * processorShare.value() <= Placement.MANY_FULL_SHARE * count;
+        ? sharedWork <= Placement.FULL_SHARE * count && processors <= Placement.MOST_WORK_ON_FEWER
+        : processors <= Placement.MANY_FULL_SHARE * count;
   }
 
   private void findHot(double workATask) {

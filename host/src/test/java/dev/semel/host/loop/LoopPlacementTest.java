@@ -91,6 +91,19 @@ class LoopPlacementTest {
   }
 
   @Test
+  void aNodeThatCollectsOftenKeepsTimeForThatOnAFourthLoop() {
+    loops = 8;
+    placement = new LoopPlacement(loops, GROUPS);
+    Arrays.fill(demand, 0.1);
+    runSeconds(10);
+    moves = 0;
+    runSeconds(600);
+
+    assertThat(loopsInUse()).isEqualTo(4);
+    assertThat(moves).isZero();
+  }
+
+  @Test
   void aSteadyLoadMovesNothingOnceItIsSpread() {
     Arrays.fill(demand, 0.1);
     runSeconds(10);
