@@ -101,9 +101,6 @@ public final class GroupEngine {
   /** However little time a loop has, its turn runs one request. */
   private boolean mustRunOne;
 
-  /** Whether {@link #runOutcomes} has left none waiting, at some time since the last flush. */
-  private boolean outcomesKeptUp;
-
   /** The last tick that found work, or found that there had been some. */
   private long busyNanos;
 
@@ -191,15 +188,10 @@ public final class GroupEngine {
     if (parts == null || closed) {
       return;
     }
-    boolean defersOutcomes = outcomesKeptUp && hasRequests() && hasOutcomes(parts);
-    outcomesKeptUp = false;
     if (!stopped) {
-      takeTurn(parts, defersOutcomes ? sources.subList(1, sources.size()) : sources, budget);
+      takeTurn(parts, budget);
     }
     parts.log.flush();
-    if (defersOutcomes) {
-      parts.log.requestFlush();
-    }
     onProgress(); // A group of one confirms a round at once.
   }
 
@@ -208,30 +200,10 @@ public final class GroupEngine {
     flush(new TurnBudget(SLICE_NANOS, SLICE_NANOS, Long.MAX_VALUE));
   }
 
-  /**
-   * Runs outcomes between two flushes, and seals nothing. If that leaves none, the next flush does
-   * not make its requests wait for those that come meanwhile.
-   */
-  public void runOutcomes(long mostNanos) {
-    Parts loaded = parts;
-    if (loaded == null || stopped) {
-      return;
-    }
-    if (hasOutcomes(loaded)) {
-      long endNanos = ports.nanos() + mostNanos;
-      loaded.turn.take(() -> loaded.runner.runOutcomes(() -> ports.nanos() - endNanos < 0));
-    }
-    outcomesKeptUp |= !hasOutcomes(loaded);
-  }
-
-  private static boolean hasOutcomes(Parts parts) {
-    return parts.outbox.hasEndedCalls() || parts.runner.hasOverdueOutcomes();
-  }
-
-  private void takeTurn(Parts parts, List<WorkSource> due, TurnBudget budget) {
+  private void takeTurn(Parts parts, TurnBudget budget) {
     int before = requests.size();
     mustRunOne = budget.ran() == 0;
-    parts.turn.take(() -> work(parts, due, source -> source.share().apply(budget)));
+    parts.turn.take(() -> work(parts, source -> source.share().apply(budget)));
     budget.onRun(before - requests.size());
     if (hasRequests()) {
       long nowNanos = ports.nanos();
@@ -243,7 +215,7 @@ public final class GroupEngine {
 
   /** The next primary gets the outcomes that are left from their services, or from the log. */
   private void takeLastTurn(Parts parts) {
-    parts.turn.take(() -> work(parts, sources, source -> new Share(source.handOverNanos())));
+    parts.turn.take(() -> work(parts, source -> new Share(source.handOverNanos())));
     // An outcome that is not logged now may be lost, so those whose rows have come still run.
     parts.pending.abandonRetries();
     parts.turn.take(() -> parts.pending.resume(() -> true));
@@ -281,10 +253,10 @@ public final class GroupEngine {
             0));
   }
 
-  private void work(Parts parts, List<WorkSource> due, Function<WorkSource, Share> shares) {
+  private void work(Parts parts, Function<WorkSource, Share> shares) {
     openIfReady(parts);
     long startNanos = ports.nanos();
-    for (WorkSource source : due) {
+    for (WorkSource source : sources) {
       Share share = shares.apply(source);
       long endNanos = startNanos + share.leftNanos();
       source.run().accept(() -> ports.nanos() - endNanos < 0);

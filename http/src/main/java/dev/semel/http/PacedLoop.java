@@ -34,23 +34,17 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** A loop that works for less than this share of its time would save little by waiting. */
   private static final double PROMPT_SHARE = 0.25;
 
-  /**
-   * The interval grows by 1 ms with each further quarter of its time that a loop works. Clients
-   * wait for turns, so long ones are only for a loop that needs the time which they save.
-   */
-  private static final double INTERVAL_NANOS_A_SHARE = 4e6;
-
-  /** No client waits for the beat, so that is at its slowest from this share on. */
-  private static final double SLOWEST_BEAT_SHARE = 0.5;
+  /** The share of its time that a loop must be working to reach its longest interval. */
+  private static final double FULL_PACE_SHARE = 0.5;
 
   /** A sleep costs about a fifth of this in processor time, so a shorter one gains nothing. */
   private static final long SHORTEST_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /** The first turn after so many of the longest intervals is on the {@link Beat}. */
+  /** The first turn after so many is on the {@link Beat}. */
   private static final double INTERVALS_A_BEAT = 7.5;
 
-  /** A loop with a quicker beat may not sleep, and would spin on the sockets that wait. */
-  private static final long SHORTEST_BEAT_NANOS = TimeUnit.MICROSECONDS.toNanos(7_500);
+  /** With a shorter interval a loop may not sleep, and would spin on the sockets that wait. */
+  private static final long LEAST_BEATING_NANOS = 5 * SHORTEST_SLEEP_NANOS;
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -83,7 +77,6 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private long turnStartNanos;
   private double busyShare;
   private long intervalNanos;
-  private long beatNanos;
   private long windowStartNanos;
   private long windowBusyNanos;
 
@@ -191,7 +184,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     long now = nanos();
     if (now - windowStartNanos >= WINDOW_NANOS) {
       busyShare = (double) (busyNanos - windowBusyNanos) / (now - windowStartNanos);
-      setPace();
+      intervalNanos = intervalFor(busyShare);
       windowStartNanos = now;
       windowBusyNanos = busyNanos;
     }
@@ -205,19 +198,19 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     return handled;
   }
 
-  private void setPace() {
-    double excess = Math.max(0, busyShare - PROMPT_SHARE);
-    intervalNanos = Math.min(longestIntervalNanos, (long) (excess * INTERVAL_NANOS_A_SHARE));
-    double slowness = Math.min(1, excess / (SLOWEST_BEAT_SHARE - PROMPT_SHARE));
-    long nanos = (long) (slowness * INTERVALS_A_BEAT * longestIntervalNanos);
-    beatNanos = nanos < SHORTEST_BEAT_NANOS ? 0 : nanos;
+  private long intervalFor(double busyShare) {
+    double pace =
+        Math.max(0, Math.min(1, (busyShare - PROMPT_SHARE) / (FULL_PACE_SHARE - PROMPT_SHARE)));
+    return (long) (longestIntervalNanos * pace);
   }
 
   private void beginTurn() {
     long busyNanos = timeSheet;
     if (busyNanos >= 0) {
       turnStartNanos = nanos();
-      beat.beginTurn(originNanos + turnStartNanos, beatNanos);
+      beat.beginTurn(
+          originNanos + turnStartNanos,
+          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (INTERVALS_A_BEAT * intervalNanos));
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }
   }

@@ -200,11 +200,6 @@ public final class Outbox {
     return !open;
   }
 
-  /** Whether any call has ended since {@link #beforeOutcomes}. */
-  public boolean hasEndedCalls() {
-    return !ended.isEmpty();
-  }
-
   /** Judges the calls that have ended. A turn does this before it takes any outcome. */
   public void beforeOutcomes() {
     gate.review();

@@ -464,11 +464,6 @@ public final class Group
   }
 
   @Override
-  public void runOutcomes(long mostNanos) {
-    ifHeld(replica -> replica.runOutcomes(mostNanos));
-  }
-
-  @Override
   public void makeCalls() {
     ifHeld(HostedReplica::makeCalls);
   }

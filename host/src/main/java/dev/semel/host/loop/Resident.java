@@ -57,9 +57,6 @@ final class Resident {
     /** Makes the outside calls for which the group has asked for a turn. */
     void makeCalls();
 
-    /** Runs the outcomes that wait, for about so long at most, and leaves their batch open. */
-    default void runOutcomes(long mostNanos) {}
-
     /** Appends and sends the open batch, if there is one. */
     void seal(TurnBudget budget);
   }
@@ -143,10 +140,6 @@ final class Resident {
     work.makeCalls();
   }
 
-  void runOutcomes(long mostNanos) {
-    work.runOutcomes(mostNanos);
-  }
-
   boolean hasOpenBatch() {
     return sealWanted != null;
   }
@@ -162,7 +155,7 @@ final class Resident {
     work.seal(budget);
   }
 
-  /** Seals what was decided before a handler stuck. */
+  /** Goes on with a seal in which a handler stuck. */
   void finishSeal(TurnBudget budget) {
     work.seal(budget);
   }

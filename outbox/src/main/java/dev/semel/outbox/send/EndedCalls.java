@@ -52,10 +52,6 @@ public final class EndedCalls {
     log.requestWork(urgent || ended.size() >= WORTH_AN_ENTRY ? Urgency.PROMPT : Urgency.LAZY);
   }
 
-  public boolean isEmpty() {
-    return ended.isEmpty();
-  }
-
   /** Has each result judged, which queues its outcome, or schedules or parks its effect. */
   public void judgeAll() {
     for (Ended each : ended) {
