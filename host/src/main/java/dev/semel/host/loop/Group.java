@@ -464,6 +464,11 @@ public final class Group
   }
 
   @Override
+  public void runOutcomes(long endNanos) {
+    ifHeld(replica -> replica.runOutcomes(endNanos));
+  }
+
+  @Override
   public void makeCalls() {
     ifHeld(HostedReplica::makeCalls);
   }
