@@ -200,19 +200,6 @@ public final class GroupEngine {
     flush(new TurnBudget(SLICE_NANOS, SLICE_NANOS, Long.MAX_VALUE));
   }
 
-  private boolean ahead;
-
-  public void runOutcomes(long endNanos) {
-    Parts loaded = parts;
-    if (loaded != null && !stopped) {
-      ahead = true;
-      BooleanSupplier hasTime = () -> ports.nanos() - endNanos < 0;
-      if (hasTime.getAsBoolean()) {
-        loaded.turn.take(() -> loaded.runner.runOutcomes(hasTime));
-      }
-    }
-  }
-
   private void takeTurn(Parts parts, TurnBudget budget) {
     int before = requests.size();
     mustRunOne = budget.ran() == 0;
@@ -241,7 +228,7 @@ public final class GroupEngine {
     return List.of(
         new WorkSource(
             parts.runner::hasOverdueOutcomes,
-            hasTime -> { boolean skip = ahead; ahead = false; if (!skip) parts.runner.runOutcomes(hasTime); },
+            parts.runner::runOutcomes,
             it -> it.outcomes,
             LAST_OUTCOMES_NANOS),
         new WorkSource(
@@ -274,7 +261,7 @@ public final class GroupEngine {
       long endNanos = startNanos + share.leftNanos();
       source.run().accept(() -> ports.nanos() - endNanos < 0);
       long spentNanos = ports.nanos() - startNanos;
-      share.spend(spentNanos); if (spentNanos > 40_000) dev.semel.base.K.span(20 + sources.indexOf(source), System.nanoTime() - spentNanos, 0);
+      share.spend(spentNanos);
       startNanos += spentNanos;
     }
   }
@@ -302,7 +289,6 @@ public final class GroupEngine {
   }
 
   private void run(Parts parts, Waiting next) {
-    if ((next.sinceNanos() >> 6 & 7) == 0) dev.semel.base.K.ev(7, next.sinceNanos(), ports.nanos(), 0, 0);
     try {
       switch (next.request()) {
         case GroupRequest.Command command -> parts.runner.command(command, next.then());

@@ -19,7 +19,7 @@ public final class Beat {
   private static final long HURRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The file descriptors of the sockets that are read only on the beat. */
-  final BitSet followers = new BitSet();
+  private final BitSet followers = new BitSet();
 
   private long nextNanos = System.nanoTime();
   private volatile long hurryEndNanos = nextNanos;

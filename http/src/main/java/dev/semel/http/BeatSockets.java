@@ -56,7 +56,7 @@ record BeatSockets(IoHandler netty, Beat beat) implements IoHandler {
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
       if (!beat.defers(descriptor, event)) {
-        long t = System.nanoTime(); netty.handle(registration, event); dev.semel.base.K.span(beat.followers.get(descriptor) ? 12 : 9, t, descriptor);
+        netty.handle(registration, event);
       }
     }
 

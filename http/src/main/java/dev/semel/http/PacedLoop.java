@@ -74,7 +74,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** The task at the end of the turn that is running now. */
   private volatile @Nullable Runnable ending;
 
-  private long turnStartNanos, ioEnd;
+  private long turnStartNanos;
   private double busyShare;
   private long intervalNanos;
   private long windowStartNanos;
@@ -172,12 +172,12 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   }
 
   @Override
-  protected int runIo() { if (ioEnd != 0) dev.semel.base.K.span(13, ioEnd, 0);
+  protected int runIo() {
     if (!endOfTurn.isEmpty()) {
       for (int count = endOfTurn.size(); count > 0; count--) {
         endTurnWith(endOfTurn.remove());
       }
-      long t = System.nanoTime(); runAllTasks(TASKS_NANOS); dev.semel.base.K.span(11, t, 0);
+      runAllTasks(TASKS_NANOS);
     }
     long busyNanos = busyNanos();
     timeSheet = busyNanos;
@@ -189,39 +189,14 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       windowBusyNanos = busyNanos;
     }
     Thread.interrupted(); // An application may have kept the thread, and it could then never sleep.
-    long sleepNanos = turnStartNanos + Math.min(intervalNanos, dev.semel.base.K.turn * 1000L) - now;
-    if (longestIntervalNanos == 2_000_000) dev.semel.base.K.ev(1, originNanos + turnStartNanos, originNanos + now, beat.isOn() ? 1 : 0, intervalNanos);
-    if (wasCued) sleepNanos += Math.min(intervalNanos, dev.semel.base.K.turn * 1000L) * 3 / 4;
+    long sleepNanos = turnStartNanos + intervalNanos - now;
     if (sleepNanos > SHORTEST_SLEEP_NANOS && !hasTasks()) {
-      sleeper = Thread.currentThread();
-      for (long left = sleepNanos; !cued && left > 0; left = now + sleepNanos - nanos()) LockSupport.parkNanos(left);
+      LockSupport.parkNanos(sleepNanos);
     }
-    reading = true; wasCued = cued;
-    cued = false;
     int handled = ioHandler().run(poll);
-    sleeper = null; reading = false;
-    LockSupport.unpark(waiter);
     beginTurn();
-    ioEnd = System.nanoTime();
     return handled;
   }
-
-  private volatile Thread sleeper, waiter;
-  private volatile boolean cued;
-  private boolean wasCued;
-
-  public void cue() {
-    cued = true;
-    LockSupport.unpark(sleeper);
-  }
-
-  public void awaitRead(long end) {
-    waiter = Thread.currentThread();
-    for (long left; sleeper != null && (cued || reading) && (left = end - System.nanoTime()) > 0; ) LockSupport.parkNanos(left);
-    waiter = null;
-  }
-
-  private volatile boolean reading;
 
   private long intervalFor(double busyShare) {
     double pace =
@@ -235,7 +210,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       turnStartNanos = nanos();
       beat.beginTurn(
           originNanos + turnStartNanos,
-          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (dev.semel.base.K.beat / 10.0 * intervalNanos));
+          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (INTERVALS_A_BEAT * intervalNanos));
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }
   }
@@ -247,7 +222,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private final class Poll implements IoHandlerContext {
     @Override
     public boolean canBlock() {
-      return !(wasCued && sleeper != null) && endOfTurn.isEmpty() && !hasTasks() && !hasScheduledTasks();
+      return endOfTurn.isEmpty() && !hasTasks() && !hasScheduledTasks();
     }
 
     @Override

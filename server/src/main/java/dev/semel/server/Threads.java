@@ -38,12 +38,6 @@ final class Threads {
     this.halt = halt;
     workers = Transport.loops("loop", workerCount, TURN_INTERVAL);
     all.addAll(List.of(workers, control, bulk));
-    List<EventLoop> loops = loops();
-    if (workerCount > 2) dev.semel.base.K.onSync = () -> {
-      long end = System.nanoTime() + dev.semel.base.K.cue * 1000L;
-      for (EventLoop loop : loops) ((PacedLoop) loop).cue();
-      for (EventLoop loop : loops) ((PacedLoop) loop).awaitRead(end);
-    };
   }
 
   /** Each runs its replicas, their clients' and peers' sockets, and their outside calls. */

@@ -107,7 +107,7 @@ final class Outcomes {
    * about eight misses. A short loop here follows one link of every chain, so its misses overlap.
    */
   private void readAhead() {
-    List<OpenEffect> effects = outbox.nextOutcomes(dev.semel.base.K.slice > 0 ? 96 : MOST_READ_AHEAD);
+    List<OpenEffect> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
     long sum = 0;
     for (OpenEffect effect : effects) {
       LiveChain chain = effect.chain();

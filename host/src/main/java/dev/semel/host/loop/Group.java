@@ -464,11 +464,6 @@ public final class Group
   }
 
   @Override
-  public void runOutcomes(long endNanos) {
-    ifHeld(replica -> replica.runOutcomes(endNanos));
-  }
-
-  @Override
   public void makeCalls() {
     ifHeld(HostedReplica::makeCalls);
   }

@@ -85,7 +85,6 @@ final class LoopPlacement {
       work.set(Math.max(0, work.value() - Placement.OVERHEAD_SHARE));
       calmNanos = 0;
     }
-    if (dev.semel.base.K.loops > 0) loopsInUse = dev.semel.base.K.loops;
     loopsInUse = Math.min(loopsInUse, loops - hot.length);
     int[] wanted =
         (loopsInUse == before ? packing : new LoopPacking(loopsInUse, sharing, tasks, workATask))

@@ -57,8 +57,6 @@ final class Resident {
     /** Makes the outside calls for which the group has asked for a turn. */
     void makeCalls();
 
-    default void runOutcomes(long endNanos) {}
-
     /** Appends and sends the open batch, if there is one. */
     void seal(TurnBudget budget);
   }
@@ -140,10 +138,6 @@ final class Resident {
   void makeCalls() {
     callsWanted = false;
     work.makeCalls();
-  }
-
-  void runOutcomes(long endNanos) {
-    work.runOutcomes(endNanos);
   }
 
   boolean hasOpenBatch() {

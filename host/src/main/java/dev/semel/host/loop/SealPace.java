@@ -14,7 +14,7 @@ final class SealPace {
   /** Whether the batches that wait are sealed in this turn. */
   boolean take(double busyShare, long nowNanos) {
     double load = (busyShare - Seals.PROMPT_SHARE) / (Seals.SLOWEST_SHARE - Seals.PROMPT_SHARE);
-    if (nowNanos - sealedNanos < dev.semel.base.K.gap * 1000L * Math.clamp(load, 0, 1)) {
+    if (nowNanos - sealedNanos < Seals.LONGEST_GAP_NANOS * Math.clamp(load, 0, 1)) {
       return false;
     }
     sealedNanos = nowNanos;

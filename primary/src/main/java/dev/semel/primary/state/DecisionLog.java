@@ -362,7 +362,6 @@ public final class DecisionLog {
       }
       List<Waiter> waiters = batch.waiters();
       waiting -= waiters.size();
-      long t = System.nanoTime(); dev.semel.base.K.ev(6, t - (ports.nanos() - batch.nanos()), t, waiters.size(), 0);
       waiters.forEach(Waiter::release);
     }
   }

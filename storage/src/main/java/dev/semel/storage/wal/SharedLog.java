@@ -79,7 +79,6 @@ public final class SharedLog implements AutoCloseable {
   private final ArrayDeque<LogBatch> reusable = new ArrayDeque<>();
   private boolean writerBusy = true;
 
-  private long t0, t1; static final Slices SLICES = new Slices();
   private volatile long appended;
   private volatile long durable;
 
@@ -211,13 +210,12 @@ public final class SharedLog implements AutoCloseable {
         filling = null;
       }
     }
-    t0 = System.nanoTime(); String segment = segments.write(batch); t1 = System.nanoTime();
+    String segment = segments.write(batch);
     ports.disk().sync(segment, worker.then(ports.writer(), () -> onWritten(batch)));
   }
 
   private void onWritten(LogBatch batch) throws IOException {
     long end = batch.end();
-    dev.semel.base.K.ev(5, t0, System.nanoTime(), t1 - t0, batch.size());
     synchronized (this) {
       unsynced.remove();
       if (reusable.size() < 2) { // One fills while the other is written.
@@ -231,7 +229,6 @@ public final class SharedLog implements AutoCloseable {
     if (end > durable) {
       durable = end;
       listener.onDurable(end);
-      if (dev.semel.base.K.cue >= 0) { long t = System.nanoTime(); dev.semel.base.K.onSync.run(); dev.semel.base.K.ev(14, t, System.nanoTime(), 0, 0); }
     }
     if (isDrained()) {
       // No later batch is about to show that this one was synced. Without a seal, corruption in it

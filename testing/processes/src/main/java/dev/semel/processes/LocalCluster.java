@@ -100,9 +100,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> arguments =
         List.of("node", "--config=" + config(), "--id=" + id, "--data=" + data(id));
-    List<String> own = new java.util.ArrayList<>(jvmOptions);
-    if (System.getenv("NODE" + id) != null) own.addAll(List.of(System.getenv("NODE" + id).split(" ")));
-    JavaProcess started = new JavaProcess(own, main, arguments, log(id));
+    JavaProcess started = new JavaProcess(jvmOptions, main, arguments, log(id));
     processes.put(id, started);
     return started;
   }

@@ -60,7 +60,7 @@ public final class Ablation implements Trial.Script {
     for (int second = 0; second < trial.run().durationSeconds(); second++) {
       if (round.isEmpty()) {
         round.addAll(arms);
-        if (arms.stream().anyMatch(it -> it.name.startsWith("skip"))) Collections.reverse(round); else Collections.shuffle(round);
+        Collections.shuffle(round);
       }
       Arm arm = round.removeLast();
       trial.at(second);
@@ -81,20 +81,17 @@ public final class Ablation implements Trial.Script {
     List<Report.Second> timeline = report.timeline();
     out.printf("%nsetting              loop µs an order   error   p50 ms   p99 ms%n");
     for (Arm arm : arms) {
-      if (arm.name.startsWith("skip")) continue;
       double[] micros = sorted(arm, it -> it.loopMicros / timeline.get(it.second).acknowledged());
       int count = micros.length;
       double mean = Arrays.stream(micros).sum() / count;
       double squares = Arrays.stream(micros).map(it -> (it - mean) * (it - mean)).sum();
       out.printf(
-          "%-24s %5.0f %4.0f %5.1f %5.1f  quartiles %5.1f %5.1f%n",
+          "%-20s %16.1f %7.1f %8.1f %8.1f%n",
           arm.name,
           mean,
           Math.sqrt(squares / (count - 1) / count),
           sorted(arm, it -> timeline.get(it.second).waitP50Ms())[count / 2],
-          sorted(arm, it -> timeline.get(it.second).waitP99Ms())[count / 2],
- sorted(arm, it -> timeline.get(it.second).waitP99Ms())[count / 4],
- sorted(arm, it -> timeline.get(it.second).waitP99Ms())[3 * count / 4]);
+          sorted(arm, it -> timeline.get(it.second).waitP99Ms())[count / 2]);
     }
   }
 

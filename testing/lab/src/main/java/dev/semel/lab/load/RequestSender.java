@@ -95,7 +95,7 @@ final class RequestSender {
     final Call call;
     final long scheduledMicros;
     final Consumer<LarkfieldReply> then;
-    boolean atRandomNode; long sent = System.nanoTime(); int group;
+    boolean atRandomNode;
     boolean maybeApplied;
 
     Request(
@@ -115,7 +115,6 @@ final class RequestSender {
 
     @Override
     public void onAnswer(Answer answer) {
-      group = answer.group();
       if (answer.view() > viewsSeen.get(answer.group())) {
         viewsSeen.put(answer.group(), answer.view());
         history.add(new SawView(WallClock.micros(), answer.group(), answer.view()));
@@ -141,7 +140,6 @@ final class RequestSender {
 
     void end(LarkfieldReply reply) {
       inFlight--;
-      if ((ticket & 3) == 0 && kind != Kind.READ_BACK) { long t = System.nanoTime(); dev.semel.base.K.ev(8, t - 1000 * (WallClock.micros() - scheduledMicros), t, sent, group); }
       history.add(
           new Ended(
               WallClock.micros(),
