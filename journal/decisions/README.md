@@ -94,6 +94,7 @@
 | [Serving a request on its group's loop](load/aimed-connections.md) | in force |
 | [The collector, and a cold start](load/collector-and-cold-start.md) | in force |
 | [Warm before it leads: a rehearsal, and no cache](load/warming-up.md) | in force |
+| [What makes the tail of the wait](load/the-tail-and-the-pace.md) | in force |
 | [Admission by queueing delay](load/admission-by-delay.md) | replaced |
 | [Admission by rounds](load/admission-by-rounds.md) | replaced |
 | [Refusing work that a loop has no time for](load/overload.md) | replaced |

@@ -48,4 +48,4 @@ No difference in CPU is over two standard errors. Single seconds' p99 ranged fro
 ## The wrong guess, and what to try next
 
 We expected the tail to fall with the median. But whatever the pace, loops spent 1% of their working time in turns of over 7 to 16 ms, and a request passes through four turns.
-Slicing the outcomes did not shorten those turns, so something else makes them: waits for a processor, the collector, or the beat's reads and writes. Trace them before tuning the pace again.
+Slicing the outcomes did not shorten those turns, so something else makes them: waits for a processor, the collector, or the beat's reads and writes. They were [traced later](../../decisions/load/the-tail-and-the-pace.md).
