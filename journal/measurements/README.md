@@ -9,6 +9,7 @@
 | [A scenario that counted twice](checks/counted-twice.md) | latest |
 | [A third check from outside](checks/third-outside-check.md) | latest |
 | [Auditing a restore from outside](checks/auditing-a-restore.md) | latest |
+| [Checking flows and restores from outside](checks/checking-flows-and-restores.md) | latest |
 | [Checking level 6 from outside](checks/checking-level-6.md) | latest |
 | [Checking restores and deploys from outside](checks/checking-restores-and-deploys.md) | latest |
 | [Checking the new data path and store under faults](checks/checking-the-rewrite.md) | latest |
