@@ -5,7 +5,7 @@ Status: in force.
 ## The problem
 
 In a profile of five nodes at 33,000 orders a second on 16 cores, an order cost 308 µs, and the primaries' flushes 113 of that. The codecs took 22, against a budget of 6, which put them furthest above theirs.
-About 9 of the 22 were indirect calls, boxes and arrays of arguments. The aim was a third off a primary's time, with less code. **Both were missed:** the gains below add up to about a seventh, and the product grew by about 450 lines.
+About 9 of the 22 were indirect calls, boxes and arrays of arguments. The aim was a third off a primary's time, with less code. **Both were missed:** the gains below add up to about a seventh, and the product grew by about 490 lines.
 They were not confirmed by themselves in a cluster of many groups.
 
 ## The choice
