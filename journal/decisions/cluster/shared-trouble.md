@@ -36,3 +36,8 @@ Heartbeats keep their format: a node that is behind says that it is not `stable`
 At 33,000 orders a second on 16 cores that were short throughout, one run of each build made 21 hand-overs before, and 2 after. Both refused many orders, and the host differed too much between them to compare that.
 
 A first test had two groups a node, and passed before the change too: no move of half a node's load is ever worth it.
+
+## What it costs
+
+A move that would help after a general overload now comes up to 5 s later, and none is made during it. In one run each of `overload`, refusals ended 1 s after the load fell before, and **8 s** after; 2 are allowed.
+The load then is about 95% of the capacity. Both builds moved the same group, the old one before the overload and the new one 14 s after it. A shorter proof was not tried.

@@ -29,6 +29,8 @@ While a loop has for seconds refused more requests than it ran, a request that a
 
 Those are single runs on a busy host, which was slower in the first. Both were ended before their audits, so only the model compares like with like.
 
+Two whole runs on quiet cores, one of each build, then gave 233 ms before and **134** after. Both settled about 4,200 orders a second.
+
 ## What is left
 
 **The claim is still missed, by the onset.** Refusals begin after about 0.7 s of lateness, and what is admitted until then is 3% of a 30 s overload.
