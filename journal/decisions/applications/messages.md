@@ -99,3 +99,8 @@ Those runs have power cuts, bad links, a failing archive and restores, but no ba
 - Keys do not take turns at a target. Its messages run in the order of arrival, as clients' commands do.
 - The balancer counts only clients' requests, so it does not see a group that is busy with messages alone.
 - One primary's fast wall clock now reaches other groups' hybrid clocks, and makes `--at` cut earlier for them too.
+
+## A later pair
+
+`bin/larkfield messages` and then `bench`, at 20,000 orders a second on 16 cores after 55 s of warm-up, took 418 and 339 µs an order, or 1.23 times. Of 497,000 round trips the median took 30 ms and the p99 200, while commands had a p99 of 122, against 42 with no messages.
+The machine's other cores were overloaded, and more so in the first run. So the 60 ms are not shown again.

@@ -78,3 +78,5 @@ With every change, a reader that began after about 840,000 orders was current in
 [The copy still lengthens waits](../../bugs/applications/a-copy-lengthens-waits.md). A third of its reading is now one read of a file's index for each row.
 
 **A false alarm.** One run ended with one order of 2.1 million not final in the feed. The lab had stopped the nodes before its reader's last page. With the same seed, that line came 0.7 s after the audit had ended, and no record had gone back.
+
+**A list between two decisions.** Seed 136718834479 listed a key's records between two commands of one entry. That answer was linearizable, but it was the state at no op, and the checker knows only those. A list now seals the open entry, so the checker stays as strict as it was.

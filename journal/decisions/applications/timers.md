@@ -103,3 +103,17 @@ Two parts stand out, and neither was changed. Looking for pins takes 11 µs. The
 The required 1.15 times allows 44 µs, so removing both would not be enough.
 
 The flows have since passed full-length runs of `restore` (seed 866137806; 12,373 orders) and `random` (seed 755983532; 24,773 orders, 17 kinds of fault), with `--flows 100`.
+
+## The key filter, and what remains
+
+A filter had room for three times the keys that were present. Timers that outlive one checkpoint filled it within seconds, and each new one scanned their tombstones twice.
+It now grows with the keys that have passed through it, up to 160 KB. In `BlockStoreTest` that takes the scans from 70 to under 20.
+
+The rest is spread thin. `testing/primary-cost/run` gives 86 and 102 µs, or 1.19 times, with 807 and 1,160 bytes logged. In a profile of overloaded nodes with 3 million timers waiting, finding and writing pins took 18 µs an order,
+of which 9 were reads of the store, and the timer's own rows took 9. Every replica also follows four more steps. RocksDB was still merging the waiting timers, for 37 µs.
+
+| Not built | Gain on paper | Why not |
+|---|---|---|
+| Write a pin without reading it | 9 µs | A key would have a value in two buckets, which the stored format forbids |
+| Pin only once a timer is some seconds old | 18 µs here | It needs a new stored field, and real payments take longer, so their records would be written twice |
+| Waiting timers in a column family of their own | About 6 µs at the peak, with 10 million | It changes the store's layout |

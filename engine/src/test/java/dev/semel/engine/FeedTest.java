@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Transaction;
 import dev.semel.format.AppKey;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Changes.State;
@@ -102,6 +103,24 @@ class FeedTest {
 
     readPage();
     assertThat(readPage().records()).isEmpty();
+  }
+
+  @Test
+  void aListHasEveryRecordOfTheOpThatItNames() {
+    AppKey key = AppKey.of("shop", "ann");
+    group.ask(new GroupRequest.ListRecords(key, "", null, 5));
+    group.submit(app.command(tx -> put(tx, "a")));
+    var list = group.submit(new GroupRequest.ListRecords(key, "", null, 5));
+    group.ask(app.command(tx -> put(tx, "b")));
+
+    assertThat(((GroupReply.RecordList) list.resultNow()).records())
+        .singleElement()
+        .satisfies(record -> assertThat(record.op()).isLessThan(group.commit));
+  }
+
+  private static String put(Transaction tx, String name) {
+    tx.put(name, 1);
+    return name;
   }
 
   @Test

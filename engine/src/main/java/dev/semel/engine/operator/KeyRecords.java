@@ -48,6 +48,7 @@ public record KeyRecords(
           RecordReport.of(
               log.tipOp(), new Change(row.key, pending.read(row), row.bucket()), clockZeroMillis));
     }
+    log.seal(); // Otherwise a later decision could change the records under the same op.
     log.await(
         Waiter.ofRead(
             new GroupReply.RecordList(records, rows.size() < listed.keys().size()), then));

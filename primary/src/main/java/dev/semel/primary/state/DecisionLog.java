@@ -325,7 +325,8 @@ public final class DecisionLog {
     }
   }
 
-  private void seal() {
+  /** Ends the open entry here. Call it only between two decisions. */
+  public void seal() {
     if (stopped || (!entryOpen && unsealed.isEmpty())) {
       return;
     }
