@@ -87,6 +87,7 @@
 | [Admission on credit](load/admission-on-credit.md) | in force |
 | [Compiling less](load/compiling-less.md) | in force |
 | [Few loops, one pace, and groups that move](load/few-loops.md) | in force |
+| [Lateness keeps an overload going](load/lateness-feeds-overload.md) | in force |
 | [No queue while most requests are refused](load/no-queue-when-swamped.md) | in force |
 | [One budget of memory and file descriptors](load/memory-budget.md) | in force |
 | [One turn for each loop, and idle groups that rest](load/one-turn.md) | in force |

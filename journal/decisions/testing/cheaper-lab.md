@@ -156,3 +156,6 @@ A delay is rounded to the nearest step, so medians and tails stay. The ledger ha
 **Fewer writes also save the nodes reads, which is the lab's gain and not theirs.**
 
 We first assumed that group *g* is led by node *g* mod 5. It is not, so the load asks `Placement`. A customer's number is now its rank, and the audit's shoppers share one table of versions.
+
+The changes were not timed apart. With them and [the cheaper TLS](../network/tls-in-one-array.md), the lab took 59 µs an order at 40,000 a second on 16 cores, and 85 before at 33,000.
+That flatters them: the second run was five times as long, so its compilers count for less, and the first was being sampled.

@@ -142,6 +142,18 @@ class AdmissionTest {
   }
 
   @Test
+  void refusalsEndAfterASlowSpellThoughLateWorkIsDearer() {
+    cluster.latenessCost = 0.5;
+    cluster.run(0.93, 10);
+    cluster.slowness = 2;
+    assertThat(cluster.run(0.93, 4).refused).isPositive();
+    cluster.slowness = 1;
+    cluster.run(0.93, 15);
+
+    assertThat(cluster.run(0.93, 20).refused).isZero();
+  }
+
+  @Test
   void aSuddenOverloadIsRefusedWithinASecond() {
     cluster.run(0.8, 5);
     assertThat(cluster.run(3, 1).refused).isGreaterThan(CAPACITY);

@@ -57,6 +57,9 @@ final class ModelCluster {
   /** So much of a decision's cost moves to its calls. */
   long deferredNanos;
 
+  /** By what share all work gets dearer for each second that owed work has lately been behind. */
+  double latenessCost;
+
   long longestTurnNanos;
   long mostBehindNanos;
 
@@ -130,6 +133,9 @@ final class ModelCluster {
     private long lostNanos;
     private double processorShare = 1;
 
+    /** How far owed work has been behind since about the last checkpoint. */
+    private double lateSeconds;
+
     /** This loop's time, as its turn goes on. */
     private long nanos;
 
@@ -149,7 +155,7 @@ final class ModelCluster {
     }
 
     void work(long costNanos) {
-      nanos += slowness * costNanos;
+      nanos += (long) (slowness * costNanos * (1 + latenessCost * lateSeconds));
     }
 
     void submit(int index, long sentNanos) {
@@ -206,8 +212,9 @@ final class ModelCluster {
     }
 
     private void spend(TurnBudget.Share share, long costNanos) {
+      long startNanos = nanos;
       work(costNanos);
-      share.spend(slowness * costNanos);
+      share.spend(nanos - startNanos);
     }
 
     private long ageNanos(ArrayDeque<Long> owed) {
@@ -256,6 +263,7 @@ final class ModelCluster {
 
     private void measure() {
       processorShare = 1 - lostNanos / (busyNanos + 1.0);
+      lateSeconds += (Math.max(ageNanos(calls), ageNanos(outcomes)) / 1e9 - lateSeconds) / 30;
       busyNanos = 0;
       lostNanos = 0;
       post(nanos + MEASURE_NANOS, this::measure);
