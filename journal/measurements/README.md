@@ -18,6 +18,7 @@
 | [Checking the tests that level 5 changed](checks/checking-the-tests-of-level-5.md) | latest |
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
 | [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
+| [Restores and upgrades under load](checks/restores-and-upgrades-under-load.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
 | [A second check from outside](checks/second-outside-check.md) | superseded |

@@ -49,4 +49,4 @@ All 143 applied and compiled at `9bf46ad1`. Nine were run, among them all that h
 
 Two tests of `RestoreCommandTest` failed at `9bf46ad1`, on 16 cores with a load average of up to 70. In each, one group had no primary within reach
 when an operator's command was sent. Such a command is sent only once, and it rightly named the group that had failed. The tests are unchanged.
-One more run of the two passed, which points to starved nodes but does not prove it.
+One more run of the two passed, which points to starved nodes but does not prove it. The command [now asks again](restores-and-upgrades-under-load.md#the-release-that-failed).

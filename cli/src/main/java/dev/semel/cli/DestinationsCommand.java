@@ -14,10 +14,13 @@ import dev.semel.server.monitor.DestinationText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -188,19 +191,14 @@ final class DestinationsCommand {
     try (GroupRequests primaries = new GroupRequests(config.read())) {
       List<Integer> groups = primaries.groups(chosen);
       String target =
-          "%s?addresses-checked=%b&retries-over=%b&without-receivers=%b%s%s"
+          "%s?addresses-checked=%b&retries-over=%b&without-receivers=%b%s"
               .formatted(
                   ReleaseRoutes.PATH,
                   checked,
                   retriesOver,
                   withoutReceivers,
-                  name == null ? "" : "&destination=" + escape(name),
-                  chosen.isEmpty()
-                      ? ""
-                      : groups.stream().map(String::valueOf).collect(joining(",", "&groups=", "")));
-      ReleaseRoutes.Released released =
-          StatusJson.read(
-              StatusJson.write(askOnceReady(primaries, target)), ReleaseRoutes.Released.class);
+                  name == null ? "" : "&destination=" + escape(name));
+      ReleaseRoutes.Released released = releaseOnceReady(primaries, target);
       output.result(
           released,
           "Released %s in %d of %d groups.%s%s"
@@ -218,18 +216,32 @@ final class DestinationsCommand {
     }
   }
 
-  private static JsonNode askOnceReady(GroupRequests primaries, String target)
+  /** Waits for silent receivers, and asks again in each group whose primary did not answer. */
+  private ReleaseRoutes.Released releaseOnceReady(GroupRequests primaries, String target)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    SortedSet<Integer> done = new TreeSet<>();
+    Collection<Integer> left = chosen;
     while (true) {
+      boolean isLast = System.nanoTime() - startNanos > RECEIVERS_WAIT.toNanos();
+      String groups =
+          left.isEmpty()
+              ? ""
+              : left.stream().map(String::valueOf).collect(joining(",", "&groups=", ""));
       try {
-        return primaries.ask(Request.post(target));
+        JsonNode answer = primaries.ask(Request.post(target + groups));
+        var released = StatusJson.read(StatusJson.write(answer), ReleaseRoutes.Released.class);
+        done.addAll(released.groups());
+        if (isLast || released.failures().isEmpty()) {
+          return new ReleaseRoutes.Released(done, released.failures(), released.stillStopped());
+        }
+        left = done.isEmpty() ? left : released.failures().keySet();
       } catch (GroupRequests.NotReady e) {
-        if (System.nanoTime() - startNanos > RECEIVERS_WAIT.toNanos()) {
+        if (isLast) {
           throw e;
         }
-        Thread.sleep(POLL);
       }
+      Thread.sleep(POLL);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.client.Call;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -299,6 +301,28 @@ class RestoreCommandTest extends ProcessTest {
       String path = "/v1/groups/" + group + "/destinations/pay/release";
       eventually(() -> assertThat(post(next, path)).isEqualTo(200));
     }
+    awaitActions("a");
+  }
+
+  @Test
+  void aReleaseWaitsForGroupsThatHaveNoPrimary() throws Exception {
+    archiveAndStop();
+    LocalCluster next = restore("--take-over");
+    next.start(1);
+    eventually(
+        () ->
+            assertThatCode(() -> assertThat(post(next, "/v1/release")).isEqualTo(200))
+                .doesNotThrowAnyException());
+
+    CompletableFuture<Run> release =
+        CompletableFuture.supplyAsync(() -> semel(next, "destinations", "release", "--all"));
+    // These take as long as the command's own first attempt.
+    assertThat(List.of(post(next, "/v1/groups/0/release"), post(next, "/v1/groups/1/release")))
+        .containsOnly(503);
+    next.start(2);
+    next.start(3);
+    release.join().succeeded();
+    order(next, "a");
     awaitActions("a");
   }
 

@@ -223,7 +223,7 @@ public final class ReleaseRoutes {
         (group, answer) -> {
           if (answer.status() == 200) {
             released.groups.add(group);
-          } else {
+          } else if (answer.status() != 404) { // Only some groups know an undeclared destination.
             released.failures.put(group, OperatorClient.detail(answer));
           }
         });
