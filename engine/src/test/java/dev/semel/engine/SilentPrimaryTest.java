@@ -7,7 +7,10 @@ import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A primary that is paused just before a write may make its call at any later time. */
 class SilentPrimaryTest {
@@ -28,15 +31,17 @@ class SilentPrimaryTest {
     return new GroupRequest.ResolveEffect(id, FakeServices.OK, null, 0);
   }
 
-  @Test
-  void itsEffectsCannotBeDecidedUntilItHasReturnedAndItsCallHasEnded() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsEffectsCannotBeDecidedUntilItHasReturnedAndItsCallHasEnded(boolean hasLeftTheGroup) {
+    Set<Long> silent = hasLeftTheGroup ? group.unheardViews : group.silentViews;
     EffectId id = orderWithNoAnswer();
-    group.silentViews.add(group.view);
+    silent.add(group.view);
     group.newView().checkpoint();
     group.newView().runSeconds(60);
     assertRefused(id, "nodes [1] led this group");
 
-    group.silentViews.clear();
+    silent.clear();
     group.runSeconds(1);
     assertRefused(id, "may still be under way");
     group.runSeconds(40);

@@ -81,6 +81,9 @@ final class TestGroup {
   /** The views whose primaries have not been heard from since. */
   final Set<Long> silentViews = new HashSet<>();
 
+  /** The views whose primaries have left the group, and are unheard nodes of the cluster. */
+  final Set<Long> unheardViews = new HashSet<>();
+
   /** If not null, background tasks wait here until the test runs them. */
   List<Runnable> heldReads;
 
@@ -442,6 +445,11 @@ final class TestGroup {
     @Override
     public Member self() {
       return new Member((int) ownView, 1);
+    }
+
+    @Override
+    public boolean mayBePaused(int otherNode) {
+      return unheardViews.contains((long) otherNode);
     }
 
     @Override

@@ -154,8 +154,7 @@ final class QueueWiring {
 
     permits = new CallPermits(limiter, group, ports.nanos(), ports.busyNanos());
     unanswered = new UnansweredCalls(declared.timeout());
-    formerPrimaries =
-        new FormerPrimaries(primaryLog, destinationState, inheritedThrough, ports.nanos());
+    formerPrimaries = new FormerPrimaries(primaryLog, destinationState, inheritedThrough, ports);
     fence =
         declared.kind() == DestinationKind.FENCED
             ? new FencedProtocol(

@@ -130,7 +130,11 @@ public final class FailureDetector {
   public void want(Set<Integer> nodes) {
     wanted = nodes;
     nodes.forEach(this::peer);
-    peers.entrySet().removeIf(node -> !nodes.contains(node.getKey()) && !isAsking(node.getValue()));
+    peers.entrySet().removeIf(node -> !needsReplies(node.getKey()) && !isAsking(node.getValue()));
+  }
+
+  private boolean needsReplies(int node) {
+    return wanted.contains(node) || cluster.sought.contains(node);
   }
 
   public void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
@@ -229,6 +233,8 @@ public final class FailureDetector {
 
   /** To be called every {@link #HEARTBEAT_NANOS}. */
   public void sendHeartbeats() {
+    cluster.sought.retainAll(cluster.assignment().ranks().keySet());
+    cluster.sought.forEach(this::peer);
     peers.forEach(this::send);
     if (!wanted.isEmpty() && wanted.stream().map(this::peer).allMatch(this::isUp)) {
       rollbackDetector.onCheckedByAll();
@@ -378,7 +384,7 @@ public final class FailureDetector {
             to.vouched,
             rollbackDetector.restoredMillis(),
             isHeard(to) ? to.lastPosition.boot() : 0,
-            wanted.contains(node),
+            needsReplies(node),
             cluster.assignment().version(),
             cluster.health().own(),
             recorder.checkedBy(node),

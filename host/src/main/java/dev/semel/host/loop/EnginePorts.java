@@ -3,6 +3,7 @@ package dev.semel.host.loop;
 import dev.semel.format.effect.Terms;
 import dev.semel.host.relay.GroupRelay;
 import dev.semel.host.relay.OpenClaims;
+import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress;
@@ -28,6 +29,7 @@ record EnginePorts(
     LongSupplier wallClock,
     Supplier<AgreedTime> agreedClock,
     LongPredicate mayHavePassed,
+    KnownCluster cluster,
     Executor readers,
     GroupExecutor executor,
     Sender sender,
@@ -61,6 +63,11 @@ record EnginePorts(
   @Override
   public boolean isOverdue(Terms terms) {
     return terms.hasDeadline() && mayHavePassed.test(terms.notAfterMillis());
+  }
+
+  @Override
+  public boolean mayBePaused(int otherNode) {
+    return cluster.seek(otherNode);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.outbox.effect.DestinationState;
+import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ public final class FormerPrimaries {
   private static final long ANY = 0;
 
   private final PrimaryLog primaryLog;
+  private final PrimaryPorts ports;
   private final DestinationState destinationState;
 
   /** The highest sequence for which each may have a call. */
@@ -36,9 +38,10 @@ public final class FormerPrimaries {
       PrimaryLog primaryLog,
       DestinationState destinationState,
       long inheritedThrough,
-      long nowNanos) {
+      PrimaryPorts ports) {
+    this.ports = ports;
     leaseNanos = Lease.outlastNanos(destinationState.record().leaseMillis());
-    callsEndNanos = nowNanos + leaseNanos;
+    callsEndNanos = ports.nanos() + leaseNanos;
     this.primaryLog = primaryLog;
     this.destinationState = destinationState;
     ByteReader in =
@@ -51,12 +54,16 @@ public final class FormerPrimaries {
   }
 
   /**
-   * Logs this primary before its first call, and forgets those that have answered or are no longer
-   * members.
+   * Logs this primary before its first call, and forgets those that have answered. One that has
+   * left the group, as by healing, counts until its node is heard or removed.
    */
   public void advance(boolean busy, long nowNanos) {
     boolean forgot =
-        !silent.isEmpty() && silent.keySet().removeIf(member -> !primaryLog.isSilent(member));
+        !silent.isEmpty()
+            && silent
+                .keySet()
+                .removeIf(
+                    member -> !primaryLog.isSilent(member) && !ports.mayBePaused(member.node()));
     if (forgot || (busy && !calls)) {
       calls |= busy;
       ByteWriter out = new ByteWriter();

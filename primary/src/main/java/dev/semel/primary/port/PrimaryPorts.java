@@ -31,6 +31,11 @@ public interface PrimaryPorts {
     return terms.isOverdue(wallMillis());
   }
 
+  /** Whether a node belongs to the cluster, and is not being heard. */
+  default boolean mayBePaused(int otherNode) {
+    return false;
+  }
+
   /** The number of the node that the primary is on. */
   int node();
 

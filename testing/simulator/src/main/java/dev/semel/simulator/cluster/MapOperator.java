@@ -48,12 +48,19 @@ final class MapOperator {
     }
   }
 
+  /** Only an operator knows that a machine is destroyed, and not just paused. */
+  private boolean isRemoved(int node, Assignment wanted) {
+    return cluster.machine(node).isDestroyed()
+        && wanted.groups().stream().noneMatch(group -> group.contains(node));
+  }
+
   private void propose(ClusterMap base, Assignment wanted) {
     if (!wanted.equals(cluster.assignment()) || isDone()) {
       return;
     }
     List<NodeEntry> marked =
         nodes.stream()
+            .filter(it -> !isRemoved(it.id(), wanted))
             .map(
                 it ->
                     new NodeEntry(
