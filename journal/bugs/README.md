@@ -299,6 +299,7 @@
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
+| [Nodes answered each other's notes of a loss without end](restore/notes-of-a-loss-never-end.md) | fixed |
 | [On nearly full disks a restore never ended, and no node could be added](restore/full-disks-block-restore-and-add.md) | fixed |
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |

@@ -27,17 +27,24 @@ record LossCheck(Archive archive, ArchivedHistory history, int node) {
   }
 
   /**
+   * Throws if a segment could not be confirmed because of another node's note. To store it and take
+   * it back would need a further note, which would do the same to the other nodes, without end.
+   */
+  void checkBeforeWriting(KnownArchive known, List<Reached> starts) throws IOException {
+    if (isOutdated(known, foreign(starts))) {
+      throw new IOException("it has changed since this node read it");
+    }
+  }
+
+  /**
    * Throws unless the segment that was just stored has its predecessors. A check before the write
    * would miss storage that is put back between the two.
    *
    * @param starts where its groups' entries go on from
    */
   void confirm(KnownArchive known, List<Reached> starts) throws IOException {
-    List<Reached> foreign =
-        starts.stream().filter(it -> it.op() >= 0 && it.stream() != node).toList();
-    // A node that has noted a loss uses the lost numbers again, so its objects' names prove
-    // nothing.
-    if (hasLost(known, foreign) || (!foreign.isEmpty() && fingerprint() != known.fingerprint)) {
+    List<Reached> foreign = foreign(starts);
+    if (hasLost(known, foreign) || isOutdated(known, foreign)) {
       throw new IOException("it no longer holds what this node had seen in it");
     }
   }
@@ -58,6 +65,15 @@ record LossCheck(Archive archive, ArchivedHistory history, int node) {
           HexFormat.of().toHexDigits(random.nextLong()),
           new Shortfall("it lost objects, and had not caught up again", known.ops()));
     }
+  }
+
+  private List<Reached> foreign(List<Reached> starts) {
+    return starts.stream().filter(it -> it.op() >= 0 && it.stream() != node).toList();
+  }
+
+  /** A node that has noted a loss uses the lost numbers again, so their names prove nothing. */
+  private boolean isOutdated(KnownArchive known, List<Reached> foreign) throws IOException {
+    return !foreign.isEmpty() && fingerprint() != known.fingerprint;
   }
 
   private boolean hasLost(KnownArchive known, List<Reached> relied) throws IOException {

@@ -210,6 +210,7 @@ final class StreamUploader {
     List<Reached> starts = taken.stream().map(it -> archive.of(it.mark().group())).toList();
     begin(
         () -> {
+          losses.checkBeforeWriting(archive, starts);
           int size =
               stream.append(wallMillis.getAsLong(), runs, taken.stream().map(Offer::mark).toList());
           losses.confirm(archive, starts);
