@@ -105,6 +105,7 @@
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
 | [A pause did not hold when a destination went back to an earlier kind](effects/kind-changed-again-ends-a-pause.md) | fixed |
 | [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
+| [A paused primary was forgotten once its group had moved](effects/paused-primary-leaves-its-group.md) | fixed |
 | [A pending outcome that is due cannot be discarded](effects/due-outcome-cannot-be-discarded.md) | fixed |
 | [A planned stop dropped a keyed provider's refusals](effects/planned-stop-drops-keyed-declines.md) | fixed |
 | [A planned stop drops keyed refusals beyond 8 MiB](effects/planned-stop-drops-large-declines.md) | fixed |
