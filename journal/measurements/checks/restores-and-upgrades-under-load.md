@@ -32,6 +32,9 @@ Every record and outcome was then read back, every command repeated, and every a
 
 The longest wait in the rolling upgrade was 5.8 s, which was not looked into.
 
+The checklist was also followed from a stale copy of the archive, with `stable-names`, and clients retried. `release` demanded both declarations, and none of 3,996 orders acted twice.
+The load ran on before the release and each order forks, so 2,733 calls became unknown, and 447 messages had not run. The script decided none of those, so it does not show that they end rightly.
+
 ## The release that failed
 
 `RestoreCommandTest` failed again on a loaded machine, this time with its message: one group's primary did not answer the forwarded release in time. The command already waited for silent receivers, but gave each group one chance.
