@@ -67,6 +67,18 @@ Each of the 110 rules caught an error that was forged into a record. One run was
 
 One inherited rule was dropped, since an open effect now keeps only its own chain's records.
 
+## Scripts of earlier bugs
+
+Each of 168 scripts starts a small cluster and provokes one earlier bug. They were run once on d6467813, at load averages of up to 550, and 158 passed.
+
+| Scripts | Why they did not |
+|---:|---|
+| 4 | They were already known to judge nothing: two reject a safe design, and two no longer reach their trigger. |
+| 3 | They ran out of time, or got 503 while they set up. |
+| 1 | Two commands got 503 where only 413 and 429 are allowed, at a load average of 350. No node died. |
+| 1 | It counted one freeze as two, by a race of its own. |
+| 1 | It needs CRIU, which was not installed. |
+
 ## Not checked
 
 Limits and full disks (P9), purges, workers, OAuth and signing, upgrades, regions, buckets, restored receivers, the Java client and receivers, peak load, and an archive whose groups have lost different spans.
