@@ -30,11 +30,11 @@
 | [A drain at its floor, and late follow-ons](faults/drain-at-its-floor.md) | latest |
 | [A stalled drain, on one machine](faults/stalled-drain.md) | latest |
 | [Faults at the peak, on five machines](faults/faults-on-five-machines.md) | latest |
-| [Fifteen machines in three zones](faults/fifteen-machines.md) | latest |
 | [Runs at full size on separate machines](faults/at-full-size.md) | latest |
 | [Where a fault's time goes on a nearly full machine](faults/faults-near-the-peak.md) | latest |
 | [Where a hand-over's and a return's time goes](faults/a-hand-overs-time.md) | latest |
 | [Where a returning node's time goes](faults/a-returning-node.md) | latest |
+| [Fifteen machines in three zones](faults/fifteen-machines.md) | superseded |
 
 ## Speed
 

@@ -82,3 +82,9 @@ Each of 168 scripts starts a small cluster and provokes one earlier bug. They we
 ## Not checked
 
 Limits and full disks (P9), purges, workers, OAuth and signing, upgrades, regions, buckets, restored receivers, the Java client and receivers, peak load, and an archive whose groups have lost different spans.
+
+## The last runs
+
+On `f64dcd91`, ten runs with new seeds broke no rule: 100 faults, five restores, 31,381 commands and 39,494 actions. All 110 forged errors were caught.
+Their run with every fault was short of CPU, so three more followed, with 132 faults. **One of those failed** the rule that no outcome handler fails, with seed 16280.
+Three outcomes were listed as pending while a primary had yet to load a deployed jar, and each then committed once. The model judged the rule too broad, and left it and its verdict as they are.

@@ -1,6 +1,6 @@
 # Fifteen machines in three zones
 
-Status: latest.
+Status: superseded by [Runs at full size on separate machines](at-full-size.md).
 
 ## The question
 

@@ -27,3 +27,19 @@ We tried turns of 1 ms, with a seal in every turn until a loop is 70% busy, at 6
 
 1. That comparison again, on a calm host. Better still, let the pace follow the node's idle cores instead of the loop's own load.
 2. Find out why a starved machine now moves groups, which cannot help when all nodes share it.
+
+## With compiled codecs, the shorter way through TLS, and no moves in shared trouble
+
+The runs were made as above. The newer lab writes less often, which flatters the newer build by an amount that was not measured.
+
+| Build | Cores' seconds withheld | µs an order | Refused | p99 wait, ms | View changes |
+|---|---|---|---|---|---|
+| `35164017` | 646, 322, 35 | 411, 344, 322 | 47, 28, 12% | 4,244, 2,591, 2,832 | 17, 5, 10 |
+| `85a33e72`, in turn with it | 393, 66, 1 | 315, 286, 213 | 24, 9, 0% | 2,593, 2,171, 60 | None |
+| `d537c35a`, earlier and on another host | 168, 3, 4 | 292, 232, 244 | 8, 0, 0% | 3,191, 74, 88 | 15, 0, 0 |
+| The same with `--archive`, in turn with that | 121, 1, 20 | 302, 237, 309 | 9, 0, 5% | 3,326, 79, 2,734 | 22, 0, 19 |
+
+The host grew calmer with every run of the first two rows, which favoured the newer build. So they show only that the needless hand-overs are gone. The calm runs suggest a tenth less CPU.
+We had expected the hand-overs to be what keeps a machine overloaded. It stays so without them, since [late effects are stored at every replica](../../decisions/load/lateness-feeds-overload.md).
+
+Single runs of `a6b67082`, with 183 to 636 cores' seconds withheld, refused 18 to 45%. An order took 319 µs alone, 373 with a message, and 479 with a timer and 10 million waiting. The feed's reader began 22 copies, and never caught up.
