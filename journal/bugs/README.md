@@ -387,6 +387,7 @@
 | Page | Status |
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
+| [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | open |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
 | [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
