@@ -1,6 +1,7 @@
 package dev.semel.simulator.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
 
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
@@ -54,9 +55,12 @@ final class Users {
     superseded = true;
   }
 
-  /** Sends each unfinished order's next request. */
+  /**
+   * Sends each unfinished order's next request. Retries go first: reads of held orders would fill
+   * the group's queue at every poll, and the release that ends them waits for the retries.
+   */
   void pollOrders() {
-    for (Order order : orders) {
+    for (Order order : orders.stream().sorted(comparing(it -> !isRetry(it))).toList()) {
       String key = Integer.toString(order.number);
       int group = order.number % cluster.shape().groups();
       if (order.state == State.SENDING) {
@@ -80,7 +84,7 @@ final class Users {
    */
   void operate() {
     for (int each = 0; each < cluster.shape().groups(); each++) {
-      if (orders.stream().noneMatch(it -> it.mayBeLost && it.state == State.SENDING)) {
+      if (orders.stream().noneMatch(Users::isRetry)) {
         ask(each, new GroupRequest.Release(null), _ -> {});
       }
       ask(each, new GroupRequest.SetTimersPaused(false), _ -> {});
@@ -95,6 +99,10 @@ final class Users {
             }
           });
     }
+  }
+
+  private static boolean isRetry(Order order) {
+    return order.mayBeLost && order.state == State.SENDING;
   }
 
   private void onPlaced(Order order, GroupReply reply) {
