@@ -396,6 +396,7 @@
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
+| [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | fixed |
 | [`check-receiver` failed a correct receiver](testing/checker-fails-a-released-effect.md) | fixed |
 
 ## Values

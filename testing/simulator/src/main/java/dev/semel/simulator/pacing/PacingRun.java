@@ -11,6 +11,7 @@ import dev.semel.engine.Engine;
 import dev.semel.host.port.HostSettings;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.Limits;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.simulator.check.CallRate;
@@ -31,6 +32,7 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import dev.semel.storage.blocks.BlockStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -143,15 +145,17 @@ public final class PacingRun implements Application {
     }
   }
 
+  /** A status lags, so just after a hand-over none names the primary. Every node is then asked. */
   private void emit(int group, String key, Provider provider, int effects) {
-    Machine primary =
+    List<Machine> asked =
         cluster.machines().stream()
             .filter(
                 machine ->
                     Cluster.statusOf(machine).stream()
                         .anyMatch(it -> it.group() == group && it.report() != null))
             .findAny()
-            .orElseThrow();
+            .map(List::of)
+            .orElseGet(() -> List.copyOf(cluster.machines()));
     for (int left = effects; left > 0; left -= 20) {
       byte[] body =
           "{\"provider\":\"%s\",\"effects\":%d}"
@@ -159,7 +163,26 @@ public final class PacingRun implements Application {
               .getBytes(UTF_8);
       GroupRequest command =
           new GroupRequest.Command(name(), key, "burst", "" + commands++, body, 0);
-      primary.withHandler(host -> host.submit(group, command, _ -> {}));
+      submit(asked, group, command);
+    }
+  }
+
+  private static void submit(List<Machine> asked, int group, GroupRequest command) {
+    List<Machine> mayLead = new ArrayList<>(asked);
+    for (Machine machine : asked) {
+      machine.withHandler(
+          host ->
+              host.submit(
+                  group,
+                  command,
+                  reply -> {
+                    if (asked.size() > 1
+                        && !(reply instanceof GroupReply.Done)
+                        && mayLead.remove(machine)
+                        && mayLead.isEmpty()) {
+                      throw new Violation("a group of sound nodes has a primary", "group " + group);
+                    }
+                  }));
     }
   }
 
