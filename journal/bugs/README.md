@@ -393,6 +393,7 @@
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
 | [Larkfield could cancel an order without a refund](testing/progress-expires-before-its-order.md) | fixed |
 | [Random seeds allowed a node to halt at a failed read](testing/seeds-allowed-a-halt-at-a-read.md) | fixed |
+| [The checker of cancellations dated a lent call too late](testing/lent-call-is-dated-too-late.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |

@@ -59,4 +59,4 @@ action lies in the restored store, and is undone with it. `RestoreNoticed` now a
 ## A rare false alarm of the checker
 
 One seed in about 2,300 failed with "no call starts after its cancellation". The primary had started the call before the cancelling command ran. But `GroupCalls` may lend a fenced call to a helper loop,
-and `TrueWithdrawals` dates it by when that loop sends it. Such an effect counts as in flight, so it is not withdrawn. The checker should date the call by its lending, and does not yet.
+and `TrueWithdrawals` dated it by when that loop sent it. Such an effect counts as in flight, so it is not withdrawn. The checker [now dates the call by its lending](../../bugs/testing/lent-call-is-dated-too-late.md).

@@ -27,11 +27,15 @@ public final class TrueWithdrawals implements Checker {
   /** A group's highest view that has committed an entry, and when it first did. */
   private record View(long number, long sinceNanos) {}
 
+  /** A call that was judged when its primary lent it to a helper loop, which has yet to send it. */
+  private record Loan(int intent, long view) {}
+
   private final World world;
   private final Map<Integer, View> views = new HashMap<>();
   private final Map<Integer, Long> emittedNanos = new HashMap<>();
   private final Map<String, List<Integer>> namedByKey = new HashMap<>();
   private final Set<Integer> cancelled = new HashSet<>();
+  private final Set<Loan> lent = new HashSet<>();
   private final Set<Integer> sent = new HashSet<>();
   private final Set<Integer> acted = new HashSet<>();
   private final Set<Integer> withdrawn = new HashSet<>();
@@ -52,7 +56,16 @@ public final class TrueWithdrawals implements Checker {
               new View(learnt.entry().view(), world.now()),
               (last, next) -> next.number > last.number ? next : last);
       case Event.Committed(Decision decision) -> onCommitted(decision);
-      case Event.Sent(ObservedCall call) when sent.add(call.intent()) -> onFirstCall(call);
+      case Event.Lent(ObservedCall call) -> {
+        onStarted(call);
+        lent.add(new Loan(call.intent(), call.view()));
+      }
+      case Event.Sent(ObservedCall call) -> {
+        if (!lent.remove(new Loan(call.intent(), call.view()))) {
+          onStarted(call);
+        }
+        sent.add(call.intent());
+      }
       case Event.Acted(ObservedCall call, int _, boolean _) -> {
         acted.add(call.intent());
         if (withdrawn.contains(call.intent())) {
@@ -92,9 +105,10 @@ public final class TrueWithdrawals implements Checker {
     }
   }
 
-  private void onFirstCall(ObservedCall call) {
+  private void onStarted(ObservedCall call) {
     View view = views.get(call.id().group());
     if (cancelled.contains(call.intent())
+        && !sent.contains(call.intent())
         && !restored.contains(call.provider())
         && view != null
         && view.number == call.view()

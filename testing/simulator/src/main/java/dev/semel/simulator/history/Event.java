@@ -88,6 +88,9 @@ public sealed interface Event {
   /** A primary has handed an effect to its sender. */
   record Sent(ObservedCall call) implements Event {}
 
+  /** A primary has started a call that a helper loop will send. It has no number yet. */
+  record Lent(ObservedCall call) implements Event {}
+
   /** A primary has handed a report of closed effects to its sender. */
   record ClosedReported(DestinationChannel channel, List<Range> ranges) implements Event {
     @Override

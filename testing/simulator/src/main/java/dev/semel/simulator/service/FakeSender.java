@@ -64,6 +64,11 @@ final class FakeSender implements Sender {
     world.after(queuedNanos, () -> loop.execute(write));
   }
 
+  @Override
+  public void onLent(DestinationChannel channel, EffectCall effect) {
+    history.record(new Event.Lent(services.observe(0, channel, effect)));
+  }
+
   private void writeToThirdParty(
       DestinationChannel channel,
       ObservedCall call,

@@ -134,6 +134,11 @@ public final class FakeServices {
 
   /** Gives an attempt the number by which the checkers know it. */
   ObservedCall number(DestinationChannel channel, dev.semel.primary.port.EffectCall effect) {
+    return observe(++calls, channel, effect);
+  }
+
+  ObservedCall observe(
+      int number, DestinationChannel channel, dev.semel.primary.port.EffectCall effect) {
     EmittedEffect intent = catalogues.intents().named(effect.body());
     if (!Objects.equals(effect.shape(), intent.shape())) {
       history.fail(
@@ -142,7 +147,7 @@ public final class FakeServices {
               intent + " has " + effect.shape()));
     }
     return new ObservedCall(
-        ++calls,
+        number,
         Provider.named(channel.destination().name()),
         channel.effectId(effect.sequence()),
         channel.view(),

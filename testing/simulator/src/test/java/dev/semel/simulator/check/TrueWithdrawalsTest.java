@@ -1,0 +1,66 @@
+package dev.semel.simulator.check;
+
+import static dev.semel.simulator.check.CheckersTest.rejects;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.semel.format.effect.EffectId;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.ClientCommand;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.ObservedCall;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Entry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A call starts when its primary sends it, or lends it to a helper loop. */
+class TrueWithdrawalsTest {
+  private static final String RULE = "no call starts after its cancellation";
+  private static final EmittedEffect NAMED = new EmittedEffect(1, 1, Provider.PAYMENT, true);
+  private static final ObservedCall CALL =
+      new ObservedCall(1, Provider.PAYMENT, new EffectId(1, 0, 1, 1), 5, NAMED.number());
+  private static final Event VIEW =
+      new Event.Learnt(1, 0, new Entry(1, 5, 0, Entry.Kind.VIEW_START, new byte[0]).chainedTo(0));
+  private static final Event EMITTED = committed(1, List.of(NAMED));
+  private static final Event CANCELLED = committed(3, List.of());
+  private static final Event LENT = new Event.Lent(CALL);
+  private static final Event SENT = new Event.Sent(CALL);
+
+  private final Checker checker = new TrueWithdrawals(new World(1, null));
+
+  @Test
+  void aCallThatWasLentBeforeItsCancellationIsInFlight() {
+    assertThatCode(() -> List.of(VIEW, EMITTED, LENT, CANCELLED, SENT).forEach(checker::observe))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aCallMayNotBeLentAfterItsCancellation() {
+    rejects(checker, RULE, VIEW, EMITTED, CANCELLED, LENT);
+  }
+
+  @Test
+  void aCallMayNotBeSentAfterItsCancellation() {
+    rejects(checker, RULE, VIEW, EMITTED, CANCELLED, SENT);
+  }
+
+  private static Event committed(int number, List<EmittedEffect> intents) {
+    var cause = new Decision.Command(new ClientCommand(number, "k", "once-" + number), false);
+    return new Event.Committed(
+        new Decision(
+            number,
+            "jar",
+            "k",
+            1,
+            cause,
+            null,
+            1,
+            Decision.NONE,
+            Decision.Note.ABSENT,
+            intents,
+            null));
+  }
+}
