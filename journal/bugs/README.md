@@ -6,6 +6,7 @@
 
 | Page | Status |
 |---|---|
+| [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
@@ -388,6 +389,7 @@
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | open |
+| [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | open |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
 | [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
@@ -397,7 +399,6 @@
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
-| [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | fixed |
 | [`check-receiver` failed a correct receiver](testing/checker-fails-a-released-effect.md) | fixed |
 
 ## Values

@@ -5,7 +5,6 @@ import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.base.Interval;
-import dev.semel.host.status.Room;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Drive;
@@ -32,9 +31,6 @@ public final class ArchiveRestores implements Checker {
   private static final long PERIOD_NANOS = 250 * World.MILLI;
   private static final String RULE = "the archive restores a prefix of the committed log";
 
-  /** An entry that only logs the clock is no larger. It may wait a minute for its upload. */
-  private static final int CLOCK_BYTES = 64;
-
   private final World world;
   private final CommittedLogs logs;
   private final ArchivedHistory history;
@@ -42,9 +38,6 @@ public final class ArchiveRestores implements Checker {
   private final Map<Integer, GroupEnd> ends = new HashMap<>();
 
   /** What each group had committed when the faults stopped. */
-  private final Map<Integer, Long> healedOps = new HashMap<>();
-
-  /** What each group must archive, as of when the groups before it had caught up. */
   private final Map<Integer, Long> dueOps = new HashMap<>();
 
   public ArchiveRestores(World world, CommittedLogs logs, ArchivedHistory history) {
@@ -72,25 +65,13 @@ public final class ArchiveRestores implements Checker {
   @Override
   public @Nullable String unfinished() {
     for (int group = 0; group < logs.groups(); group++) {
-      healedOps.computeIfAbsent(group, it -> logs.of(it).getLast().op());
-    }
-    for (int group = 0; group < logs.groups(); group++) {
-      long dueOp = dueOps.computeIfAbsent(group, this::dueOp);
+      long dueOp = dueOps.computeIfAbsent(group, it -> logs.of(it).getLast().op());
       GroupEnd end = ends.get(group);
       if (end == null || end.op() < dueOp) {
         return "the archive lacks op " + dueOp + " of group " + group;
       }
     }
     return null;
-  }
-
-  private long dueOp(int group) {
-    long healedOp = healedOps.getOrDefault(group, 0L);
-    return logs.entriesAfter(group, healedOp).stream()
-        .filter(it -> it.kind() != Entry.Kind.DECISIONS || Room.plainBytesOf(it) > CLOCK_BYTES)
-        .mapToLong(Entry::op)
-        .max()
-        .orElse(healedOp);
   }
 
   private void audit(int group, HistoryReader reader) throws IOException, DamagedDisk {
