@@ -285,6 +285,7 @@
 
 | Page | Status |
 |---|---|
+| [A restored effect repeats an action of another history](restore/restored-effect-repeats-another-history.md) | open |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
 | [A command that runs again draws its old keys](restore/command-that-runs-again-draws-its-old-keys.md) | fixed |

@@ -43,3 +43,5 @@ The host grew calmer with every run of the first two rows, which favoured the ne
 We had expected the hand-overs to be what keeps a machine overloaded. It stays so without them, since [late effects are stored at every replica](../../decisions/load/lateness-feeds-overload.md).
 
 Single runs of `a6b67082`, with 183 to 636 cores' seconds withheld, refused 18 to 45%. An order took 319 µs alone, 373 with a message, and 479 with a timer and 10 million waiting. The feed's reader began 22 copies, and never caught up.
+
+Build `29e867e4` then took 224, 201 and 223 µs with no archive, and 217, 223 and 232 with one, in turn. None refused anything, although the host withheld 41, 2 and 71 cores' seconds from the former, and 2, 4 and 19 from the latter.
