@@ -118,7 +118,7 @@ public final class MemberClocks {
     long reached = shown[heard - members.majority()];
     boolean ownIsRight = Math.abs(own - earliest) <= TOLERANCE_MILLIS;
     return new AgreedTime(
-        ownIsRight ? Math.min(own, reached) : reached,
+        reached,
         latest - earliest > TOLERANCE_MILLIS
             ? AgreedTime.UNKNOWN
             : ownIsRight ? Math.max(own, latest) : latest);
