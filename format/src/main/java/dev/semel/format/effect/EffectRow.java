@@ -57,7 +57,7 @@ public record EffectRow(
       return own;
     }
     Map<String, String> headers = new HashMap<>(own == null ? Map.of() : own.headers());
-    headers.put(Shape.TRACEPARENT, new String(trace, StandardCharsets.US_ASCII));
+    headers.putIfAbsent(Shape.TRACEPARENT, new String(trace, StandardCharsets.US_ASCII));
     return new Shape(own == null ? "" : own.method(), headers);
   }
 

@@ -20,6 +20,12 @@ public record RestartCheck(
       "all of the group's nodes have restarted, so effects of earlier commands wait. If no disk was put back from a snapshot, release them."
           + " Otherwise they may have been sent already: resolve those first";
 
+  /**
+   * The reason while no key is known to be too old. The log must tell the two apart, because a
+   * second restart replaces the time of the first.
+   */
+  private static final String WHY_WITH_FRESH_KEYS = WHY + ". Calls that a key protects go on";
+
   /** Whether a lost history may have called a third party for this effect. */
   public boolean covers(EffectRow effect) {
     // The kind goes first, because the row is out of the cache by the time of its call.
@@ -36,11 +42,19 @@ public record RestartCheck(
   public boolean holds(OpenEffect effect) {
     if (!covers(effect.row())
         || effect.wasRepeatedInThisView()
-        || !(effect.row().progress() instanceof EffectProgress.Plain)
-        || isKeyRemembered()) {
+        || !(effect.row().progress() instanceof EffectProgress.Plain)) {
       return false;
     }
-    return holdsWithdrawal(effect);
+    if (!destinationState.channel().destination().honoursKey(effect.row().intent())) {
+      return holdsWithdrawal(effect);
+    } else if (isKeyRemembered()) {
+      return false;
+    }
+    hold(effect, WHY);
+    if (!areKeysTooOld()) {
+      destinationState.update(destinationState.record().withHold(Hold.RESTART, WHY));
+    }
+    return true;
   }
 
   /** Does the same for a cancelled effect. With no call, neither a key nor a receiver can help. */
@@ -48,9 +62,25 @@ public record RestartCheck(
     if (!isUnreleased(effect.row())) {
       return false;
     }
-    destinationState.hold(Hold.RESTART, WHY);
-    effect.explain(WHY);
+    hold(
+        effect,
+        destinationState.record().kind() == DestinationKind.IDEMPOTENCY_KEY
+            ? WHY_WITH_FRESH_KEYS
+            : WHY);
     return true;
+  }
+
+  private void hold(OpenEffect effect, String why) {
+    destinationState.hold(Hold.RESTART, why);
+    effect.explain(why);
+  }
+
+  private boolean areKeysTooOld() {
+    return !destinationState
+        .holds()
+        .reasons()
+        .getOrDefault(Hold.RESTART, WHY_WITH_FRESH_KEYS)
+        .equals(WHY_WITH_FRESH_KEYS);
   }
 
   /** A lost history may have used the key from the restart on, so its age counts from then. */
@@ -64,8 +94,6 @@ public record RestartCheck(
   private boolean isKeyRemembered() {
     long lifetimeMillis = destinationState.record().keyLifetimeMillis();
     long ageMillis = restart.wallMillis() == 0 ? 0 : ports.wallMillis() - restart.wallMillis();
-    return lifetimeMillis > 0
-        && ageMillis < lifetimeMillis - lifetimeMillis / 5
-        && !destinationState.holds().has(Hold.RESTART);
+    return !areKeysTooOld() && ageMillis < lifetimeMillis - lifetimeMillis / 5;
   }
 }

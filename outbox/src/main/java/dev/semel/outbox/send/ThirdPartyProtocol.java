@@ -135,7 +135,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
-    if (!isInScope(mark)) {
+    if (effect.isInDoubt() && !destination.honoursKey(effect.row().intent())) {
+      return "it may have been sent, and the service takes no idempotency key for this operation";
+    } else if (!isInScope(mark)) {
       return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))
           ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
           : "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
@@ -191,12 +193,12 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public boolean restsOnNoDoubt(OpenEffect effect, Result.OfSend result) {
     return !effect.isInDoubt()
         && result instanceof Result.Response response
-        && destination.replies().read(effect.path, response).meaning()
+        && destination.replies().read(effect.path, effect.shape, response).meaning()
             == ReplyRules.Meaning.REFUSED;
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
-    Reading reading = destination.replies().read(effect.path, response);
+    Reading reading = destination.replies().read(effect.path, effect.shape, response);
 
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
@@ -257,9 +259,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private Verdict doubt(OpenEffect effect, Doubt doubt, String why, long retryAfterMillis) {
     addDoubt(effect, doubt, why);
-    return destination.kind() == DestinationKind.AT_MOST_ONCE
-        ? new Unknown(why)
-        : new Again(why, true, retryAfterMillis);
+    return destination.honoursKey(effect.row().intent())
+        ? new Again(why, true, retryAfterMillis)
+        : new Unknown(why);
   }
 
   private Verdict unknown(OpenEffect effect, String why) {

@@ -1,6 +1,7 @@
 package dev.semel.primary.port;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.Intent;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -91,6 +92,12 @@ public record Destination(
    */
   public Duration keyMemory() {
     return keyLifetime.multipliedBy(2);
+  }
+
+  /** Whether a key makes it safe to repeat this call. A provider may ignore keys on some paths. */
+  public boolean honoursKey(Intent call) {
+    return kind == DestinationKind.IDEMPOTENCY_KEY
+        && replies.allowsRepeat(call.path(), call.shape());
   }
 
   /** The wait after a probe. A third party that answers is left alone for longer. */

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.semel.format.effect.Shape;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param rules the destination's own
  * @param replays the responses that repeat the verdict on an earlier call with the same key
  * @param preset the provider's rules, of which the first that matches decides
+ * @param own the responses that the provider itself has written, whatever they say
  * @param trustsStatus whether no gateway stands before the service, so that a response which
  *     matches no rule means what its status says
  * @param namedFields the fields at the top of a JSON body that any of the rules looks into
@@ -42,16 +44,23 @@ public record ReplyRules(
     List<Rule> rules,
     List<Match> replays,
     List<PresetRule> preset,
+    List<Match> own,
+    ApiOperations operations,
     boolean trustsStatus,
     Set<String> namedFields) {
   /** Leaves every response in doubt. */
   public static final ReplyRules NONE =
       new ReplyRules(
-          List.of(), List.of(Match.header("idempotent-replayed", "true")), List.of(), false);
+          List.of(),
+          List.of(Match.header("idempotent-replayed", "true")),
+          List.of(),
+          List.of(),
+          ApiOperations.ALL_REPEATABLE,
+          false);
 
   /** The provider {@code http-status}. */
   public static final ReplyRules HTTP_STATUS =
-      new ReplyRules(List.of(), NONE.replays, List.of(), true);
+      new ReplyRules(List.of(), NONE.replays, List.of(), List.of(), NONE.operations, true);
 
   private static final int PAYMENT_REQUIRED = 402;
 
@@ -76,15 +85,23 @@ public record ReplyRules(
           .reader();
 
   public ReplyRules(
-      List<Rule> rules, List<Match> replays, List<PresetRule> preset, boolean trustsStatus) {
+      List<Rule> rules,
+      List<Match> replays,
+      List<PresetRule> preset,
+      List<Match> own,
+      ApiOperations operations,
+      boolean trustsStatus) {
     this(
         rules,
         replays,
         preset,
+        own,
+        operations,
         trustsStatus,
         Stream.of(
                 rules.stream().map(Rule::match),
                 replays.stream(),
+                own.stream(),
                 preset.stream().flatMap(rule -> rule.matches().stream()))
             .flatMap(matches -> matches.map(Match::field).filter(Objects::nonNull))
             .map(field -> JsonPointer.compile(field).getMatchingProperty())
@@ -109,8 +126,10 @@ public record ReplyRules(
   /** The responses that {@code match} picks out have this meaning. */
   public record Rule(Match match, Meaning meaning) {}
 
-  /** A response that passes all of {@code matches}, to an effect whose path ends so, means this. */
-  public record PresetRule(List<Match> matches, String pathEnd, Meaning meaning) {}
+  /**
+   * A response that passes all of {@code matches} means this, for these operations or else for any.
+   */
+  public record PresetRule(List<Match> matches, @Nullable Pattern operations, Meaning meaning) {}
 
   /**
    * Picks out responses by status, and by one header or one field of a JSON body.
@@ -175,7 +194,7 @@ public record ReplyRules(
 
     /** A number with a fraction or an exponent has many spellings, and loses its own when read. */
     private boolean isListed(JsonNode value) {
-      return values.contains(value.asText())
+      return (value.isValueNode() && values.contains(value.asText()))
           || (value.isFloatingPointNumber()
               && values.stream()
                   .filter(NUMBER.asMatchPredicate())
@@ -191,16 +210,21 @@ public record ReplyRules(
    */
   public record Reading(Meaning meaning, boolean fromService, boolean replay) {}
 
-  public ReplyRules withRules(List<Rule> own) {
-    return new ReplyRules(List.copyOf(own), replays, preset, trustsStatus);
+  public ReplyRules withRules(List<Rule> others) {
+    return new ReplyRules(List.copyOf(others), replays, preset, own, operations, trustsStatus);
   }
 
-  public ReplyRules withReplays(List<Match> own) {
-    return new ReplyRules(rules, own, preset, trustsStatus);
+  public ReplyRules withReplays(List<Match> others) {
+    return new ReplyRules(rules, others, preset, own, operations, trustsStatus);
   }
 
-  /** Judges the response to an effect with this path. */
-  public Reading read(String path, Result.Response response) {
+  /** Whether the provider would act no second time for a repeat of this call under its key. */
+  public boolean allowsRepeat(String path, @Nullable Shape shape) {
+    return operations.repeatable().matcher(operations.nameOf(path, shape)).matches();
+  }
+
+  /** Judges the response to an effect with this path and shape. */
+  public Reading read(String path, @Nullable Shape shape, Result.Response response) {
     JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
     boolean replay = any(replays, match -> match.test(response, json));
     if (any(rules, rule -> rule.match().isContradicted(response, json))) {
@@ -208,14 +232,20 @@ public record ReplyRules(
     }
     Meaning specific = configured(true, response, json);
     if (specific == null && !preset.isEmpty()) {
-      specific = byPreset(path.split("\\?", 2)[0], response, json);
+      specific = byPreset(path, shape, response, json);
     }
     if (specific != null) {
       return new Reading(specific, true, replay);
     }
     Meaning listed = configured(false, response, json);
     if (listed == null && !trustsStatus) {
-      return new Reading(Meaning.DOUBT, false, replay);
+      // A repeat would only get the provider's own success again, unless its body was cut on the
+      // way.
+      boolean isOwnSuccess =
+          response.status() / 100 == 2
+              && (!json.isMissingNode() || response.body().length == 0)
+              && any(own, match -> match.test(response, json));
+      return new Reading(isOwnSuccess ? Meaning.UNKNOWN : Meaning.DOUBT, isOwnSuccess, replay);
     }
     Meaning meaning = listed == null ? byStatus(response, json) : listed;
     boolean isVerdict =
@@ -241,9 +271,12 @@ public record ReplyRules(
     return meaning;
   }
 
-  private @Nullable Meaning byPreset(String path, Result.Response response, JsonNode json) {
+  private @Nullable Meaning byPreset(
+      String path, @Nullable Shape shape, Result.Response response, JsonNode json) {
     for (PresetRule rule : preset) {
-      if (path.endsWith(rule.pathEnd()) && !any(rule.matches(), it -> !it.test(response, json))) {
+      if (!any(rule.matches(), it -> !it.test(response, json))
+          && (rule.operations() == null
+              || rule.operations().matcher(operations.nameOf(path, shape)).matches())) {
         return rule.meaning();
       }
     }
@@ -266,7 +299,7 @@ public record ReplyRules(
   /** Nothing looks into the JSON of most successes and server errors. */
   private boolean needsJson(int status) {
     return status / 100 == 4
-        || (status / 100 != 2 && !preset.isEmpty())
+        || !preset.isEmpty()
         || needsField(status)
         || any(replays, it -> it.needsField(status));
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.semel.base.Backoff;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.ContentCoding;
 import dev.semel.http.client.HttpClient;
 import dev.semel.server.template.JsonDocument;
 import io.netty.channel.EventLoop;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccessTokens {
   private static final long TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_ANSWER_BYTES = 1 << 20;
 
   /** The life of a token whose issuer names none. */
   private static final Duration ASSUMED_LIFE = Duration.ofMinutes(10);
@@ -40,7 +42,21 @@ final class AccessTokens {
     private final long lifeMillis;
     private final CountDownLatch refusal = new CountDownLatch(1);
 
-    Token(AsciiString authorization, long askedNanos, long askedWallMillis, long lifeMillis) {
+    /**
+     * Until this age it stays in use though it is refused, since its successor may be no better.
+     */
+    private final long leastMillis;
+
+    /** Whether a refusal of it has left a call in doubt. */
+    private volatile boolean leavesDoubt;
+
+    Token(
+        AsciiString authorization,
+        long askedNanos,
+        long askedWallMillis,
+        long lifeMillis,
+        long leastMillis) {
+      this.leastMillis = leastMillis;
       this.authorization = authorization;
       this.askedNanos = askedNanos;
       this.askedWallMillis = askedWallMillis;
@@ -53,17 +69,23 @@ final class AccessTokens {
     }
 
     boolean isRefused() {
-      return refusal.getCount() == 0;
+      return refusal.getCount() == 0 && ageMillis() >= leastMillis;
     }
 
-    void onRefused() {
+    void onRefused(boolean inDoubt) {
+      if (inDoubt) {
+        leavesDoubt = true;
+      }
       refusal.countDown();
     }
 
     /** Returns at half of its life, or once it is refused. Its age can jump meanwhile. */
     void awaitRenewal() throws InterruptedException {
       for (long left; !isRefused() && (left = lifeMillis / 2 - ageMillis()) > 0; ) {
-        var _ = refusal.await(Math.min(left, 1000), MILLISECONDS);
+        long waitMillis = Math.min(left, 1000);
+        if (refusal.await(waitMillis, MILLISECONDS)) {
+          MILLISECONDS.sleep(Math.min(waitMillis, leastMillis - ageMillis()));
+        }
       }
     }
 
@@ -104,6 +126,14 @@ final class AccessTokens {
     return token;
   }
 
+  /**
+   * Whether the token is refused and another is being fetched. The fault may be one call's, so once
+   * the issuer has failed, the others go on unless a refusal would leave them in doubt.
+   */
+  boolean awaitsSuccessor(Token held) {
+    return held.isRefused() && (held.leavesDoubt || lastFailure.isEmpty());
+  }
+
   /** Why this node has failed to get the token that it needs now, or null. */
   @Nullable String failure() {
     Token held = token;
@@ -115,20 +145,22 @@ final class AccessTokens {
   void keepFresh(EventLoop loop) {
     try (HttpClient client = new HttpClient(loop, settings.url(), options)) {
       for (int inARow = 0; ; inARow++) {
-        Token fresh = fetch(client);
-        if (fresh != null) {
+        long pauseNanos = PAUSES.nanos(inARow + 1);
+        Token fresh = fetch(client, inARow == 0 ? 0 : NANOSECONDS.toMillis(pauseNanos));
+        if (fresh == null) {
+          NANOSECONDS.sleep(pauseNanos);
+        } else {
           fresh.awaitRenewal();
           inARow =
               fresh.isRefused() && fresh.ageMillis() < 2 * LONGEST_PAUSE.toMillis() ? inARow : 0;
         }
-        NANOSECONDS.sleep(PAUSES.nanos(inARow + 1));
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private @Nullable Token fetch(HttpClient client) throws InterruptedException {
+  private @Nullable Token fetch(HttpClient client, long leastMillis) throws InterruptedException {
     long nanos = System.nanoTime();
     long wallMillis = System.currentTimeMillis();
     try {
@@ -136,10 +168,11 @@ final class AccessTokens {
       if (response.status() / 100 != 2) {
         throw new IllegalArgumentException("HTTP " + response.status());
       }
-      JsonDocument answer = new JsonDocument(response.body());
+      JsonDocument answer =
+          new JsonDocument(ContentCoding.decode(response, MAX_ANSWER_BYTES).body());
       AsciiString bearer = HeaderSettings.value("Bearer " + answer.text("access_token"));
       mask.add(bearer.toString());
-      token = new Token(bearer, nanos, wallMillis, lifeMillis(answer));
+      token = new Token(bearer, nanos, wallMillis, lifeMillis(answer), leastMillis);
       lastFailure = "";
       return token;
     } catch (ExecutionException | IllegalArgumentException e) {

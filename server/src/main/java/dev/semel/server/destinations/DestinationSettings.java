@@ -141,7 +141,10 @@ public final class DestinationSettings {
             .withAddresses(written.stream().map(this::address).toList())
             .withAllowed(allowed(table.table("allow"), ownHeaders(table, provider)))
             .withReplies(
-                fenced ? declared.replies() : ReplySettings.read(table, provider.replies()));
+                fenced
+                    ? declared.replies()
+                    : ReplySettings.read(
+                        table, provider.replies().apply(method, urls.getFirst().getRawPath())));
     // A preset's headers choose no account, so they are no part of the addresses above.
     provider.headers().forEach((key, value) -> headers.putIfAbsent(AsciiString.cached(key), value));
     tls = tls(table, urls);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
  *
  * @param kind empty if the destination must give it
  * @param keyLifetime zero if the destination must give it
+ * @param replies takes the destination's method, and the path of its URL
  */
 record Preset(
     String kind,
@@ -27,7 +29,7 @@ record Preset(
     Duration keyLifetime,
     String contentType,
     Map<String, String> headers,
-    ReplyRules replies) {
+    BiFunction<String, String, ReplyRules> replies) {
   static final String NAMES = "\"stripe\", \"adyen\", \"paypal\" or \"http-status\"";
 
   static Preset of(SettingsTable destination) {
@@ -52,7 +54,7 @@ record Preset(
         Duration.ZERO,
         "application/json",
         Map.of(),
-        replies);
+        (_, _) -> replies);
   }
 
   private static Preset preset(String name) {
@@ -66,7 +68,7 @@ record Preset(
           preset.duration("key-lifetime", Duration.ZERO),
           preset.text("content-type", "application/json"),
           headers.names().stream().collect(Collectors.toMap(it -> it, headers::text)),
-          ReplySettings.readPreset(preset));
+          (method, basePath) -> ReplySettings.readPreset(preset, method, basePath));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,6 +2,7 @@ package dev.semel.server.destinations;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.semel.primary.port.ApiOperations;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Reads the {@code replies} table of a third party, and the rules of a preset. */
 final class ReplySettings {
@@ -50,22 +52,25 @@ final class ReplySettings {
     return replies.has("replayed") ? all.withReplays(matches(replies, "replayed")) : all;
   }
 
-  static ReplyRules readPreset(SettingsTable preset) {
+  static ReplyRules readPreset(SettingsTable preset, String method, String basePath) {
     List<PresetRule> rules =
         preset.tables("rules").stream().map(ReplySettings::presetRule).toList();
-    return new ReplyRules(List.of(), matches(preset, "replayed"), rules, false);
+    ApiOperations operations =
+        new ApiOperations(method, basePath, ApiOperations.matching(preset.texts("repeatable")));
+    return new ReplyRules(
+        List.of(), matches(preset, "replayed"), rules, matches(preset, "own"), operations, false);
   }
 
   /**
    * Such a rule may also name a field that must be there {@code beside} the one that it tests, and
-   * the {@code path-end} of the effects that it applies to.
+   * the operations that it applies {@code to}.
    */
   private static PresetRule presetRule(SettingsTable rule) {
     Meaning meaning = Meaning.valueOf(rule.text("means").toUpperCase(Locale.ROOT));
-    String pathEnd = rule.text("path-end", "");
+    Pattern operations = rule.has("to") ? ApiOperations.matching(rule.someScalars("to")) : null;
     String beside = rule.has("beside") ? pointer(rule.text("beside")) : null;
     return new PresetRule(
-        List.of(match(rule), new Match(Set.of(), null, beside, Set.of())), pathEnd, meaning);
+        List.of(match(rule), new Match(Set.of(), null, beside, Set.of())), operations, meaning);
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.Result;
 import dev.semel.server.destinations.AccessTokens.Token;
 import dev.semel.server.tracing.Tracing;
@@ -60,7 +61,10 @@ final class ShapedExchange extends EffectExchange {
         head,
         target,
         attempt,
-        span.traceparent(),
+        // A destination that allows the header may get a call's own, which never changes.
+        endpoint.settings.destination.allowed().headers().contains(Shape.TRACEPARENT)
+            ? parent
+            : span.traceparent(),
         (sequence, result) -> {
           span.end(result);
           listener.accept(sequence, result);
@@ -109,7 +113,9 @@ final class ShapedExchange extends EffectExchange {
       // Keyed calls go on with a refused token, since only one path may be forbidden to it.
       boolean needsSureToken = settings.kind() == DestinationKind.AT_MOST_ONCE;
       if (endpoint.tokens != null
-          && (token == null || token.isSpent() || (needsSureToken && token.isRefused()))) {
+          && (token == null
+              || token.isSpent()
+              || (needsSureToken && endpoint.tokens.awaitsSuccessor(token)))) {
         return Objects.requireNonNullElse(
             endpoint.tokens.failure(), "it waits for a new OAuth token");
       }
@@ -128,9 +134,11 @@ final class ShapedExchange extends EffectExchange {
       if (token == null || !(result instanceof Result.Response reply) || !refusesToken(reply)) {
         return result;
       }
-      token.onRefused();
+      Meaning meaning =
+          endpoint.settings.destination.replies().read(call.path(), call.shape(), reply).meaning();
+      token.onRefused(meaning != Meaning.RETRY && meaning != Meaning.REFUSED);
       String why = reply + " refused the OAuth token";
-      return switch (endpoint.settings.destination.replies().read(call.path(), reply).meaning()) {
+      return switch (meaning) {
         case REFUSED -> new Result.Failed(why, false, 0, reply.status());
         case DONE, DUPLICATE -> new Result.Failed(why, true, 0, reply.status());
         case RETRY, DOUBT, UNKNOWN -> reply;

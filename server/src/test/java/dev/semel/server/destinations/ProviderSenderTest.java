@@ -126,7 +126,7 @@ class ProviderSenderTest {
             "{}".getBytes(UTF_8),
             "replies.retry = [{ header = 'processed', is = 'no' }]");
 
-    assertThat(rig.destinations.declared().getFirst().replies().read("", response).meaning())
+    assertThat(rig.destinations.declared().getFirst().replies().read("", null, response).meaning())
         .isEqualTo(meaning);
   }
 

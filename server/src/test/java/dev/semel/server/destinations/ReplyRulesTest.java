@@ -76,6 +76,9 @@ class ReplyRulesTest {
       textBlock =
           """
           DUPLICATE | 409 |         |                     | duplicate=[409]
+          DONE      | 200 |         | {'error':''}        | done=[{status=200, field='error', is=''}]
+          DOUBT     | 200 |         | {'error':{'a':1}}   | done=[{status=200, field='error', is=''}]
+          DOUBT     | 200 |         | {'error':['a']}     | done=[{status=200, field='error', is=''}]
           REFUSED   | 200 |         | {'code':4.10}       | refused=[{status=200, field='code', is='4.10'}]
           REFUSED   | 200 |         | {'code':1e3}        | refused=[{status=200, field='code', is='1e3'}]
           DONE      | 200 |         | {'code':4.11}       | refused=[{status=200, field='code', is='4.10'}]
@@ -261,6 +264,10 @@ class ReplyRulesTest {
     Headers headers = header == null ? new Headers() : Headers.of(header.split(": "));
     byte[] bytes = body == null ? new byte[0] : body.replace('\'', '"').getBytes(UTF_8);
     Result.Response response = new Result.Response(status, headers::get, bytes, false, 0);
-    return Rig.configure(folder, settings).declared().getFirst().replies().read(path, response);
+    return Rig.configure(folder, settings)
+        .declared()
+        .getFirst()
+        .replies()
+        .read(path, null, response);
   }
 }

@@ -5,17 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import dev.semel.format.AppKey;
+import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.Shape;
+import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
+import dev.semel.server.settings.SettingsTable;
+import dev.semel.server.tracing.Tracing;
+import dev.semel.server.tracing.TracingSettings;
 import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AutoClose;
@@ -94,6 +106,62 @@ class ShapedCallsTest {
   }
 
   @Test
+  void oneForbiddenCallStopsNoOthersThoughNoNewTokenComes() throws IOException {
+    startWithTokens("replies.retry = [401]");
+    issuerIsUp = false;
+    assertThat(rig.send("/forbidden")).hasToString("HTTP 401");
+    await().untilAsserted(() -> assertThat(rig.send("/act")).hasToString("HTTP 200"));
+  }
+
+  @Test
+  void aTokenThatReplacesARefusedOneStaysInUseForItsPause() {
+    long hour = 3_600_000;
+    var token =
+        new AccessTokens.Token(
+            AsciiString.of("t"), System.nanoTime(), System.currentTimeMillis(), 4 * hour, hour);
+    token.onRefused(false);
+    assertThat(token.isRefused()).isFalse();
+  }
+
+  @Test
+  void tracingLeavesACallsOwnTraceparentAlone() throws IOException {
+    String own = "00-" + "a".repeat(32) + "-" + "b".repeat(16) + "-00";
+    rig.start(ONCE, service(), "allow.headers = ['traceparent']");
+    var table =
+        new SettingsTable(
+            new TomlMapper()
+                .readTree(
+                    "endpoint = '%s'".formatted(rig.serve((_, out) -> out.respond(json(200, ""))))),
+            Path.of(""));
+    rig.destinations.traceWith(new Tracing(TracingSettings.read(table), 1, secret -> secret));
+    var intent =
+        new Intent("", "", "", new byte[0], "", null, new Shape("", Map.of("traceparent", own)));
+    var row = new EffectRow(1, new AppKey("a", "k", new byte[0]), intent, EffectProgress.PLAIN);
+    byte[] commands = own.replace('a', 'c').getBytes(UTF_8);
+
+    send(row.withFields(row.fields().with(EffectField.TRACE, commands)).shapeAsSent());
+
+    assertThat(rig.requests.getFirst().headers().get("traceparent")).isEqualTo(own);
+  }
+
+  @Test
+  void aCompressedTokenIsRead() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(json(200, "{'access_token': 'packed'}").body());
+    }
+    var answer =
+        new HttpResponse(200, Headers.of("content-encoding", "gzip"), packed.toByteArray(), false);
+    String issuer = rig.serve((_, out) -> out.respond(answer));
+    rig.start(
+        ONCE,
+        service(),
+        "oauth = { token-url = '%s', client-id = 'a', client-secret = 'b' }".formatted(issuer));
+    rig.watch();
+    await().untilAsserted(() -> assertThat(rig.send("/act")).hasToString("HTTP 200"));
+  }
+
+  @Test
   void noCallIsSentWithATokenThatHasExpired() throws IOException {
     lifeSeconds = 1;
     startWithTokens("");
@@ -112,7 +180,7 @@ class ShapedCallsTest {
     long hour = 3_600_000;
     var token =
         new AccessTokens.Token(
-            AsciiString.of("t"), System.nanoTime(), System.currentTimeMillis() - hour, hour);
+            AsciiString.of("t"), System.nanoTime(), System.currentTimeMillis() - hour, hour, 0);
     token.awaitRenewal();
     assertThat(token.isSpent()).isTrue();
   }
@@ -172,6 +240,7 @@ class ShapedCallsTest {
                 (call, out) ->
                     out.respond(
                         revoked.equals(call.headers().get("authorization"))
+                                || call.target().equals("/forbidden")
                             ? json(401, "{'error': 'expired'}")
                             : json(200, "{}"))));
   }

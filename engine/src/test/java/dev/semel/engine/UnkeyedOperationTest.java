@@ -1,0 +1,77 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.ApiOperations;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A keyed destination's provider ignores the key on some paths. */
+class UnkeyedOperationTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final FakeServices.Service pay = group.services.get("pay");
+
+  UnkeyedOperationTest() {
+    var operations = new ApiOperations("POST", "", ApiOperations.matching(List.of("POST /keyed")));
+    var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+                .withReplies(rules));
+    group.newView();
+  }
+
+  private void emitBoth() {
+    app.run(
+        tx -> List.of("keyed", "other").forEach(it -> tx.emit(Effect.call("pay", "/" + it, it))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsNotSentAgainAfterATimeoutOrAFailOver(boolean failsOver) {
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    pay.delayMillis = _ -> failsOver ? 600_000 : 0;
+    emitBoth();
+    group.runSeconds(1);
+    group.newView().runSeconds(10);
+
+    assertThat(pay.calls).containsOnlyOnce("\"other\"").hasSizeGreaterThan(2);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  void itAloneWaitsAfterAFullRestart() {
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    emitBoth();
+    emitBoth();
+    group.restartAll(group.commit);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+
+    assertThat(pay.calls).containsExactly("\"keyed\"", "\"keyed\"");
+  }
+
+  @Test
+  void anOverdueCallHoldsNoKeyedOneAfterAFullRestart() {
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    Instant soon = Instant.ofEpochMilli(group.wallMillis + 1000);
+    app.run(tx -> tx.emit(Effect.call("pay", "/keyed", "overdue").notAfter(soon)));
+    app.run(tx -> tx.emit(Effect.call("pay", "/keyed", "keyed")));
+    group.restartAll(group.commit);
+    group.runSeconds(5);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+
+    assertThat(pay.calls).containsExactly("\"keyed\"");
+  }
+}
