@@ -67,7 +67,7 @@ public class FrozenDataTest {
     unpack(release, folder);
 
     try (Specimen specimen = new Specimen(folder, nodeFolders().size())) {
-      specimen.checkImported();
+      specimen.withArchive().checkImported();
     }
   }
 
@@ -111,7 +111,7 @@ public class FrozenDataTest {
     }
   }
 
-  private static void pack(Path from, Path archive) throws IOException {
+  static void pack(Path from, Path archive) throws IOException {
     Files.deleteIfExists(archive);
     try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
       copy(from, zip.getPath("/"));

@@ -12,6 +12,7 @@ import dev.semel.cli.Semel;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.host.status.ArchiveStatus.State;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
@@ -139,6 +140,10 @@ final class Specimen implements AutoCloseable {
     obstructing = true;
     Files.writeString(cluster.config(), "\n[settings.refunds]\nbroken = 1\n", APPEND);
     cluster.startAll();
+    cluster.await(
+        status ->
+            status.answers().values().stream()
+                .noneMatch(node -> node.archive().groups().containsKey(State.ATTACHING)));
     for (int page = 0; page < PAGES; page++) {
       send(transact("page " + page, "write", "{'put': {'text': '" + text(page) + "'}}"));
     }
@@ -158,12 +163,17 @@ final class Specimen implements AutoCloseable {
     Files.write(folder.resolve(CARD_CALLS), cardCalls);
   }
 
-  /** Starts the nodes on what {@link #write} left, and checks that all of it is there. */
-  void checkEverything() throws Exception {
+  /** Starts the nodes on files that were written at other addresses. */
+  void reopen() throws Exception {
     for (int id : nodes) {
       readdress(cluster, id);
       cluster.start(id);
     }
+  }
+
+  /** Starts the nodes on what {@link #write} left, and checks that all of it is there. */
+  void checkEverything() throws Exception {
+    reopen();
     checkPages();
     for (String key : KEYS) {
       Answer repeat = send(transact(key, "order", ORDER).awaitSettled(Duration.ofSeconds(60)));
@@ -191,21 +201,37 @@ final class Specimen implements AutoCloseable {
     }
   }
 
-  /**
-   * Goes on from an import of what {@link #write} left. Follow-ons and third parties' effects then
-   * wait for an operator, since the archive is incomplete.
-   */
-  void checkImported() throws Exception {
+  /** Gives the cluster an archive in its folder. Call it before any node starts. */
+  Specimen withArchive() throws IOException {
     Files.writeString(
         cluster.config(),
         "\n[backup]\nurl = 'archive'\nkey = 'a key of at least thirty-two characters'\n",
         APPEND);
+    return this;
+  }
+
+  /** Goes on from an import of what {@link #write} left. */
+  void checkImported() throws Exception {
     run("backup", "import", folder.toString(), "--scratch", folder.toString());
+    restore();
+    checkRestored();
+  }
+
+  /** Replaces every node's files by a take-over from the archive, and waits until they serve. */
+  void restore() throws Exception {
     for (int id : nodes) {
       Folders.delete(cluster.data(id));
       run("restore", "--take-over", "--id", "" + id, "--data", cluster.data(id).toString());
       cluster.start(id);
     }
+    checkPages();
+  }
+
+  /**
+   * Releases a restore of what {@link #write} left. Follow-ons and third parties' effects then wait
+   * for an operator, since an import or a copy of an archive counts as incomplete.
+   */
+  void checkRestored() throws Exception {
     checkPages();
     assertThat(actions).isEmpty();
 
