@@ -30,11 +30,16 @@ public final class FeatureLevel {
   /** Calls' methods, headers and trace context, webhooks' events, and purged keys. */
   public static final int CALL_SHAPES = 7;
 
+  /**
+   * What level 7 had to guess is recorded: doubts, orphans, deferred keys and archives' origins.
+   */
+  public static final int RECORDED_DOUBTS = 8;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
   public static final int LOWEST_WRITTEN = DUE_INDEX;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = CALL_SHAPES;
+  public static final int HIGHEST = RECORDED_DOUBTS;
 
   private FeatureLevel() {}
 

@@ -19,6 +19,8 @@ public enum DestinationField implements Fields.Field {
   VIEW_LIFT(10),
   /** 1 until the receiver of a retired destination has heard that all its effects are closed. */
   OWES_REPORT(26),
+  /** 1 plus the highest sequence that a restore knew of, until the receiver has confirmed that. */
+  RECEIVER_BOUND(64),
   ;
 
   private final int tag;

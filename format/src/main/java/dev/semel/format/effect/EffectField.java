@@ -32,6 +32,8 @@ public enum EffectField implements Fields.Field {
   TWIN_MILLIS(9),
   /** The ID of its key's purge, if that still had a row when this was emitted. */
   AFTER_PURGE(37),
+  /** 1 once its key has been purged, so that nothing of it is kept when it closes. */
+  ORPHAN(48),
   ;
 
   private final int tag;
