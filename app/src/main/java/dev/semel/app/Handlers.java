@@ -41,7 +41,8 @@ public final class Handlers {
   /** Why no handler can be given a request. If it is not too large, it is malformed. */
   public record BadRequest(boolean tooLarge, String detail) {}
 
-  private record GivenOutcome(ServiceAnswer answer, String context) implements Outcome {
+  private record GivenOutcome(ServiceAnswer answer, String context, boolean isReply)
+      implements Outcome {
     @Override
     public boolean succeeded() {
       return answer.succeeded();
@@ -65,7 +66,9 @@ public final class Handlers {
     @Override
     public <T> T body(Class<T> type) {
       HandlerStack.requireRoom();
-      return ValueJson.readAnswer(answer.body(), type);
+      return isReply
+          ? ValueJson.readReply(answer.body(), type)
+          : ValueJson.readAnswer(answer.body(), type);
     }
   }
 
@@ -74,6 +77,9 @@ public final class Handlers {
    * its effects, and refusing here would strand a chain of calls that has already begun.
    */
   public static final @Nullable List<String> OUTCOME_DESTINATIONS = null;
+
+  /** The name of the built-in outbox. */
+  public static final String OUTBOX = "outbox";
 
   private static final int LONGEST_KEY = 1024;
   private static final byte[] NO_REPLY = new byte[0];
@@ -96,6 +102,7 @@ public final class Handlers {
           @Override
           public <I> void command(
               String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+            ValueJson.expectInput(input);
             add(
                 commands,
                 "command",
@@ -124,10 +131,24 @@ public final class Handlers {
   /** Binds a command's input, and gives it to its handler. */
   public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
     byte[] json = transaction.rawInput();
-    // Providers add fields to their events without notice.
-    boolean isEvent = transaction.eventId().isPresent();
+    if (transaction.eventId().isPresent()) {
+      return handler.handle(transaction, ValueJson.readEvent(json, input));
+    }
     return handler.handle(
-        transaction, isEvent ? ValueJson.readAnswer(json, input) : Codecs.readInput(json, input));
+        transaction,
+        isCarried(transaction) ? Codecs.readCarried(json, input) : Codecs.readInput(json, input));
+  }
+
+  private static boolean isCarried(Transaction transaction) {
+    return transaction instanceof WriteSet<?> run && run.isInputCarried();
+  }
+
+  /**
+   * Whether its handlers read Java values. A worker does not, and the outbox passes its JSON on to
+   * providers, so both get a value as a provider would.
+   */
+  public boolean isJar() {
+    return worker == null && !app.equals(OUTBOX);
   }
 
   /** Why a request with this key and body cannot be given to any handler; or null. */
@@ -157,7 +178,7 @@ public final class Handlers {
         : new Command<>(
             byte[].class,
             List.of(),
-            (tx, input) -> atWorker(tx, new Worker.OfCommand(name, input)));
+            (tx, input) -> atWorker(tx, new Worker.OfCommand(name, input, isCarried(tx))));
   }
 
   private Object atWorker(Records run, Worker.Task task) {
@@ -176,8 +197,14 @@ public final class Handlers {
         : records -> handler.handle(records, new LinkedHashMap<>(parameters));
   }
 
-  /** The outcome handler that an effect names, ready to run on this answer. */
+  /** The outcome handler that a call names, ready to run on this answer. */
   public @Nullable Function<Transaction, Object> outcome(Intent effect, ServiceAnswer answer) {
+    return outcome(effect, answer, false);
+  }
+
+  /** The same for a call or a message. */
+  public @Nullable Function<Transaction, Object> outcome(
+      Intent effect, ServiceAnswer answer, boolean isOfMessage) {
     OutcomeHandler handler =
         worker == null
             ? outcomes.get(effect.handler())
@@ -186,7 +213,7 @@ public final class Handlers {
       return null;
     }
     return transaction -> {
-      handler.handle(transaction, new GivenOutcome(answer, effect.context()));
+      handler.handle(transaction, new GivenOutcome(answer, effect.context(), isOfMessage));
       return NO_REPLY;
     };
   }

@@ -21,7 +21,8 @@ public interface Worker extends Application {
     String handler();
   }
 
-  record OfCommand(String handler, byte[] input) implements Task {}
+  /** It is carried if it is that of a timer or a message. */
+  record OfCommand(String handler, byte[] input, boolean isCarried) implements Task {}
 
   record OfQuery(String handler, Map<String, String> parameters) implements Task {}
 

@@ -50,6 +50,12 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
   private @Nullable Instant now;
   private @Nullable String eventId;
 
+  /** Whether a handler wrote the input: that of a timer or a message. */
+  private boolean isInputCarried;
+
+  /** Whether a jar's outcome handler will read the reply. */
+  private boolean isReplyCarried;
+
   private boolean purges;
 
   /** The handler's own copy of the input, which it may change. */
@@ -91,6 +97,11 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
 
   protected abstract long wallMillis();
 
+  /** As {@link Handlers#isJar}, of any application. One that is yet to be deployed is a jar's. */
+  protected boolean isJar(String app) {
+    return !app.equals(Handlers.OUTBOX);
+  }
+
   /** Applies the owner's own rules to an effect for a destination that it has. */
   protected void admit(String destination, @Nullable String chosenKey) {}
 
@@ -112,7 +123,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
   /** Runs the handler, and returns what it has decided. */
   public final Decision<R> decide(Function<Transaction, Object> handler) {
     try {
-      byte[] reply = Codecs.writeMessage(handler.apply(this));
+      byte[] reply = toReply(handler.apply(this));
       spend(reply.length);
       return new Decision<>(
           records.all(),
@@ -124,6 +135,11 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
     } finally {
       endAndCheck();
     }
+  }
+
+  /** What the handler has returned, as JSON for whoever will read it. */
+  public final byte[] toReply(@Nullable Object value) {
+    return isReplyCarried ? Codecs.writeCarried(value) : Codecs.writeMessage(value);
   }
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
@@ -198,9 +214,15 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
   @Override
   public final void emit(Effect effect) {
     HandlerStack.requireSomeRoom();
-    byte[] json = effect.body() instanceof byte[] own ? own : Codecs.writeMessage(effect.body());
+    byte[] json = effect.body() instanceof byte[] own ? own : bodyOf(effect);
     Shape shape = checkEffect(effect);
     effects().add(effect, json, shape);
+  }
+
+  private byte[] bodyOf(Effect effect) {
+    return effect.targetKey() != null && askOwner(() -> isJar(effect.destination()))
+        ? Codecs.writeCarried(effect.body())
+        : Codecs.writeMessage(effect.body());
   }
 
   @Override
@@ -271,7 +293,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
   public final void schedule(String name, Instant due, String command, Object input) {
     HandlerStack.requireSomeRoom();
     requireNonNull(input, "a timer's input");
-    byte[] json = input instanceof byte[] own ? own.clone() : Codecs.writeMessage(input);
+    byte[] json = input instanceof byte[] own ? own.clone() : Codecs.writeCarried(input);
     if (!askOwner(() -> hasCommand(command))) {
       throw new IllegalArgumentException(appKey.app() + " has no command named " + command);
     }
@@ -300,6 +322,21 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
       now = Instant.ofEpochMilli(askOwner(this::wallMillis));
     }
     return now;
+  }
+
+  /** Makes this the run of a timer's command. */
+  public final void handlesTimer() {
+    isInputCarried = true;
+  }
+
+  /** Makes this the run of a message's command. */
+  public final void handlesMessage(boolean jarReadsReply) {
+    isInputCarried = true;
+    isReplyCarried = jarReadsReply;
+  }
+
+  final boolean isInputCarried() {
+    return isInputCarried;
   }
 
   /** Makes this the run of a webhook's event. */

@@ -124,7 +124,8 @@ public final class Call {
 
   /** The request's body, bound without the fields that {@code type} lacks. */
   public <T> T body(Class<T> type) {
-    return ValueJson.read(effect.intent().body(), type);
+    byte[] json = effect.intent().body();
+    return effect.target() == null ? ValueJson.read(json, type) : ValueJson.readReply(json, type);
   }
 
   public String text() {

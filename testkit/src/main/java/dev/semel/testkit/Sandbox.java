@@ -201,6 +201,7 @@ public final class Sandbox {
         found(handlers.command(timer.command()), "command", timer.command());
     try {
       Run run = start(timer.key(), timer.change.input(), command.destinations());
+      run.handlesTimer();
       apply(timer.key(), Chain.begin(0), decide(run, command::run));
     } catch (Refusal refusal) {
       // As on a node, a refusal changes nothing and uses the timer up.
@@ -219,7 +220,11 @@ public final class Sandbox {
           call.key(),
           call.chain,
           decide(
-              run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler())));
+              run,
+              found(
+                  handlers.outcome(intent, answer, call.targetKey().isPresent()),
+                  "outcome handler",
+                  intent.handler())));
     }
     open.remove(call);
     expire();
@@ -242,6 +247,7 @@ public final class Sandbox {
       try {
         Run run =
             start(key, ValueJson.normalize(message.body(byte[].class)), command.destinations());
+        run.handlesMessage(message.hasHandler());
         Decision<Store.Name> decision = decide(run, command::run);
         apply(key, Chain.begin(hops), decision);
         message.delivered = ServiceAnswer.ofStatus(200, decision.reply(), false);

@@ -37,7 +37,7 @@ public final class Timer {
 
   /** Its command's input. */
   public <T> T input(Class<T> type) {
-    return ValueJson.readInput(change.input().clone(), type);
+    return ValueJson.readCarried(change.input().clone(), type);
   }
 
   @Override

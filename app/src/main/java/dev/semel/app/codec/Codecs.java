@@ -34,21 +34,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codecs {
   /**
-   * A class that can be stored.
+   * What vetting a class has shown.
    *
+   * @param codec it throws if the class cannot be stored
    * @param isPlain whether Jackson binds it in the same way
    */
   private record Vetted(ValueCodec codec, boolean isPlain) {}
+
+  /** The codec of a class that cannot be stored. It spares each write the cost of vetting. */
+  private record Refusing(NotStorable why) implements ValueCodec {
+    @Override
+    public void write(Object value, JsonOutput out) {
+      throw why.copy();
+    }
+  }
 
   private static final ClassValue<Vetted> BY_CLASS =
       new ClassValue<>() {
         @Override
         protected Vetted computeValue(Class<?> type) {
-          return new Codecs().vet(type);
+          try {
+            return new Codecs().vet(type);
+          } catch (NotStorable why) {
+            return new Vetted(new Refusing(why), false);
+          }
         }
       };
 
-  /** For a place whose type is {@code Object}, as in a collection that is in no record's field. */
+  /** For a place that declares no class: a whole record, or one whose type is {@code Object}. */
   private static final ClassValue<ValueCodec> UNDECLARED =
       new ClassValue<>() {
         @Override
@@ -97,8 +110,8 @@ public final class Codecs {
       return bytes.clone();
     }
     try {
-      JsonOutput out = new JsonOutput(true, refused);
-      BY_CLASS.get(value.getClass()).codec.write(value, out);
+      JsonOutput out = JsonOutput.toStore(refused);
+      UNDECLARED.get(value.getClass()).write(value, out);
       return out.toArray();
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
@@ -109,8 +122,7 @@ public final class Codecs {
   public static boolean prepare(Class<?> type) {
     try {
       var _ = PLAIN.get(type);
-      var _ = BY_CLASS.get(type);
-      return true;
+      return !(BY_CLASS.get(type).codec instanceof Refusing);
     } catch (IllegalArgumentException notStorable) {
       return false;
     }
@@ -126,6 +138,30 @@ public final class Codecs {
   public static <T> T readInput(byte[] json, Class<T> type) {
     T value = readIfOrdinary(json, type, false);
     return value == null ? ValueJson.readInput(json, type) : value;
+  }
+
+  /** As {@link ValueJson#readCarried}. */
+  public static <T> T readCarried(byte[] json, Class<T> type) {
+    T value = readIfOrdinary(json, type, false);
+    return value == null ? ValueJson.readCarried(json, type) : value;
+  }
+
+  /**
+   * Writes what another handler is to read: the input of a timer or a message, or a message's
+   * reply.
+   *
+   * @throws IllegalArgumentException if the value would not arrive as it is
+   */
+  public static byte[] writeCarried(@Nullable Object value) {
+    if (value == null || value instanceof byte[]) {
+      return writeMessage(value);
+    }
+    ValueJson.refuseRootName(value.getClass());
+    try {
+      return BY_CLASS.get(value.getClass()).codec.toJson(value, true);
+    } catch (NotStorable butMayArriveWhole) {
+      return ValueJson.writeAndReadBack(value, nameOf(value.getClass()));
+    }
   }
 
   /** As {@link ValueJson#write}, for a reply or an effect's body. */
@@ -162,6 +198,7 @@ public final class Codecs {
       // others.
       ApplicationTypes.of(actual).stream()
           .filter(each -> each.isAnnotationPresent(JsonTypeInfo.class))
+          .filter(each -> each.getAnnotation(JsonTypeInfo.class).use() != JsonTypeInfo.Id.NONE)
           .forEach(each -> of(mapper.constructType(each), null));
     }
     records.values().forEach(RecordCodec::checkNames);

@@ -32,6 +32,9 @@ final class JsonOutput {
 
   private final boolean isRecord;
 
+  /** Whether it is for {@code put}, so that another jar may change it and write it back. */
+  final boolean isStored;
+
   /** The record classes that the document may not hold, each with why. */
   final Map<Class<?>, String> refused;
 
@@ -41,13 +44,18 @@ final class JsonOutput {
   private int depth;
 
   JsonOutput(boolean isRecord) {
-    this(isRecord, Map.of());
+    this(isRecord, false, Map.of());
   }
 
-  JsonOutput(boolean isRecord, Map<Class<?>, String> refused) {
+  private JsonOutput(boolean isRecord, boolean isStored, Map<Class<?>, String> refused) {
+    this.isStored = isStored;
     this.isRecord = isRecord;
     this.refused = refused;
     spare.bytes = NO_BYTES;
+  }
+
+  static JsonOutput toStore(Map<Class<?>, String> refused) {
+    return new JsonOutput(true, true, refused);
   }
 
   /** A field's name with its quotes and colon, for {@link #token(Token)}. */
@@ -63,7 +71,7 @@ final class JsonOutput {
     return Arrays.copyOf(bytes, size - 1);
   }
 
-  /** False for a reply or an effect's body, which nobody reads back. */
+  /** False for a client's reply or an effect's body, which nobody reads back. */
   boolean isRecord() {
     return isRecord;
   }

@@ -20,6 +20,12 @@ final class NotStorable extends IllegalArgumentException {
     this.cure = cure;
   }
 
+  NotStorable copy() {
+    NotStorable copy = new NotStorable(fault, cure);
+    copy.place = place;
+    return copy;
+  }
+
   /** Names the class or the field at fault, unless one further in has been named. */
   NotStorable at(String classOrField) {
     place = place == null ? classOrField : place;

@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNullElseGet;
 import dev.semel.app.codec.RecordCompiler.Compiled;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
+import dev.semel.app.json.StoredNames;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a Java record from its fields, so that no accessor can stand in for one. */
@@ -46,7 +48,9 @@ final class RecordCodec implements ValueCodec {
     Set<String> ignored = new HashSet<>();
     collectNames(names, ignored, new HashSet<>());
     for (String name : ignored) {
-      if (!names.add(name)) {
+      if (!names.add(name)
+          && components().stream()
+              .noneMatch(it -> it.role() == Role.IGNORED && it.name().equals(name))) {
         throw new NotStorable(
                 "names its own field " + name + " in @JsonIgnoreProperties", "Remove one of them")
             .at(type.getName());
@@ -89,9 +93,9 @@ final class RecordCodec implements ValueCodec {
     return !isWhole;
   }
 
-  /** The names that the JSON of each of its values has. */
-  Stream<String> namesAlwaysWritten() {
-    return fields.all().stream().filter(it -> it.role() == Role.ALWAYS).map(Part::name);
+  /** Its components, in the order in which they are written. */
+  List<Part> components() {
+    return fields.all().subList(0, fields.components());
   }
 
   private void collectNames(Set<String> taken, Set<String> ignored, Set<RecordCodec> owners) {
@@ -146,8 +150,27 @@ final class RecordCodec implements ValueCodec {
       case ALWAYS, UNLESS_NULL, WHOLE -> codec;
       case UNWRAPPED -> ((RecordCodec) codec)::writeFields;
       case REST ->
-          (map, out) -> ((Containers.Entries) codec).writeFields(map, new HashSet<>(names), out);
+          (map, out) -> {
+            ((Containers.Entries) codec).writeFields(map, new HashSet<>(names), out);
+            if (out.isStored) {
+              writeFormerNames((Map<?, ?>) map, out);
+            }
+          };
       case IGNORED -> (_, _) -> {};
     };
+  }
+
+  /** See {@link StoredNames}. */
+  private void writeFormerNames(Map<?, ?> carried, JsonOutput out) {
+    for (Part field : fields.all()) {
+      for (String alias : field.namesRead()) {
+        if (field.isNamed()
+            && !alias.equals(field.name())
+            && !carried.containsKey(StoredNames.FORMER + alias)) {
+          out.name(StoredNames.FORMER + alias);
+          out.text(field.name());
+        }
+      }
+    }
   }
 }

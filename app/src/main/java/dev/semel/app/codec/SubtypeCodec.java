@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
+import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.ApplicationTypes;
 import java.io.IOException;
 import java.util.HashMap;
@@ -122,11 +123,30 @@ final class SubtypeCodec implements ValueCodec {
                     "leaves no room for its type ID",
                     "Use no @JsonValue, and no field named " + property)
                 .at(kind.getName());
-          } else if (property == null && it.record.namesAlwaysWritten().noneMatch(this::isOfOne)) {
+          } else if (property == null && !isDeducible(it.record)) {
             throw new NotStorable("has no field from which to deduce its class", CURE)
                 .at(kind.getName());
           }
         });
+  }
+
+  /**
+   * Jackson decides at the first field that leaves one candidate, and knows neither unwrapped nor
+   * carried names. So a name of the record's own must come before any that could be another's.
+   */
+  private boolean isDeducible(RecordCodec record) {
+    return record.components().stream()
+        .takeWhile(
+            it ->
+                it.role() != Role.REST
+                    && !(it.role() == Role.UNWRAPPED && misleads((RecordCodec) it.codec())))
+        .anyMatch(it -> it.role() == Role.ALWAYS && isOfOne(it.name()));
+  }
+
+  private boolean misleads(RecordCodec unwrapped) {
+    return subtypes.values().stream()
+        .flatMap(it -> it.record.components().stream())
+        .anyMatch(it -> it.namesRead().stream().anyMatch(unwrapped::hasName));
   }
 
   private boolean isOfOne(String name) {
@@ -139,8 +159,7 @@ final class SubtypeCodec implements ValueCodec {
 
   @Override
   public Object read(JsonInput in) {
-    // An input may name only the subtypes that are listed, and a record any that are permitted.
-    JsonInput.require(in.isRecord && in.open('{', '}') && in.name().equals(property));
+    JsonInput.require(in.open('{', '}') && in.name().equals(property));
     String id = in.text();
     for (Subtype subtype : subtypes.values()) {
       if (subtype.id.equals(id)) {

@@ -1,5 +1,7 @@
 package dev.semel.app.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deals with a field that stands under two of its names. An input is refused, as for any repeated
  * field. A record has both if a jar that knew only one name wrote that, and kept the other after
- * it. So the first holds, unless it is unset, which is how that jar read the field.
+ * it. So the first holds, unless it is unset, which is how that jar read the field. {@link
+ * StoredNames} lets an older jar avoid that.
  */
 final class Aliases extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
@@ -53,7 +56,8 @@ final class Aliases extends BeanDeserializerModifier {
       of(property).forEach(alias -> fields.put(alias, property.getName()));
     }
     description.findProperties().forEach(property -> fields.remove(property.getName()));
-    boolean mayIgnoreCase = source == JsonSource.INPUT && standard instanceof BeanDeserializerBase;
+    boolean mayIgnoreCase =
+        source == JsonSource.INPUT && MissingPrimitives.beanOf(standard) != null;
     // Jackson can construct an inner class only if it sees its own deserializer.
     return (fields.isEmpty() && !mayIgnoreCase) || description.isNonStaticInnerClass()
         ? standard
@@ -89,12 +93,15 @@ final class Aliases extends BeanDeserializerModifier {
     }
 
     private static boolean ignoresCase(JsonDeserializer<?> standard) {
-      return standard instanceof BeanDeserializerBase bean && bean.isCaseInsensitive();
+      BeanDeserializerBase bean = MissingPrimitives.beanOf(standard);
+      return bean != null && bean.isCaseInsensitive();
     }
 
     private String fieldNamed(String name) {
       SettableBeanProperty property =
-          ignoresCase(_delegatee) ? ((BeanDeserializerBase) _delegatee).findProperty(name) : null;
+          ignoresCase(_delegatee)
+              ? requireNonNull(MissingPrimitives.beanOf(_delegatee)).findProperty(name)
+              : null;
       return property == null ? fieldsByAlias.getOrDefault(name, name) : property.getName();
     }
 
@@ -108,7 +115,7 @@ final class Aliases extends BeanDeserializerModifier {
       Set<Integer> overruled = overruledIn(object);
       if (overruled.isEmpty()) {
         return super.deserialize(object.asParserOnFirstToken(), context);
-      } else if (source == JsonSource.INPUT) {
+      } else if (source != JsonSource.RECORD) {
         throw new JsonParseException(parser, "Duplicate field");
       }
       TokenBuffer rest = context.bufferForInputBuffering(parser);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * a lock while it runs an enum's initialiser, so one that hangs would block all who share it.
  */
 final class Binder {
+  final JsonSource source;
   private final ObjectMapper rules;
 
   /** Their writers outlive a jar, and keep the class of each element that they have written. */
@@ -43,7 +44,8 @@ final class Binder {
         }
       };
 
-  Binder(ObjectMapper rules) {
+  Binder(JsonSource source, ObjectMapper rules) {
+    this.source = source;
     this.rules = rules;
   }
 
@@ -57,6 +59,11 @@ final class Binder {
 
   ObjectReader reader(Class<?> type) {
     return readers.get(type);
+  }
+
+  /** Reads a document within the limits of {@code syntax}. */
+  <T> T read(byte[] json, Class<T> type, JsonSource syntax) throws IOException {
+    return syntax.bind(json, reader(type).withHandler(new UndeclaredFields(source)));
   }
 
   byte[] write(@Nullable Object value) throws IOException {

@@ -93,14 +93,27 @@ final class ExactNumbers extends BeanDeserializerModifier {
       JsonDeserializer<?> standard) {
     // A provider may write bytes with no sign, and their bits are kept.
     if (type.hasRawClass(byte[].class) && source == JsonSource.INPUT) {
-      return new WholeRange(standard, Byte.MIN_VALUE, Byte.MAX_VALUE);
+      return inRange(standard, Byte.MIN_VALUE, Byte.MAX_VALUE);
     }
     return type.hasRawClass(boolean[].class) ? zeroOrOne(standard) : standard;
   }
 
   /** An input's boolean is never a number, and a record must read as it did in earlier releases. */
   private JsonDeserializer<?> zeroOrOne(JsonDeserializer<?> standard) {
-    return source == JsonSource.ANSWER ? new WholeRange(standard, 0, 1) : standard;
+    return source == JsonSource.INPUT || source == JsonSource.RECORD
+        ? standard
+        : inRange(standard, 0, 1);
+  }
+
+  private static JsonDeserializer<?> inRange(JsonDeserializer<?> standard, int least, int most) {
+    return new WatchedTokens(
+        standard,
+        (parser, _) -> {
+          if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+              && (parser.getDoubleValue() < least || parser.getDoubleValue() > most)) {
+            throw NumberBounds.outOfRange(parser, standard.handledType());
+          }
+        });
   }
 
   @Override

@@ -30,14 +30,15 @@ final class HiddenFields extends BeanSerializerModifier {
     if ((standard instanceof UnknownSerializer || standard instanceof BeanSerializerBase)
         && description.findAnyGetter() == null
         && description.findProperties().stream().noneMatch(BeanPropertyDefinition::couldSerialize)
-        && hasState(config, description)) {
+        && stateOf(config, description).findAny().isPresent()) {
       throw new IllegalArgumentException(
           type.getName() + " would lose all its fields; make it a record, or give it getters");
     }
     return standard;
   }
 
-  private static boolean hasState(SerializationConfig config, BeanDescription description) {
+  /** The fields that hold an object's value, but for those that an annotation leaves out. */
+  static Stream<Field> stateOf(SerializationConfig config, BeanDescription description) {
     var listed =
         config.getDefaultPropertyIgnorals(description.getBeanClass(), description.getClassInfo());
     Set<String> ignored = new HashSet<>(listed == null ? Set.of() : listed.getIgnored());
@@ -51,7 +52,7 @@ final class HiddenFields extends BeanSerializerModifier {
             description.getBeanClass(), Objects::nonNull, Class::getSuperclass)
         .flatMap(each -> Stream.of(each.getDeclaredFields()))
         .filter(field -> holdsState(field) && !field.isAnnotationPresent(JsonIgnore.class))
-        .anyMatch(field -> ignored.stream().noneMatch(field.getName()::equalsIgnoreCase));
+        .filter(field -> ignored.stream().noneMatch(field.getName()::equalsIgnoreCase));
   }
 
   private static boolean holdsState(Field field) {

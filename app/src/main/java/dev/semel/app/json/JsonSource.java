@@ -19,6 +19,17 @@ enum JsonSource {
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNestingDepth(JsonSource.MAX_INPUT_DEPTH).build())),
 
+  /** An input that its provider extends without notice, and spells as it does its answers. */
+  EVENT(new JsonFactoryBuilder()),
+
+  /**
+   * The input of a timer or a message. A handler wrote it, and only a later jar can mend a misfit.
+   */
+  CARRIED(new JsonFactoryBuilder()),
+
+  /** What a message's command has returned. */
+  REPLY(new JsonFactoryBuilder()),
+
   /** A provider may write whatever has one meaning. */
   ANSWER(new JsonFactoryBuilder()),
 
@@ -55,6 +66,26 @@ enum JsonSource {
 
   JsonSource(JsonFactoryBuilder builder) {
     template = builder.disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
+  }
+
+  /** Whether a field that is not {@code @Nullable} must be there. */
+  boolean requiresFields() {
+    return this == INPUT || this == EVENT || this == CARRIED;
+  }
+
+  /** Whether a field that the class lacks fails the binding. */
+  boolean refusesUndeclared() {
+    return this == INPUT || this == CARRIED;
+  }
+
+  /** Whether a class is meant to pick from it, so that unknown fields and constants pass. */
+  boolean isPickedFrom() {
+    return this == EVENT || this == REPLY || this == ANSWER;
+  }
+
+  /** Whether Semel wrote it from an object, so that all which its writers produce must be read. */
+  boolean isOwn() {
+    return this == CARRIED || this == REPLY || this == RECORD;
   }
 
   /**

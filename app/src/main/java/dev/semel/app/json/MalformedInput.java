@@ -92,6 +92,14 @@ public final class MalformedInput extends RuntimeException {
     String message = mismatch.getOriginalMessage();
     if (message.startsWith("Missing required")) {
       return field + " is required";
+    } else if (message.startsWith("Repeated entries")) {
+      return field + " has two entries that mean the same";
+    } else if (message.endsWith("would be dropped")) {
+      return field
+          + " must be "
+          + expected(mismatch.getTargetType())
+          + " of its own kind; "
+          + message;
     } else if (message.startsWith("Trailing token")) {
       return "the body has more after its JSON value";
     }

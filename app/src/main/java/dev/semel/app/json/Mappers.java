@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
@@ -22,14 +23,8 @@ final class Mappers {
   /** Reads commands' inputs. */
   static final Binder INPUTS =
       strict(
-          common(JsonSource.INPUT)
-              .annotationIntrospector(new RequiredFields())
-              .addModule(OwnJackson.module(true))
-              .addModule(
-                  new SimpleModule("aliases")
-                      .setDeserializerModifier(new Aliases(JsonSource.INPUT)))
-              .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          JsonSource.INPUT,
+          forHandlers(JsonSource.INPUT)
               .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
               .withCoercionConfig(
                   LogicalType.Textual,
@@ -38,9 +33,17 @@ final class Mappers {
                           .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                           .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail)));
 
+  static final Binder EVENTS = strict(JsonSource.EVENT, forHandlers(JsonSource.EVENT));
+
+  /**
+   * Reads the inputs of timers and messages, and writes what no codec does for those and replies.
+   */
+  static final Binder CARRIED = strict(JsonSource.CARRIED, forHandlers(JsonSource.CARRIED));
+
+  static final Binder REPLIES = strict(JsonSource.REPLY, forHandlers(JsonSource.REPLY));
+
   /** Reads providers' answers, and writes replies and effects' bodies. */
-  static final Binder MESSAGES =
-      strict(common(JsonSource.ANSWER).addModule(OwnJackson.module(true)));
+  static final Binder ANSWERS = strict(JsonSource.ANSWER, forHandlers(JsonSource.ANSWER));
 
   /**
    * Reads records. They keep a time's zone ID, so that they read back as written. Replies and
@@ -53,50 +56,64 @@ final class Mappers {
 
   /** For JSON that no handler binds, so it takes trees and all of Jackson's annotations. */
   static final Binder PLAIN =
-      new Binder(
-          common(JsonSource.ANSWER)
-              .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-              .build());
+      strict(
+          JsonSource.ANSWER,
+          common(JsonSource.ANSWER, new ValueAnnotations())
+              .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES));
 
   private Mappers() {}
 
   private static Binder records(RecordAnnotations annotations) {
-    return strict(
-        common(JsonSource.RECORD)
-            .annotationIntrospector(annotations)
-            .addModule(OwnJackson.module(false))
-            // The modifier that is added first is applied last.
-            .addModule(
-                new SimpleModule("aliases").setDeserializerModifier(new Aliases(JsonSource.RECORD)))
-            .addModule(
-                new SimpleModule("undeclared-fields")
-                    .setDeserializerModifier(new UndeclaredFields.Watching()))
-            .addModule(
-                new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
-            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-            .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES));
+    return strict(JsonSource.RECORD, forHandlers(JsonSource.RECORD, annotations));
   }
 
-  /** A binder for handlers, which get no primitive that nobody wrote. */
-  private static Binder strict(JsonMapper.Builder rules) {
-    return new Binder(rules.enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build());
+  private static JsonMapper.Builder forHandlers(JsonSource source) {
+    return forHandlers(
+        source, source.requiresFields() ? new RequiredFields(source) : new ValueAnnotations());
   }
 
-  private static JsonMapper.Builder common(JsonSource source) {
-    JsonMapper.Builder builder = JsonMapper.builder();
+  /** The modifier that is added first is applied last. */
+  private static JsonMapper.Builder forHandlers(JsonSource source, ValueAnnotations annotations) {
+    JsonMapper.Builder builder =
+        common(source, annotations).addModule(OwnJackson.module(source != JsonSource.RECORD));
     if (source == JsonSource.RECORD) {
-      builder.addModule(
-          new SimpleModule("narrow-types").setDeserializerModifier(new NarrowTypes()));
+      builder.addModule(moduleOf(new StoredNames()));
+    } else if (source.requiresFields() && !source.isOwn()) {
+      builder.addModule(moduleOf(new MissingObjects()));
     }
+    if (!source.isPickedFrom()) {
+      builder.addModule(moduleOf(new Aliases(source)));
+    }
+    if (source.refusesUndeclared() || source.isOwn()) {
+      builder.addModule(moduleOf(new UndeclaredFields.Watching()));
+    }
+    return builder;
+  }
+
+  private static SimpleModule moduleOf(BeanDeserializerModifier modifier) {
+    return new SimpleModule(modifier.getClass().getName()).setDeserializerModifier(modifier);
+  }
+
+  /** A binder that gives no primitive that nobody wrote. */
+  private static Binder strict(JsonSource source, JsonMapper.Builder rules) {
+    return new Binder(
+        source, rules.enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build());
+  }
+
+  private static JsonMapper.Builder common(JsonSource source, ValueAnnotations annotations) {
+    JsonMapper.Builder builder = JsonMapper.builder();
     builder
+        .annotationIntrospector(annotations)
+        .addModule(moduleOf(new NarrowTypes(source)))
         .accessorNaming(new RecordComponents.Naming())
         .addModule(new JavaTimeModule())
-        .addModule(new SimpleModule("primitives").setDeserializerModifier(new MissingPrimitives()))
+        .addModule(moduleOf(new MissingPrimitives()))
         .addModule(ExactNumbers.module(source))
         .addModule(
             new SimpleModule("objects")
+                .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
                 .addDeserializer(Verbatim.class, new Verbatim.Reader())
-                .setDeserializerModifier(new RecordComponents(source == JsonSource.RECORD))
+                .setDeserializerModifier(new RecordComponents(source.isOwn()))
                 .setSerializerModifier(new HiddenFields()))
         .addModule(new SimpleModule("type-ids").setSerializerModifier(new TypeIds()))
         .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
@@ -104,7 +121,10 @@ final class Mappers {
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .configure(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, source.refusesUndeclared())
+        .configure(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, source.requiresFields())
+        .configure(SerializationFeature.WRITE_DATES_WITH_ZONE_ID, source.isOwn())
+        .configure(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES, !source.isOwn())
         .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     for (Class<?> primitive :
@@ -122,8 +142,7 @@ final class Mappers {
     }
     // A record would be written back with the default in the place of a newer jar's constant.
     builder.configure(
-        DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE,
-        source == JsonSource.ANSWER);
+        DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE, source.isPickedFrom());
     // A record may hold an input that an earlier release took, and must read as it did then.
     if (source != JsonSource.RECORD) {
       for (Class<?> date : List.of(Date.class, Calendar.class)) {

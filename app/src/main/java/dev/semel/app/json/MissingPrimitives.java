@@ -71,7 +71,7 @@ final class MissingPrimitives extends BeanDeserializerModifier {
     return description.isNonStaticInnerClass() ? new Inner(bean, checked) : checked;
   }
 
-  private static @Nullable BeanDeserializerBase beanOf(@Nullable JsonDeserializer<?> wrapped) {
+  static @Nullable BeanDeserializerBase beanOf(@Nullable JsonDeserializer<?> wrapped) {
     return switch (wrapped) {
       case null -> null;
       case BeanDeserializerBase bean -> bean;
@@ -137,13 +137,16 @@ final class MissingPrimitives extends BeanDeserializerModifier {
       }
     }
 
-    /** Whether another annotation says that the field is left out when it is zero, or always. */
-    private static boolean asksForZero(BeanProperty property) {
+    private static boolean wasLeftOutIfZero(BeanProperty property) {
       JsonInclude include = property.getAnnotation(JsonInclude.class);
       include = include == null ? property.getContextAnnotation(JsonInclude.class) : include;
+      return include != null && include.value() == JsonInclude.Include.NON_DEFAULT;
+    }
+
+    /** Whether another annotation asks for a zero, or says that the field is never read. */
+    private static boolean asksForZero(BeanProperty property) {
       Nulls nulls = property.getMetadata().getValueNulls();
-      return (include != null && include.value() == JsonInclude.Include.NON_DEFAULT)
-          || nulls == Nulls.AS_EMPTY
+      return nulls == Nulls.AS_EMPTY
           || nulls == Nulls.SKIP
           || RequiredFields.isIgnored(property.getMember());
     }
@@ -166,6 +169,13 @@ final class MissingPrimitives extends BeanDeserializerModifier {
 
     @Override
     public Object getAbsentValue(DeserializationContext context) throws JsonMappingException {
+      if (declaredDefault == null
+          && field != null
+          && wasLeftOutIfZero(field)
+          && UndeclaredFields.of(context)
+              .takesForZero(nameOf(field), field.getMember().getDeclaringClass().isRecord())) {
+        return ClassUtil.defaultValue(field.getType().getRawClass());
+      }
       return getNullValue(context);
     }
 

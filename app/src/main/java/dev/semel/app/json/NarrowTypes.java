@@ -1,32 +1,48 @@
 package dev.semel.app.json;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells {@link UndeclaredFields} of each stored value that Jackson reads into a type which holds
- * only a part of it.
+ * only a part of it. JSON that is not stored is never written back, so there only lost entries
+ * count, and they fail the binding.
  */
 public final class NarrowTypes extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
@@ -39,7 +55,24 @@ public final class NarrowTypes extends BeanDeserializerModifier {
   /** Text such as "007" or "+44", which a number does not give back. */
   private static final Pattern PADDED_NUMERAL = Pattern.compile("\\s*(\\+|-?0[0-9])");
 
-  NarrowTypes() {}
+  private static final Set<Class<?>> WHOLE_ARRAYS =
+      Set.of(short[].class, int[].class, long[].class, boolean[].class);
+
+  /** For each constant of an enum, the texts that name it, in lower case. */
+  private static final ClassValue<Map<Object, Set<String>>> SPELLINGS =
+      new ClassValue<>() {
+        @Override
+        protected Map<Object, Set<String>> computeValue(Class<?> type) {
+          return Stream.of((Enum<?>[]) type.getEnumConstants())
+              .collect(Collectors.toMap(it -> it, NarrowTypes::spellingsOf));
+        }
+      };
+
+  private final JsonSource source;
+
+  NarrowTypes(JsonSource source) {
+    this.source = source;
+  }
 
   /** Whether a finite float or double is written as the number that it was read from. */
   public static boolean hasAllDigits(Number fraction, String stored) {
@@ -51,9 +84,64 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
     Class<?> declared = description.getBeanClass();
     Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
-    return LENIENT_TYPES.contains(type) || Number.class.isAssignableFrom(type)
+    return source == JsonSource.RECORD
+            && (LENIENT_TYPES.contains(type) || Number.class.isAssignableFrom(type))
         ? new Checked(standard)
         : standard;
+  }
+
+  /** An enum's own creator may give a fallback for any text. */
+  @Override
+  public JsonDeserializer<?> modifyEnumDeserializer(
+      DeserializationConfig config,
+      JavaType type,
+      BeanDescription description,
+      JsonDeserializer<?> standard) {
+    boolean hasCreator =
+        description.getFactoryMethods().stream()
+            .anyMatch(it -> it.hasAnnotation(JsonCreator.class));
+    return source == JsonSource.RECORD && hasCreator ? new Checked(standard) : standard;
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription description,
+      JsonDeserializer<?> standard) {
+    if (source != JsonSource.RECORD || !WHOLE_ARRAYS.contains(type.getRawClass())) {
+      return standard;
+    }
+    return new WatchedTokens(
+        standard,
+        (parser, context) -> {
+          String text = parser.getText();
+          if (type.hasRawClass(boolean[].class)
+              ? parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                  && !text.equals("0")
+                  && !text.equals("1")
+              : PADDED_NUMERAL.matcher(text).lookingAt()) {
+            UndeclaredFields.of(context).onNarrowed(parser, type.getRawClass());
+          }
+        });
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer standard) {
+    if (source != JsonSource.RECORD || type.isTypeOrSuperTypeOf(String.class)) {
+      return standard;
+    }
+    return new KeyDeserializer() {
+      @Override
+      public Object deserializeKey(String text, DeserializationContext context) throws IOException {
+        Object key = standard.deserializeKey(text, context);
+        if (!holdsText(key, text)) {
+          UndeclaredFields.of(context).onNarrowed(context.getParser(), type.getRawClass());
+        }
+        return key;
+      }
+    };
   }
 
   @Override
@@ -82,8 +170,25 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       case Boolean truth -> !truth || stored.equals("1") || Boolean.parseBoolean(stored);
       case Number number ->
           !PADDED_NUMERAL.matcher(stored).lookingAt() && !isRounded(number, stored);
-      case null, default -> true;
+      case Enum<?> constant ->
+          requireNonNull(SPELLINGS.get(constant.getDeclaringClass()).get(constant))
+              .contains(stored.toLowerCase(Locale.ROOT));
+      case null -> stored.isEmpty();
+      default -> true;
     };
+  }
+
+  private static Set<String> spellingsOf(Enum<?> constant) {
+    List<String> texts = new ArrayList<>(List.of(constant.name()));
+    texts.add(String.valueOf(ValueJson.read(ValueJson.writePlain(constant), Object.class)));
+    for (Field field : constant.getDeclaringClass().getFields()) {
+      if (field.getName().equals(constant.name()) && field.isAnnotationPresent(JsonAlias.class)) {
+        Collections.addAll(texts, field.getAnnotation(JsonAlias.class).value());
+      }
+    }
+    return texts.stream()
+        .map(it -> it.strip().toLowerCase(Locale.ROOT))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isRounded(Number number, String stored) {
@@ -134,8 +239,7 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       String text = parser.currentToken().isStructStart() ? null : parser.getText().strip();
       Object value = super.deserialize(parser, context);
       if (!(text == null ? holdsEntries(value, entries.getEntryCount()) : holdsText(value, text))) {
-        UndeclaredFields.of(context)
-            .onNarrowed(parser.getParsingContext().pathAsPointer().toString(), handledType());
+        UndeclaredFields.of(context).onNarrowed(parser, handledType());
       }
       return value;
     }

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class RecordComponents extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  private final boolean forStoredRecords;
+  private final boolean readsOwnJson;
 
-  RecordComponents(boolean forStoredRecords) {
-    this.forStoredRecords = forStoredRecords;
+  RecordComponents(boolean readsOwnJson) {
+    this.readsOwnJson = readsOwnJson;
   }
 
   /** A helper method's field is written afresh each time, so it is not an undeclared one. */
@@ -35,7 +35,7 @@ final class RecordComponents extends BeanDeserializerModifier {
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
     for (BeanPropertyDefinition property : description.findProperties()) {
-      if (forStoredRecords
+      if (readsOwnJson
           && property.hasGetter()
           && !builder.hasProperty(property.getFullName())
           && !property.couldDeserialize()) {

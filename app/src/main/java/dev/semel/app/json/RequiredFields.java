@@ -1,7 +1,9 @@
 package dev.semel.app.json;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -11,7 +13,6 @@ import com.fasterxml.jackson.databind.deser.std.StdDeserializer;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedElement;
@@ -20,14 +21,23 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each component of an input record required and not null, unless it is {@code @Nullable} or
- * a primitive with a default.
+ * a primitive with a default. In the input of a timer or a message, a null is what its sender
+ * wrote.
  */
-public final class RequiredFields extends JacksonAnnotationIntrospector {
+public final class RequiredFields extends ValueAnnotations {
   private static final long serialVersionUID = 1;
+
+  private final JsonSource source;
+
+  RequiredFields(JsonSource source) {
+    this.source = source;
+  }
 
   @Override
   public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
@@ -36,7 +46,30 @@ public final class RequiredFields extends JacksonAnnotationIntrospector {
         ? super.hasRequiredMarker(member)
         : Boolean.valueOf(
             Boolean.TRUE.equals(super.hasRequiredMarker(member))
-                || (!isOptional(component) && !isIgnored(component)));
+                || !(isOptional(component)
+                    || isIgnored(component)
+                    || hasNoName(member)
+                    || (source.isOwn() && isLeftOutIfNull(component))));
+  }
+
+  private static boolean isLeftOutIfNull(RecordComponent component) {
+    return Stream.<AnnotatedElement>concat(
+            Stream.of(component.getAccessor()),
+            ApplicationTypes.of(component.getDeclaringRecord()).stream())
+        .map(it -> it.getAnnotation(JsonInclude.class))
+        .filter(Objects::nonNull)
+        .limit(1)
+        .anyMatch(it -> it.value() != JsonInclude.Include.ALWAYS);
+  }
+
+  /** Only a null is ever left out, since an empty list or a 0 would not be read as one. */
+  @Override
+  public JsonInclude.Value findPropertyInclusion(Annotated annotated) {
+    JsonInclude.Include asked = super.findPropertyInclusion(annotated).getValueInclusion();
+    boolean omits =
+        asked != JsonInclude.Include.ALWAYS && asked != JsonInclude.Include.USE_DEFAULTS;
+    return JsonInclude.Value.empty()
+        .withValueInclusion(omits ? JsonInclude.Include.NON_NULL : asked);
   }
 
   /** Jackson would give an ignored component null, which an input's primitives refuse. */
@@ -54,7 +87,7 @@ public final class RequiredFields extends JacksonAnnotationIntrospector {
     if (component != null && isIgnored(component)) {
       return JsonSetter.Value.forValueNulls(Nulls.SET);
     }
-    return component == null
+    return component == null || source.isOwn() || annotated.hasAnnotation(JsonAnySetter.class)
         ? super.findSetterInfo(annotated)
         : JsonSetter.Value.construct(
                 isOptional(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component))
@@ -95,7 +128,7 @@ public final class RequiredFields extends JacksonAnnotationIntrospector {
     return null;
   }
 
-  private static String nameOf(RecordComponent component) {
+  static String nameOf(RecordComponent component) {
     JsonProperty named = component.getAccessor().getAnnotation(JsonProperty.class);
     return named == null || named.value().isEmpty() ? component.getName() : named.value();
   }
@@ -128,7 +161,7 @@ public final class RequiredFields extends JacksonAnnotationIntrospector {
   }
 
   /** By simple name, so that any library's annotation will do. */
-  private static boolean hasNullable(AnnotatedElement element) {
+  static boolean hasNullable(AnnotatedElement element) {
     return Arrays.stream(element.getAnnotations())
         .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
   }

@@ -75,7 +75,7 @@ public final class StoredJson {
 
   private static <T> Bound<T> bind(JsonParser parser, ObjectReader reader) throws IOException {
     try (parser) {
-      UndeclaredFields undeclared = new UndeclaredFields();
+      UndeclaredFields undeclared = new UndeclaredFields(JsonSource.RECORD);
       T value = reader.withHandler(undeclared).readValue(parser);
       return new Bound<>(value, undeclared.first(), undeclared.narrow);
     }

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.Month;
 import java.time.OffsetDateTime;
 import java.time.Year;
@@ -45,6 +46,7 @@ final class Times extends DelegatingDeserializer {
       Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class);
   private static final Set<Class<?>> OTHER_TIMES =
       Set.of(Duration.class, LocalDate.class, LocalDateTime.class, Date.class);
+  private static final Pattern MIDNIGHT = Pattern.compile("T00:00[0:.]*Z?$");
   private static final Pattern NUMERAL = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
 
   /** As seconds this is the year 5138, and as milliseconds 1973. */
@@ -64,7 +66,7 @@ final class Times extends DelegatingDeserializer {
     return INSTANTS.contains(type)
         || OTHER_TIMES.contains(type)
         || (source != JsonSource.RECORD
-            && isDateOrCalendar(type)
+            && (type == LocalTime.class || isDateOrCalendar(type))
             && ApplicationTypes.of(type).isEmpty());
   }
 
@@ -99,10 +101,10 @@ final class Times extends DelegatingDeserializer {
           parser.getText(),
           handledType().getSimpleName());
     }
-    if (source == JsonSource.INPUT
+    if (source != JsonSource.RECORD
         && !format.hasPattern()
         && saysMoreThanItsType(parser.getText().strip())) {
-      return context.reportInputMismatch(this, "a zone or a time of day would be dropped");
+      return context.reportInputMismatch(this, "a zone, a date or a time of day would be dropped");
     }
     try {
       if (numeric && !fits(parser)) {
@@ -112,7 +114,8 @@ final class Times extends DelegatingDeserializer {
         return super.deserialize(asSeconds(parser, context), context);
       }
       String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText().strip() : null;
-      Object time = super.deserialize(parser, context);
+      Object time =
+          super.deserialize(text == null ? parser : withoutZoneId(text, parser, context), context);
       // A record may hold an input that an earlier release took, and must read as it did then.
       if (source != JsonSource.RECORD && text != null && namesNoDay(text, context)) {
         return context.reportInputMismatch(this, "the month of %s has no such day", text);
@@ -121,6 +124,21 @@ final class Times extends DelegatingDeserializer {
     } catch (DateTimeException | ArithmeticException | NumberFormatException beyondItsType) {
       throw NumberBounds.outOfRange(parser, handledType());
     }
+  }
+
+  /** The target of a message may declare as a plain instant what its sender has with a zone. */
+  private JsonParser withoutZoneId(String text, JsonParser parser, DeserializationContext context)
+      throws IOException {
+    if (!source.isOwn()
+        || source == JsonSource.RECORD
+        || handledType() == ZonedDateTime.class
+        || format.hasPattern()
+        || text.indexOf('[') < 0) {
+      return parser;
+    }
+    TokenBuffer instant = context.bufferForInputBuffering(parser);
+    instant.writeString(text.substring(0, text.indexOf('[')));
+    return instant.asParserOnFirstToken();
   }
 
   /** Whether the application's own {@code @JsonFormat} says what this number means. */
@@ -198,7 +216,11 @@ final class Times extends DelegatingDeserializer {
   }
 
   private boolean saysMoreThanItsType(String text) {
-    return (handledType() == LocalDate.class && text.contains("T"))
-        || (handledType() == LocalDateTime.class && text.endsWith("Z"));
+    if (handledType() == LocalDate.class) {
+      // Some providers write each day as its midnight.
+      return text.contains("T") && (source == JsonSource.INPUT || !MIDNIGHT.matcher(text).find());
+    }
+    return (handledType() == LocalTime.class && text.contains("T"))
+        || (handledType() == LocalDateTime.class && text.contains("Z"));
   }
 }

@@ -8,6 +8,7 @@ import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class ValueJson {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
+  /** Whether any command takes the class as its input. */
+  private static final ClassValue<AtomicBoolean> IS_INPUT =
+      new ClassValue<>() {
+        @Override
+        protected AtomicBoolean computeValue(Class<?> type) {
+          return new AtomicBoolean();
+        }
+      };
 
   private ValueJson() {}
 
@@ -38,22 +48,32 @@ public final class ValueJson {
    * @throws MalformedInput if the input does not fit
    */
   public static <T> T readInput(byte[] json, Class<T> type) {
-    return readStrictly(json, type, JsonSource.INPUT);
+    return readAsInput(json, type, JsonSource.INPUT, Mappers.INPUTS);
+  }
+
+  /** As {@link #readInput}, but ignores unknown fields, and takes what an answer may hold. */
+  public static <T> T readEvent(byte[] json, Class<T> type) {
+    return readAsInput(json, type, JsonSource.EVENT, Mappers.EVENTS);
+  }
+
+  /** As {@link #readInput}, but takes whatever an object of that class is sent as by a handler. */
+  public static <T> T readCarried(byte[] json, Class<T> type) {
+    return readAsInput(json, type, JsonSource.CARRIED, Mappers.CARRIED);
   }
 
   /** As {@link #readInput}, for JSON that may hold inputs, and so be nested more deeply. */
   public static <T> T readStrictly(byte[] json, Class<T> type) {
-    return readStrictly(json, type, JsonSource.ANSWER);
+    return readAsInput(json, type, JsonSource.ANSWER, Mappers.INPUTS);
   }
 
-  private static <T> T readStrictly(byte[] json, Class<T> type, JsonSource source) {
+  private static <T> T readAsInput(byte[] json, Class<T> type, JsonSource syntax, Binder binder) {
     if (type == byte[].class) {
       return type.cast(json);
     }
     HandlerStack.requireRoom();
     refuseRootName(type);
     try {
-      T input = source.bind(json, Mappers.INPUTS.reader(type));
+      T input = binder.read(json, type, syntax);
       if (input == null) {
         throw new MalformedInput("the body must not be null");
       }
@@ -67,21 +87,32 @@ public final class ValueJson {
     }
   }
 
-  /** Builds the readers for an input type now, so that the first command need not wait for that. */
+  /**
+   * Notes that a command takes this class. Builds its reader now, so that the first command need
+   * not wait for that.
+   */
   public static void expectInput(Class<?> type) {
+    IS_INPUT.get(type).set(true);
     var _ = Mappers.INPUTS.reader(type);
   }
 
   /** Empties the caches that would keep a jar's classes loaded after it has been replaced. */
   public static void forgetApplicationClasses() {
-    Mappers.MESSAGES.forgetElementClasses();
+    Mappers.ANSWERS.forgetElementClasses();
+    Mappers.CARRIED.forgetElementClasses();
     TypeFactory.defaultInstance().clearCache();
   }
 
   /** Binds an outcome's body, ignoring the fields that {@code type} lacks. */
   public static <T> T readAnswer(byte[] json, Class<T> type) {
     refuseRootName(type);
-    return read(json, type, Mappers.MESSAGES);
+    return read(json, type, Mappers.ANSWERS);
+  }
+
+  /** As {@link #readAnswer}, for what a message's command has returned. */
+  public static <T> T readReply(byte[] json, Class<T> type) {
+    refuseRootName(type);
+    return read(json, type, Mappers.REPLIES);
   }
 
   /** Binds as {@link #readAnswer} does, for code outside a handler, which shares this Jackson. */
@@ -98,7 +129,33 @@ public final class ValueJson {
     if (value != null) {
       refuseRootName(value.getClass());
     }
-    return write(value, Mappers.MESSAGES);
+    return write(value, Mappers.ANSWERS);
+  }
+
+  /**
+   * Writes for another handler a value that no codec takes, and reads it back as {@code type}.
+   *
+   * @throws IllegalArgumentException if that handler would get another value, or none
+   */
+  public static byte[] writeAndReadBack(Object value, Class<?> type) {
+    HandlerStack.requireRoom();
+    byte[] json = write(value, Mappers.CARRIED);
+    String fault;
+    try {
+      String field =
+          SameValue.difference(value, Mappers.CARRIED.read(json, type, JsonSource.CARRIED));
+      fault = field == null ? null : field + " would arrive as another value";
+    } catch (IOException e) {
+      // A class that is only ever written is read as another, which any JSON allows.
+      var _ = readReply(json, Object.class);
+      fault = IS_INPUT.get(type).get() ? "its command could not read it (" + reason(e) + ")" : null;
+    }
+    if (fault != null) {
+      throw new IllegalArgumentException(
+          "%s cannot be passed to another handler, because %s. Use a value that put takes, or pass the byte[] that tx.toJson(value) gives"
+              .formatted(type.getName(), fault));
+    }
+    return json;
   }
 
   /** Writes as {@link #write} does, for code outside a handler, which shares this Jackson. */
@@ -107,7 +164,7 @@ public final class ValueJson {
   }
 
   /** Obeying it would change what jars already send. It never applies to a field's value. */
-  private static void refuseRootName(Class<?> type) {
+  public static void refuseRootName(Class<?> type) {
     for (Class<?> each : ApplicationTypes.of(type)) {
       if (each.isAnnotationPresent(JsonRootName.class)) {
         throw new IllegalStateException(
@@ -122,7 +179,7 @@ public final class ValueJson {
       return type.cast(json.clone());
     }
     try {
-      return JsonSource.ANSWER.bind(json, binder.reader(type));
+      return binder.read(json, type, binder.source);
     } catch (IOException e) {
       throw doesNotFit(type, e);
     }

@@ -48,7 +48,7 @@ class MissingPrimitivesTest {
       for (String json : List.of("{}", "{'cents':null}")) {
         assertThatThrownBy(() -> read(source, json, type), "%s as %s", json, type)
             .isInstanceOf(
-                source == JsonSource.INPUT ? MalformedInput.class : UncheckedIOException.class)
+                source.requiresFields() ? MalformedInput.class : UncheckedIOException.class)
             .hasMessageContaining("cents");
       }
     }
@@ -114,6 +114,9 @@ class MissingPrimitivesTest {
     return switch (source) {
       case INPUT -> ValueJson.readInput(json, type);
       case ANSWER -> ValueJson.readAnswer(json, type);
+      case EVENT -> ValueJson.readEvent(json, type);
+      case CARRIED -> ValueJson.readCarried(json, type);
+      case REPLY -> ValueJson.readReply(json, type);
       case RECORD -> StoredJson.read(json, type).value();
     };
   }

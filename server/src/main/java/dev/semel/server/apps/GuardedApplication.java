@@ -6,7 +6,9 @@ import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
+import dev.semel.app.WriteSet;
 import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.ValueJson;
 import dev.semel.server.settings.BadSetting;
@@ -57,6 +59,10 @@ final class GuardedApplication implements Application {
     return application.getClass();
   }
 
+  private static byte[] replyOf(Transaction tx, Object value) {
+    return tx instanceof WriteSet<?> run ? run.toReply(value) : Codecs.writeMessage(value);
+  }
+
   private Guard guard(String kind, String handler) {
     return guards.apply(kind + " " + handler + " of " + name);
   }
@@ -86,7 +92,7 @@ final class GuardedApplication implements Application {
           name,
           byte[].class,
           destinations,
-          (tx, _) -> guard.run(tx, () -> Codecs.writeMessage(Handlers.run(handler, input, tx))));
+          (tx, _) -> guard.run(tx, () -> replyOf(tx, Handlers.run(handler, input, tx))));
     }
 
     @Override

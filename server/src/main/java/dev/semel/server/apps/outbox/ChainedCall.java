@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
+import dev.semel.app.Handlers;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
 import java.time.OffsetDateTime;
@@ -44,7 +45,7 @@ public record ChainedCall(
     @Nullable List<ChainedCall> then,
     @Nullable List<ChainedCall> otherwise) {
 
-  static final String APP = "outbox";
+  static final String APP = Handlers.OUTBOX;
   static final String COMMAND = "transact";
   private static final int MOST_ENTRIES = 32;
 

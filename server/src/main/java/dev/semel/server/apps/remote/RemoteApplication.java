@@ -1,5 +1,7 @@
 package dev.semel.server.apps.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.app.Worker;
 import dev.semel.app.json.MalformedInput;
@@ -49,8 +51,7 @@ public final class RemoteApplication implements Worker {
   public void ask(Question question, Consumer<Reply> then) {
     Run run =
         switch (question.task()) {
-          case OfCommand(_, byte[] input) ->
-              runOf(question, "command", inputOf(question, input), null);
+          case OfCommand command -> runOf(question, "command", inputOf(question, command), null);
           case OfQuery(_, var parameters) -> runOf(question, "query", parameters, null);
           case OfOutcome(_, var outcome) ->
               runOf(question, "outcome", OutcomeReport.showing(outcome), outcome.context());
@@ -60,13 +61,15 @@ public final class RemoteApplication implements Worker {
         line -> then.accept(line == null ? unavailable : WorkerAnswer.parse(line).asRun()));
   }
 
-  /**
-   * A provider cannot mend its events, so those may be nested more deeply than a client's input.
-   */
-  private static Verbatim inputOf(Question question, byte[] json) {
+  /** Only a client can mend its input, so any other may be nested more deeply. */
+  private static Verbatim inputOf(Question question, OfCommand command) {
+    if (command.isCarried()) {
+      return Verbatim.parse(new String(command.input(), UTF_8))
+          .orElseThrow(() -> new MalformedInput("a worker's input must be JSON"));
+    }
     return question.eventId().isPresent()
-        ? ValueJson.readStrictly(json, Verbatim.class)
-        : ValueJson.readInput(json, Verbatim.class);
+        ? ValueJson.readStrictly(command.input(), Verbatim.class)
+        : ValueJson.readInput(command.input(), Verbatim.class);
   }
 
   private Run runOf(Question question, String kind, Object input, @Nullable String context) {

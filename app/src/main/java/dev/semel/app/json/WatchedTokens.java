@@ -10,46 +10,41 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the whole numbers in a value to a range. It watches the parser, because Jackson reads the
- * elements of a primitive array with no deserializer of their own.
+ * Shows a check each token of a value, because Jackson reads the elements of a primitive array with
+ * no deserializer of their own.
  */
-final class WholeRange extends DelegatingDeserializer {
+final class WatchedTokens extends DelegatingDeserializer {
   private static final long serialVersionUID = 1;
 
-  private final int least;
-  private final int most;
+  interface Check {
+    void at(JsonParser parser, DeserializationContext context) throws IOException;
+  }
 
-  WholeRange(JsonDeserializer<?> standard, int least, int most) {
+  private final transient Check check;
+
+  WatchedTokens(JsonDeserializer<?> standard, Check check) {
     super(standard);
-    this.least = least;
-    this.most = most;
+    this.check = check;
   }
 
   @Override
   protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-    return new WholeRange(standard, least, most);
+    return new WatchedTokens(standard, check);
   }
 
   @Override
   public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
       throws IOException {
-    check(parser);
+    check.at(parser, context);
     JsonParser watched =
         new JsonParserDelegate(parser) {
           @Override
           public @Nullable JsonToken nextToken() throws IOException {
             JsonToken next = super.nextToken();
-            check(parser);
+            check.at(parser, context);
             return next;
           }
         };
     return super.deserialize(watched, context);
-  }
-
-  private void check(JsonParser parser) throws IOException {
-    if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-        && (parser.getDoubleValue() < least || parser.getDoubleValue() > most)) {
-      throw NumberBounds.outOfRange(parser, handledType());
-    }
   }
 }

@@ -1,0 +1,87 @@
+package dev.semel.app.json;
+
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedConstructor;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.AnnotatedWithParams;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The constructors, subtypes and fields of a class, which are the same wherever its JSON is from.
+ */
+class ValueAnnotations extends JacksonAnnotationIntrospector {
+  private static final long serialVersionUID = 1;
+
+  /**
+   * A record that is written as its one component is read through its canonical constructor.
+   * Jackson would prefer another that suits the token, such as one that takes euros for cents.
+   */
+  @Override
+  public JsonCreator.@Nullable Mode findCreatorAnnotation(
+      MapperConfig<?> config, Annotated annotated) {
+    JsonCreator.Mode mode = super.findCreatorAnnotation(config, annotated);
+    if (mode != null || !(annotated instanceof AnnotatedWithParams creator)) {
+      return mode;
+    }
+    RecordComponent[] components = creator.getDeclaringClass().getRecordComponents();
+    if (components == null
+        || components.length != 1
+        || !components[0].getAccessor().isAnnotationPresent(JsonValue.class)) {
+      return null;
+    }
+    boolean isCanonical =
+        creator instanceof AnnotatedConstructor
+            && creator.getParameterCount() == 1
+            && creator.getRawParameterType(0) == components[0].getType();
+    return isCanonical ? null : JsonCreator.Mode.DISABLED;
+  }
+
+  /**
+   * Jackson would drop a field that has the name of the map which is to carry it. So the map gets a
+   * name that no JSON can hold. So does an unwrapped part, which may have a field of its own name.
+   */
+  @Override
+  public @Nullable PropertyName findNameForDeserialization(Annotated annotated) {
+    return annotated instanceof AnnotatedParameter parameter && hasNoName(parameter)
+        ? new PropertyName(Character.MIN_SURROGATE + Integer.toString(parameter.getIndex()))
+        : super.findNameForDeserialization(annotated);
+  }
+
+  final boolean hasNoName(AnnotatedMember member) {
+    return member.hasAnnotation(JsonAnySetter.class)
+        || findUnwrappingNameTransformer(member) != null;
+  }
+
+  /** A sealed type lists its subtypes itself. */
+  @Override
+  public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
+    List<NamedType> listed = super.findSubtypes(annotated);
+    return listed == null
+            && annotated instanceof AnnotatedClass
+            && annotated.getRawType().isSealed()
+        ? Stream.of(annotated.getRawType().getPermittedSubclasses()).map(NamedType::new).toList()
+        : listed;
+  }
+
+  /** A time's zone ID is stored in ISO 8601, which would take the place of its pattern. */
+  @Override
+  public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+    JsonFormat.Value format = super.findFormat(annotated);
+    return format != null && format.hasPattern()
+        ? format.withoutFeature(JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID)
+        : format;
+  }
+}

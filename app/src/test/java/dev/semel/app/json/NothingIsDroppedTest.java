@@ -1,0 +1,238 @@
+package dev.semel.app.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.app.codec.Codecs;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.YearMonth;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a class cannot hold fails the read, or bars the write. ' stands for a quotation mark. */
+class NothingIsDroppedTest {
+  public record Cents(@JsonValue long value) {
+    public Cents(int euros) {
+      this(euros * 100L);
+    }
+  }
+
+  public record Code(@JsonValue String text) {
+    public static Code valueOf(String typed) {
+      return new Code("#" + typed);
+    }
+  }
+
+  @Test
+  void aWrapperIsReadThroughItsCanonicalConstructor() {
+    record Wallet(Cents balance, Code code, YearMonth expires) {}
+    Wallet wallet = new Wallet(new Cents(500L), new Code("a"), YearMonth.of(2029, 4));
+    byte[] json = Codecs.write(wallet);
+    assertThat(
+            List.of(
+                Codecs.read(json, Wallet.class).value(),
+                Codecs.readInput(json, Wallet.class),
+                ValueJson.readAnswer(json, Wallet.class)))
+        .containsOnly(wallet);
+  }
+
+  enum Status {
+    @JsonAlias("settled")
+    PAID,
+    UNKNOWN;
+
+    @JsonCreator
+    static Status of(String text) {
+      return text.matches("(?i)paid|settled") ? PAID : UNKNOWN;
+    }
+  }
+
+  @Test
+  void aCreatorsFallbackHoldsOnlyAPartOfAConstant() {
+    record Payment(Status status, Map<Status, Long> totals) {}
+    assertThat(lacks("{'status':'DISPUTED'}", Payment.class)).contains("/status");
+    assertThat(lacks("{'totals':{'DISPUTED':1}}", Payment.class)).contains("/totals");
+    assertThat(lacks("{'status':'settled','totals':{'paid':1,'UNKNOWN':2}}", Payment.class))
+        .isNull();
+  }
+
+  @Test
+  void keysAndPrimitiveArraysAreNarrowedAsOtherValuesAre() {
+    record Shelf(Map<Integer, Long> stock) {}
+    assertThat(lacks("{'stock':{'007':5}}", Shelf.class)).contains("/stock");
+    assertThat(lacks("['007']", long[].class)).isNotNull();
+    assertThat(lacks("[2]", boolean[].class)).isNotNull();
+    assertThat(lacks("{'stock':{'7':5,'0':1}}", Shelf.class)).isNull();
+    assertThat(lacks("[0,7,'8']", long[].class)).isNull();
+  }
+
+  @Test
+  void anIgnoredComponentDoesNotDeclareItsName() {
+    record Cached(long cents, @JsonIgnore String note) {}
+    @JsonIgnoreProperties("note")
+    record Dropping(long cents, @JsonIgnore String note) {}
+    assertThat(lacks("{'cents':1,'note':'rang'}", Cached.class)).contains("note");
+    assertThat(lacks("{'cents':1,'note':null}", Cached.class)).isNull();
+    assertThat(lacks("{'cents':1,'note':'rang'}", Dropping.class)).isNull();
+    assertThat(Codecs.write(new Dropping(1, "rang"))).isEqualTo(json("{'cents':1}"));
+  }
+
+  record First(String owner, @JsonAnySetter Map<String, Object> others) {}
+
+  record Older(BigDecimal limit, @JsonAnySetter Map<String, Object> others) {}
+
+  record Newer(
+      @JsonAlias("limit") BigDecimal creditLimit, @JsonAnySetter Map<String, Object> others) {}
+
+  @Test
+  void aZeroThatIsWrittenAfterARollbackHolds() {
+    First carried = reread(new Newer(BigDecimal.TEN, Map.of()), First.class);
+    Older rolledBack = reread(carried, Older.class);
+    assertThat(rolledBack.limit).isEqualTo("10");
+    Newer again = reread(new Older(BigDecimal.ZERO, rolledBack.others), Newer.class);
+    assertThat(again.creditLimit).isZero();
+    assertThat(reread(again, Newer.class)).isEqualTo(again);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: rename-without-the-map-undoes-a-zero")
+  void soDoesOneBesideAFieldOfAClassThatHasLostTheMap() {
+    record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
+    Older rolledBack = reread(new Bare(BigDecimal.TEN), Older.class);
+    assertThat(reread(new Older(BigDecimal.ZERO, rolledBack.others), Bare.class).creditLimit)
+        .isZero();
+  }
+
+  @Test
+  void leavingOutZerosGivesNoDefault() {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Wallet(long balance) {}
+    for (String answer : List.of("{}", "{'balance':null}")) {
+      assertThatThrownBy(() -> ValueJson.readAnswer(json(answer), Wallet.class))
+          .hasMessageContaining("balance is missing");
+    }
+    assertThatThrownBy(() -> lacks("{'cents':2500}", Wallet.class))
+        .hasMessageContaining("cents is not declared");
+    assertThat(ValueJson.readCarried(json("{}"), Wallet.class).balance).isZero();
+    assertThat(ValueJson.readReply(json("{}"), Wallet.class).balance).isZero();
+  }
+
+  record Money(BigDecimal amount) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)
+  sealed interface Movement {}
+
+  record Payout(@JsonUnwrapped Money money, String iban) implements Movement {}
+
+  record Charge(BigDecimal amount, String card) implements Movement {}
+
+  sealed interface Step {}
+
+  record Captured(long cents) implements Step {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NONE)
+  sealed interface NeverRead {}
+
+  record Noted(long cents) implements NeverRead {}
+
+  @Test
+  void aRecordThatItsInterfaceCouldNotTellApartIsRefused() {
+    assertThatThrownBy(() -> Codecs.write(new Payout(new Money(BigDecimal.TEN), "DE89")))
+        .hasMessageContaining("deduce");
+    assertThatThrownBy(() -> Codecs.write(new Captured(500))).hasMessageContaining("stored alike");
+    assertThat(reread(new Noted(5), Noted.class)).isEqualTo(new Noted(5));
+  }
+
+  static class Refund {
+    public BigDecimal amount;
+    public @Nullable String note;
+    public String currency = "EUR";
+  }
+
+  @Test
+  void anInputIsReadWholeOrRefused() {
+    record Flat(@JsonUnwrapped Money money, @JsonProperty(defaultValue = "true") boolean capture) {}
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Open(@JsonUnwrapped Money money) {}
+    record Basket(Set<Money> lines) {}
+    record Split(Map<Long, Long> cents) {}
+    assertRefused("{'amount':1,'captur':false}", Flat.class, "captur is not a known field");
+    assertRefused("{}", Refund.class, "amount is required");
+    assertRefused("{'lines':[{'amount':1},{'amount':1}]}", Basket.class, "lines has two entries");
+    assertRefused("{'cents':{'7':9,'007':1}}", Split.class, "cents has two entries");
+    assertThat(ValueJson.readInput(json("{'amount':1}"), Flat.class).capture).isTrue();
+    assertThat(ValueJson.readInput(json("{'amount':1,'x':2}"), Open.class).money.amount).isOne();
+    assertThat(ValueJson.readInput(json("{'amount':1}"), Refund.class).currency).isEqualTo("EUR");
+  }
+
+  @Test
+  void theMapOfOtherFieldsIsNoFieldOfAnInput() {
+    assertThat(Codecs.readInput(json("{'owner':'ada'}"), First.class))
+        .isEqualTo(new First("ada", Map.of()));
+    assertThat(Codecs.readInput(json("{'owner':'ada','x':1}"), First.class).others)
+        .containsOnlyKeys("x");
+  }
+
+  @Test
+  void aTimeIsNotCutToFit() {
+    String time = "'2027-01-01T23:15:30'";
+    for (Class<?> type : List.of(LocalTime.class, LocalDate.class)) {
+      assertRefused(time, type, "must be");
+      assertThatThrownBy(() -> ValueJson.readEvent(json(time), type))
+          .isInstanceOf(MalformedInput.class);
+      assertThatThrownBy(() -> ValueJson.readAnswer(json(time), type))
+          .hasMessageContaining("dropped");
+    }
+    assertThat(ValueJson.readEvent(json("'2027-01-01T00:00:00Z'"), LocalDate.class))
+        .isEqualTo("2027-01-01");
+  }
+
+  @Test
+  void anEventNeedsItsFieldsAndMayHaveOthers() {
+    for (String event :
+        List.of("{'refunded':25}", "{'amount':null}", "{'amount':''}", "null", "{'amount':1} {}")) {
+      assertThatThrownBy(() -> ValueJson.readEvent(json(event), Money.class), "%s", event)
+          .isInstanceOf(MalformedInput.class);
+    }
+    record Paid(Instant created, long cents) {}
+    String deep = "[".repeat(99) + "]".repeat(99);
+    assertThat(ValueJson.readEvent(json("{'created':60,'cents':'5','x':" + deep + "}"), Paid.class))
+        .isEqualTo(new Paid(Instant.ofEpochSecond(60), 5));
+  }
+
+  private static void assertRefused(String input, Class<?> type, String why) {
+    assertThatThrownBy(() -> Codecs.readInput(json(input), type))
+        .isInstanceOf(MalformedInput.class)
+        .hasMessageContaining(why);
+  }
+
+  private static <T> T reread(Object value, Class<T> type) {
+    return Codecs.read(Codecs.write(value), type).value();
+  }
+
+  private static @Nullable String lacks(String stored, Class<?> type) {
+    return Codecs.read(json(stored), type).lacks();
+  }
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.semel.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.semel.testkit.Courier.Way;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What one handler passes to another arrives equal, or fails the run that wrote it. */
+class CarriedValuesTest {
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Charge(
+      @JsonProperty(defaultValue = "30") long fee,
+      @JsonProperty(defaultValue = "true") boolean capture,
+      List<String> countries,
+      String note) {}
+
+  record Invoice(long cents, @JsonAnySetter Map<String, Object> others) {}
+
+  record Renewal(ZonedDateTime due) {}
+
+  record Refund(long cents, String note, double rate) {
+    public boolean isPartial() {
+      return cents < 900;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Result {}
+
+  record Debited(long cents) implements Result {}
+
+  record Lacking(long cents) implements Result {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static class Bean {
+    public List<String> lines;
+    public ZonedDateTime due;
+    public Map<String, Object> more;
+  }
+
+  static class Secretive {
+    public long cents;
+    String card;
+  }
+
+  private static final ZonedDateTime IN_BERLIN =
+      ZonedDateTime.parse("2027-01-01T00:00+01:00[Europe/Berlin]");
+
+  @ParameterizedTest
+  @EnumSource(Way.class)
+  void zerosAndCarriedFieldsArrive(Way way) {
+    assertArrives(way, new Charge(0, false, List.of(), null));
+    assertArrives(way, new Invoice(1000, Map.of("taxCents", 190)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Way.class)
+  void aTimeKeepsItsZone(Way way) {
+    assertArrives(way, new Renewal(IN_BERLIN));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Way.class)
+  void aClassReadsWhatItIsWrittenAs(Way way) {
+    assertArrives(way, new Refund(500, null, Double.NaN));
+    assertThat(Courier.carry(way, new Lacking(5), Result.class)).contains(new Lacking(5));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Way.class)
+  void aValueMayBeAsDeepAsAnEvent(Way way) {
+    Object tree = 1;
+    for (int i = 0; i < 100; i++) {
+      tree = Map.of("child", tree);
+    }
+    assertThat(Courier.carry(way, tree, Object.class)).contains(tree);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void aClassThatPutRefusesIsReadBack(Way way) {
+    Bean bean = new Bean();
+    bean.lines = List.of();
+    bean.due = IN_BERLIN;
+    bean.more = Map.of("rate", "0.5");
+    assertThat(Courier.carry(way, bean, Bean.class).orElseThrow())
+        .usingRecursiveComparison()
+        .isEqualTo(bean);
+
+    Secretive secretive = new Secretive();
+    secretive.card = "4242";
+    assertThat(Courier.carry(way, secretive, Secretive.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void theReaderMayHaveAnotherClass(Way way) {
+    record Moment(Instant due) {}
+    record OnlyWritten(Means means) {}
+    assertThat(Courier.carry(way, new Renewal(IN_BERLIN), Moment.class))
+        .contains(new Moment(IN_BERLIN.toInstant()));
+    assertThat(Courier.carry(way, new OnlyWritten(new Card("tok")), Map.class))
+        .contains(Map.of("means", Map.of("token", "tok")));
+  }
+
+  sealed interface Means {}
+
+  record Card(String token) implements Means {}
+
+  record Payout(Means means) {}
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void anInputThatItsOwnCommandCannotReadFailsTheSender(Way way) {
+    assertThat(Courier.carry(way, new Payout(new Card("tok")), Payout.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void anUnknownOrAMissingFieldWaitsForTheNextJar(Way way) {
+    assertThatThrownBy(() -> Courier.carry(way, Map.of("due", IN_BERLIN, "tax", 1), Renewal.class))
+        .hasMessage("tax is not a known field");
+    assertThatThrownBy(() -> Courier.carry(way, Map.of(), Renewal.class))
+        .hasMessage("due is required");
+  }
+
+  @Test
+  void theKitReadsNoAmountThatNobodyWrote() {
+    record Debt(long owedCents) {}
+    assertThatThrownBy(() -> new Reply(Sandbox.toJson(Map.of("dueCents", 2500))).as(Debt.class))
+        .hasMessageContaining("owedCents is missing");
+  }
+
+  private static void assertArrives(Way way, Object value) {
+    assertThat(Courier.carry(way, value, value.getClass())).contains(value);
+  }
+}
