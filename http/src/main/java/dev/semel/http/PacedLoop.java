@@ -125,6 +125,14 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   }
 
   /**
+   * A handler binds JSON on this thread, and its 1,000 levels take several times the default stack.
+   * Only the part that is used takes memory.
+   */
+  static Thread newThread(Runnable body, String name) {
+    return new FastThreadLocalThread(null, body, name, 8 << 20);
+  }
+
+  /**
    * From another thread: goes on in a new thread, which first calls the present task again. The old
    * thread must be stuck in a task given to {@link #atEndOfTurn}, where none of Netty's work is
    * half done, and must leave that task only by {@link ThreadAbandoned#raise}.
@@ -139,7 +147,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
           endedElsewhere.complete(null);
         };
     Runnable body = () -> ThreadAbandoned.ends(carryOn::run);
-    Thread next = new FastThreadLocalThread(ThreadExecutorMap.apply(body, this), stuck.getName());
+    Thread next = newThread(ThreadExecutorMap.apply(body, this), stuck.getName());
     next.setDaemon(true);
     driver = next;
     next.start();

@@ -43,7 +43,12 @@ public final class Transport {
   public static EventLoopGroup loops(String name, int threads, Duration interval) {
     return new MultiThreadIoEventLoopGroup(
         threads,
-        new DefaultThreadFactory(name, true),
+        new DefaultThreadFactory(name, true) {
+          @Override
+          protected Thread newThread(Runnable body, String threadName) {
+            return PacedLoop.newThread(body, threadName);
+          }
+        },
         EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
       @Override
       protected IoEventLoop newChild(

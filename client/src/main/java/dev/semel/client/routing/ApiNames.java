@@ -14,6 +14,9 @@ public final class ApiNames {
   /** In place of an idempotency key: the command is a webhook's event, with this ID. */
   public static final AsciiString EVENT = AsciiString.cached("semel-event");
 
+  /** Between nodes: the lengths of the fields in an event's ID, if that does not show them. */
+  public static final AsciiString EVENT_PARTS = AsciiString.cached("semel-event-parts");
+
   /** On a request: answer {@link #NOT_PRIMARY} rather than forward it. */
   public static final AsciiString DIRECT = AsciiString.cached("semel-direct");
 
