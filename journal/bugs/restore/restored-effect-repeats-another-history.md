@@ -1,15 +1,13 @@
-# A restored effect repeats an action of another history
+# A restored effect repeated an action of another history
 
-Status: open.
+Status: fixed.
 
-**Found by** `bin/simulate --seed 880905790729`, on 29e867e4. It is the only double action in 14,000 seeds.
+**Found by.** `bin/simulate --seed 880905790729`, on 29e867e4. A model, testing from outside, then traced it and showed it on real processes.
 
-| Second | What the fenced courier saw |
-|---|---|
-| 11.0 | An operator repeats the unknown effect `374373010349-1-6-1` of a restored history, and it acts. |
-| 20.9 | A later history sends `00000005e3e1-1-2-1`, the first history's effect for the same action. It acts again. |
+**How it showed.** A first restore went back to before a timer had fired. It fired again, and an operator repeated its call. A second restore returned to a time at which the first history had that call open, and sent it: the courier was booked twice. In seed 880905789593 the open call took the first history's withdrawal from the ledger instead, so its handler heard that a charged card had never been charged.
 
-**The cause is not traced.** Our guess is that the later restore did not see the repeat, as when [its ledger ends at a gap](../testing/unlisted-action-after-a-gap.md), and trusted the receiver to know the effect by its ID.
-If so, a restore that cannot read all of a discarded history must hold its open effects too. Seed 880905789593, in which an order reads as unpaid, may be of the same kind.
+**Cause.** `RestoreLedger` paired a later history's calls with open ones by their command's ID, which a timer's or a message's run draws anew in each history. A call with no pair was sent, and one with an outcome in the ledger was never looked for. Our first guess, a gap in the archive, was wrong.
 
-**Test.** Only that seed.
+**Fix.** Nothing is paired. An open effect is sent, or takes a refusal or a withdrawal, only if [every later history inherited its ID](../../decisions/restore/proving-a-call-safe.md).
+
+**Test.** `RepeatedRestoresTest.aTimersCallIsHeldIfALaterHistoryHasFiredThatTimerAgain` and `aRefusalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall`. `RepeatedRestoreSeedsTest` has the four seeds.

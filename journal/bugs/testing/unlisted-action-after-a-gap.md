@@ -1,6 +1,6 @@
 # The checker wants a restore to list an action that follows a gap in its archive
 
-Status: open.
+Status: fixed.
 
 **Found by.** `bin/simulate --seed 363703617353`: "order 113 is SETTLED YNY, and its call 1 did act". A model traced it. Effects do not wait for this archive, so every restore is incomplete.
 
@@ -10,8 +10,8 @@ Status: open.
 | 3, restored to 3.2 s of history 1 | The order's retry ran, since the ledger ended at that gap. Its payment was held as unknown. The operator found nothing at the service and repeated it, and it succeeded at 18.9 s. This log has a gap at entry 79, just before the payment was emitted. |
 | 4, restored to 13.5 s of history 2 | The order reads "not paid", as it did at that time. The findings list history 3's first call, but not its payment. |
 
-**Cause.** This is [a return to a withdrawal](../../decisions/restore/returning-to-a-withdrawal.md). `AcrossHistories` accepts one only if the restore lists the effect that acted. But the ledger ends at a gap, as the manual says. Nothing acted twice, and no handler heard a false outcome. An operator who does this must still compare the service's records with the restored state, since the findings are partial.
+**Cause.** This is [a return to a withdrawal](../../decisions/restore/returning-to-a-withdrawal.md). `AcrossHistories` accepts one only if the restore lists the effect that acted. But the ledger ended at a gap. Nothing acted twice, and no handler heard a false outcome.
 
-**Why it is open.** To excuse every incomplete restore would hide one that fails to list what its archive does hold. A rule as strict must learn from the archive, and not from the restore, whether the effect was emitted after the first gap.
+**Fix.** The checker was right. The ledger now [goes on after a gap](../restore/ledger-ends-at-a-gap.md), so history 3 refuses the retry, and history 4 lists every effect that was issued.
 
-**Not traced.** Why those two logs have gaps. No node reported a failing archive in either history. `GroupArchiver` leaves a gap when a checkpoint frees entries before their upload, which the simulator's frequent checkpoints probably do.
+**Test.** `RepeatedRestoresTest.theLedgerGoesOnAfterAGap`. The seed had stopped failing before the fix.

@@ -271,6 +271,7 @@ class ActionKeysTest {
     group.featureLevel = restored;
     group.restore(archived);
     group.ask(order);
+    group.ask(new GroupRequest.SetTimersPaused(false));
     group.runSeconds(2);
     assertThat(takeCalls()).hasSize(2).isEqualTo(first);
   }
@@ -288,6 +289,7 @@ class ActionKeysTest {
     Collections.reverse(fees);
     group.restore(archived);
     group.ask(order);
+    group.ask(new GroupRequest.SetTimersPaused(false));
     group.runSeconds(2);
     assertThat(takeCalls()).hasSize(2).isEqualTo(first);
   }

@@ -342,7 +342,7 @@ class MessagesTest {
     int kept = groups.get(0).log.size();
     deaf.clear();
     run(1000);
-    MessageCut cut = new MessageCut(false, List.of((long) kept, Long.MAX_VALUE, Long.MAX_VALUE));
+    MessageCut cut = new MessageCut(List.of((long) kept, Long.MAX_VALUE, Long.MAX_VALUE));
     new TestRestore(groups.get(0), groups.get(0).log.subList(0, kept))
         .incomplete()
         .among(cut)

@@ -222,7 +222,9 @@ class NewHistoryTest {
     long open = orderAndFinishLater();
     pay.sent.clear();
 
-    assertThat(archive().at(open).run()).isEmpty();
+    assertThat(archive().at(open).run())
+        .map(Finding::kind)
+        .containsExactly(Finding.Kind.FOLLOW_ON, Finding.Kind.FOLLOW_ON);
     release();
 
     assertThat(pay.sent).isEmpty();

@@ -21,7 +21,10 @@ final class TestRestore {
   private long provedOp = Long.MAX_VALUE;
   private boolean complete = true;
   private boolean drill;
-  private MessageCut messages = new MessageCut(true, List.of());
+  private int gapAfterOp;
+  private int gapThroughOp;
+  private Cut.Parting parting;
+  private MessageCut messages = new MessageCut(List.of());
 
   TestRestore(TestGroup group, List<Entry> source) {
     this.group = group;
@@ -41,6 +44,19 @@ final class TestRestore {
   TestRestore incomplete() {
     complete = false;
     return this;
+  }
+
+  /** Doubts the archive that the source was itself restored from. */
+  TestRestore incompleteSinceItsStart() {
+    parting = new Cut.Parting(startOf(source));
+    return incomplete();
+  }
+
+  /** Leaves these entries out, and has a checkpoint after them. */
+  TestRestore withGap(int afterOp, int throughOp) {
+    gapAfterOp = afterOp;
+    gapThroughOp = throughOp;
+    return incomplete();
   }
 
   TestRestore among(MessageCut others) {
@@ -73,6 +89,10 @@ final class TestRestore {
                 lastHybrid,
                 provedOp,
                 complete,
+                complete && lastHybrid == Long.MAX_VALUE && later.isEmpty(),
+                !later.isEmpty(),
+                parting,
+                group.wallMillis,
                 drill,
                 Attachment.NONE,
                 Duration.ofDays(1),
@@ -84,17 +104,27 @@ final class TestRestore {
               first.addAll(entries);
             },
             findings::add);
-    restore.add(source);
+    if (gapThroughOp > 0) {
+      restore.add(source.subList(0, gapAfterOp));
+      MemoryRows checkpoint = new MemoryRows();
+      checkpoint.apply(source.subList(0, gapThroughOp));
+      restore.bridgeGap(checkpoint);
+    }
+    restore.add(source.subList(gapThroughOp, source.size()));
     for (List<Entry> log : later) {
-      // Only a restore's entries have the view 0.
-      int start = log.stream().map(Entry::view).toList().lastIndexOf(0L) + 1;
-      MemoryRows began = new MemoryRows();
-      began.apply(log.subList(0, start));
-      restore.beginLaterHistory(group.historyOf(log.getLast()), GroupMetadata.read(began).encode());
-      restore.add(log.subList(start, log.size()));
+      long start = restore.beginLaterHistory(group.historyOf(log.getLast()), startOf(log).encode());
+      restore.add(log.subList((int) start, log.size()));
     }
     restore.finish();
     group.found(first);
     return findings;
+  }
+
+  private static GroupMetadata startOf(List<Entry> log) {
+    // Only a restore's entries have the view 0.
+    int start = log.stream().map(Entry::view).toList().lastIndexOf(0L) + 1;
+    MemoryRows began = new MemoryRows();
+    began.apply(log.subList(0, start));
+    return GroupMetadata.read(began);
   }
 }

@@ -379,11 +379,14 @@ class TimersTest {
   }
 
   @Test
-  void aRestorePausesTimersOnlyWhereThereAreSome() {
+  void aRestorePausesTimersEvenWhereThereAreNoneYet() {
     new TestRestore(group, group.log).run();
     group.release();
     startRecurring();
     group.runSeconds(6);
+    assertThat(pay.actions).isEmpty();
+    setPaused(false);
+    group.runSeconds(1);
     assertThat(pay.actions).containsExactly("1");
 
     new TestRestore(group, group.log).run();
@@ -455,6 +458,7 @@ class TimersTest {
 
     List<Finding> findings = new TestRestore(group, group.log).at(atMillis).run();
     group.release();
+    setPaused(false);
     group.ask(new GroupRequest.SetPaused("pay", false));
     group.runSeconds(60);
 

@@ -16,6 +16,8 @@ public enum SystemTable {
   CHOSEN_KEYS(1, Access.BY_KEY),
   /** For each command, its {@link LedgerCall}s. */
   LEDGER(4, Access.BY_KEY),
+  /** For each chain that may run again after a restore, the generated keys that it has used. */
+  USED_KEYS(64, Access.BY_KEY),
   /** The messages that the group has sent, by state, target group and sequence. */
   MESSAGES(12, Access.IN_ORDER),
   /** The answers of the messages that the group has run, until their senders have closed them. */

@@ -58,7 +58,7 @@ final class DestinationMatching {
           logged.sequences().markUncertainAbove(0);
           log.entry().uncertainAbove(number, 0);
         }
-        logged.set(record.retired(cluster, /* hasAllSequences= */ false));
+        logged.set(record.retired(cluster, DestinationRecord.ANY_SEQUENCE));
         log.entry().destination(number, logged.record());
       }
     }

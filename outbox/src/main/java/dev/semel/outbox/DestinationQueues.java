@@ -19,7 +19,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -43,6 +45,9 @@ public final class DestinationQueues {
   /** By number, the records that have no queue. */
   private final Map<Integer, DestinationRecord> unusedRecords = new TreeMap<>();
 
+  /** The names that are held as {@link Hold#RELEASED_UNCONFIRMED}. */
+  private final Set<String> unconfirmed = new TreeSet<>();
+
   DestinationQueues(
       ViewParts view, Collection<DestinationLimits> declared, GroupMetadata metadata) {
     group = view.group();
@@ -54,6 +59,10 @@ public final class DestinationQueues {
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
     for (DestinationQueue queue : queues) {
       queue.whenRollbackIsProved(() -> onRollbackProved(queue.name()));
+      String why = queue.record().holds().reasons().get(Hold.EXACT_RESTORE);
+      if (Hold.RELEASED_UNCONFIRMED.equals(why) && !queue.isUndeclared()) {
+        unconfirmed.add(queue.name());
+      }
     }
     names =
         Stream.of(queues)
@@ -178,13 +187,44 @@ public final class DestinationQueues {
                 : record.withHolds(record.holds().without(Hold.PAUSE::equals)));
   }
 
+  /**
+   * A receiver that may yet show that the archive was incomplete gets no effect until it has
+   * answered.
+   */
   public void release(Predicate<String> named) {
     changeHolds(
         named,
-        record ->
-            record
-                .withHolds(record.holds().without(Hold::endsOnRelease))
-                .withFields(record.fields().with(DestinationField.RELEASED_OP, log.tipOp())));
+        record -> {
+          Holds left = record.holds().without(Hold::endsOnRelease);
+          boolean wasRestored =
+              record.holds().has(Hold.RESTORE) || record.holds().has(Hold.EXACT_RESTORE);
+          if (wasRestored && awaitsReceiver(record.name())) {
+            left = left.with(Hold.EXACT_RESTORE, Hold.RELEASED_UNCONFIRMED);
+            unconfirmed.add(record.name());
+          }
+          return record
+              .withHolds(left)
+              .withFields(record.fields().with(DestinationField.RELEASED_OP, log.tipOp()));
+        });
+  }
+
+  /** Ends the holds that a release has left, once their receivers have confirmed. */
+  void tick() {
+    if (unconfirmed.isEmpty()) {
+      return;
+    }
+    for (String name : List.copyOf(unconfirmed)) {
+      if (!awaitsReceiver(name)) {
+        unconfirmed.remove(name);
+        changeHolds(
+            name::equals,
+            record -> record.withHolds(record.holds().without(Hold.EXACT_RESTORE::equals)));
+      }
+    }
+  }
+
+  private boolean awaitsReceiver(String name) {
+    return named(name).stream().anyMatch(it -> !it.isUndeclared() && it.record().awaitsReceiver());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
@@ -94,11 +95,14 @@ public final class OperatorControls {
   /**
    * Changes an effect that has been fetched. It may pass the effect to {@code runOutcome}, for its
    * handler, or else to {@code close}.
+   *
+   * @param successor the queue that takes new effects under this name, if any does
    */
   public Ruling change(
       GroupRequest.EffectChange change,
       Consumer<OpenEffect> runOutcome,
-      Consumer<OpenEffect> close) {
+      Consumer<OpenEffect> close,
+      @Nullable DestinationQueue successor) {
     long sequence = change.id().sequence();
     OpenEffect effect = table.get(sequence);
 
@@ -110,10 +114,29 @@ public final class OperatorControls {
     if (objection != null) {
       return new Ruling.Objected(before, objection);
     }
-    apply(change, effect, runOutcome, close);
+    if (change instanceof GroupRequest.RepeatEffect repeat
+        && successor != null
+        && hasSpentId(effect)) {
+      successor.emit(repeated(effect, repeat.andFollowOns()));
+      progress.amendWithinDecision(effect, effect.row().with(LedgerCall.MOVED));
+      discard(effect);
+      close.accept(effect);
+    } else {
+      apply(change, effect, runOutcome, close);
+    }
     return new Ruling.Made(
         before,
         reports.describe(effect, status.whyWaiting()).withMayHaveActed(before.mayHaveActed()));
+  }
+
+  /**
+   * Whether a dropped history has withdrawn the effect, so that its receiver may have closed the
+   * ID.
+   */
+  private boolean hasSpentId(OpenEffect effect) {
+    return fence != null
+        && destinationState.record().isRetired()
+        && effect.row().progress().equals(LedgerCall.WITHDRAWAL_DROPPED);
   }
 
   /** Why the change must not be made, or null. */
@@ -212,9 +235,7 @@ public final class OperatorControls {
   private void repeat(OpenEffect effect, boolean andFollowOns) {
     scheduler.release(effect);
     int restores = fence == null ? 0 : sequences.timesUncertain(effect.sequence);
-    // That the service lacks it does not show that a lost history had no outcome of it: an operator
-    // may have given it up there, or a third party may have refused it and kept no record.
-    EffectRow repeated = (andFollowOns ? doubts.cleared(effect.row()) : effect.row()).repeated();
+    EffectRow repeated = repeated(effect, andFollowOns);
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
     effect.onRepeated();
     if (restores > 0) {
@@ -222,6 +243,12 @@ public final class OperatorControls {
     } else {
       scheduler.resume(effect);
     }
+  }
+
+  private EffectRow repeated(OpenEffect effect, boolean andFollowOns) {
+    // That the service lacks it does not show that a lost history had no outcome of it: an operator
+    // may have given it up there, or a third party may have refused it and kept no record.
+    return (andFollowOns ? doubts.cleared(effect.row()) : effect.row()).repeated();
   }
 
   /** Ends a waiting effect without running its handler. The caller must then close it. */

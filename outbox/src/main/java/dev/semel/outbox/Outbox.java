@@ -325,6 +325,7 @@ public final class Outbox {
     cancellations.advance();
     long nowNanos = ports.nanos();
     gate.review();
+    destinations.tick();
     busy.tick(nowNanos);
 
     watermark.tick(nowNanos);

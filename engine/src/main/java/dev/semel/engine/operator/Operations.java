@@ -174,7 +174,9 @@ public final class Operations {
 
   private void change(
       DestinationQueue queue, GroupRequest.EffectChange change, Consumer<GroupReply> then) {
-    switch (queue.controls().change(change, runner::runOutcome, outbox::close)) {
+    switch (queue
+        .controls()
+        .change(change, runner::runOutcome, outbox::close, outbox.queue(queue.name()))) {
       case Ruling.NotOpen() -> log.await(Waiter.ofRead(notOpen(change.id()), then));
       case Ruling.Objected(EffectReport seen, String why) -> {
         String is = "the effect " + change.id() + " is " + seen.state().label();

@@ -14,11 +14,15 @@ public record Finding(
     Kind kind, EffectId id, String destination, EffectRow row, @Nullable EffectProgress fate) {
   /** Why the effect is listed. */
   public enum Kind {
-    /** Its command came after the time that was restored. */
+    /** The run that began its chain came after the time that was restored. */
     DROPPED,
     /** Its outcome is in an entry that may never have committed, and another may have followed. */
     UNPROVED_OUTCOME,
-    /** It stays withdrawn, although what cancelled it may have been dropped. */
-    WITHDRAWN_LATER
+    /** It was withdrawn after the time that was restored, by a decision that was dropped. */
+    WITHDRAWN_LATER,
+    /** An outcome handler of a kept command emitted it, and may or may not emit it again. */
+    FOLLOW_ON,
+    /** It was emitted and closed inside a gap of the archive, so its row is blank. */
+    IN_A_GAP
   }
 }

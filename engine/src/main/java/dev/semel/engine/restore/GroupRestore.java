@@ -1,8 +1,8 @@
 package dev.semel.engine.restore;
 
-import dev.semel.engine.command.IdempotencyRecord;
 import dev.semel.format.EntryTime;
 import dev.semel.format.Range;
+import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.effect.EffectId;
@@ -12,13 +12,16 @@ import dev.semel.format.entry.EffectStep;
 import dev.semel.format.entry.EntryScanner;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.page.PageCursor;
-import dev.semel.rows.Change;
+import dev.semel.rows.BucketPage;
+import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +48,7 @@ public final class GroupRestore {
       long highestView) {}
 
   /** The state once the last entry to be kept has been stored. */
-  private record AfterCut(HistoryStart start, RestoreLedger ledger) {}
+  private record AfterCut(HistoryStart start, RestoreLedger ledger, CarriedRows carried) {}
 
   private final Cut cut;
   private final Rows rows;
@@ -54,8 +57,7 @@ public final class GroupRestore {
   private @Nullable GroupMetadata proved;
   private @Nullable AfterCut afterCut;
   private @Nullable EntryScanner scanner;
-  private boolean droppedAny;
-  private long droppedCommands;
+
   private long highestView;
 
   /** {@code store} applies entries to the rows. */
@@ -78,15 +80,37 @@ public final class GroupRestore {
   }
 
   /**
-   * The entries that follow are those of a later history, which began with this metadata row.
-   * Returns the op of that row.
+   * The entries that follow, if any, are those of a later history. Returns the op after which they
+   * start.
+   *
+   * @param metadataRow with which that history began, or null if the archive lacks it
    */
-  public long beginLaterHistory(long history, byte[] metadataRow) {
-    EntryScanner later = new EntryScanner(rows, metadataRow);
-    afterCut().ledger.beginLaterHistory(history, later.metadata());
-    scanner = later;
-    droppedAny = true;
-    return later.metadata().op();
+  public long beginLaterHistory(long history, byte @Nullable [] metadataRow) {
+    scanner = metadataRow == null ? null : new EntryScanner(rows, metadataRow);
+    GroupMetadata start = scanner == null ? null : scanner.metadata();
+    afterCut().ledger.beginLaterHistory(history, start);
+    return start == null ? 0 : start.op();
+  }
+
+  /**
+   * Goes on after a gap in the ledger, from the rows of a later checkpoint of the same history.
+   * They have the commands of the gap, and its effects that were still open.
+   */
+  public void bridgeGap(Rows checkpoint) {
+    AfterCut after = afterCut();
+    GroupMetadata metadata = GroupMetadata.read(checkpoint);
+    // Stores give their rows in different orders, and every node must write the same entries.
+    Map<RowKey, Row> found = new TreeMap<>();
+    for (BucketPage page = new BucketPage(List.of(), BucketPage.FIRST, new byte[0]);
+        page.bucket() != BucketPage.END; ) {
+      page = checkpoint.expiringRows(page.bucket(), page.position(), CarriedRows::isCarried);
+      page.rows().stream()
+          .filter(after.carried::isNew)
+          .forEach(row -> found.put(new RowKey(row.key()), row));
+    }
+    found.values().forEach(row -> after.carried.add(row, metadata.clockMillis()));
+    after.ledger.bridgeGap(checkpoint, metadata);
+    scanner = new EntryScanner(rows, metadata.encode());
   }
 
   /** Whether every entry that is to be kept has been added. */
@@ -98,14 +122,15 @@ public final class GroupRestore {
   public Result finish() {
     AfterCut after = afterCut();
     after.ledger.finish();
+    after.carried.store();
     GroupMetadata restored = after.start.restored();
-    after.start.write(after.ledger, cut.complete() && !droppedAny && proved == null, proved);
+    after.start.write(after.ledger, proved);
     long open = restored.destinations().stream().mapToLong(it -> it.sequences().open()).sum();
     return new Result(
         cut.group(),
         restored.time().wallMillis(),
         open,
-        droppedCommands,
+        after.carried.droppedCommands(),
         after.start.messageGaps(),
         highestView);
   }
@@ -118,10 +143,9 @@ public final class GroupRestore {
   private AfterCut afterCut() {
     if (afterCut == null) {
       GroupMetadata metadata = GroupMetadata.read(rows);
-      afterCut =
-          new AfterCut(
-              new HistoryStart(cut, rows, metadata, store),
-              new RestoreLedger(cut.group(), cut.history(), metadata, findings));
+      HistoryStart start = new HistoryStart(cut, rows, metadata, store);
+      CarriedRows carried = new CarriedRows(rows, start, cut.idempotencyRetention());
+      afterCut = new AfterCut(start, new RestoreLedger(cut, metadata, carried, findings), carried);
     }
     return afterCut;
   }
@@ -135,7 +159,7 @@ public final class GroupRestore {
     proved = proved == null ? before : proved;
     Set<EffectId> listed = new HashSet<>();
     EntryScanner one = new EntryScanner(rows, before.encode());
-    for (EffectStep step : one.scan(entry, (_, _) -> {})) {
+    for (EffectStep step : one.scan(entry, _ -> false, _ -> {})) {
       EffectProgress fate =
           step.row() != null
               ? step.row().progress()
@@ -163,17 +187,9 @@ public final class GroupRestore {
     if (scanner == null) {
       scanner = new EntryScanner(rows, after.start.restored().encode());
     }
-    droppedAny = true;
-    List<Change> commands = new ArrayList<>();
-    List<EffectStep> steps =
-        scanner.scan(entry, (key, value) -> commands.add(new Change(key, value, 0)));
-    after.ledger.add(steps, scanner.metadata());
-    for (Change command : commands) {
-      // A later history may have run a command that the restored state has too.
-      if (command.value() != null && rows.get(command.key()) == null) {
-        after.start.refuseRetry(command.key(), IdempotencyRecord.asDropped(command.value()));
-        droppedCommands++;
-      }
-    }
+    List<Row> written = new ArrayList<>();
+    after.ledger.add(scanner.scan(entry, CarriedRows::isCarried, written::add), scanner.metadata());
+    long clockMillis = scanner.metadata().clockMillis();
+    written.forEach(row -> after.carried.add(row, clockMillis));
   }
 }

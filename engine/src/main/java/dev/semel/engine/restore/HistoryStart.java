@@ -1,7 +1,6 @@
 package dev.semel.engine.restore;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.Range;
@@ -19,11 +18,11 @@ import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
 import dev.semel.format.timer.TimerPause;
-import dev.semel.primary.state.GroupClock;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -64,22 +63,27 @@ final class HistoryStart {
     return messageGaps;
   }
 
-  /** Stores the idempotency record that answers the retry of a dropped command. */
-  void refuseRetry(byte[] key, byte[] record) {
-    long bucket = GroupClock.bucketFor(restored.clockMillis() / 1000, cut.idempotencyRetention());
-    entry().put(key, record, bucket, Change.NOTHING);
+  void store(Collection<Row> carried) {
+    for (Row row : carried) {
+      Row old = rows.get(row.key());
+      entry()
+          .put(row.key(), row.value(), row.bucket(), old == null ? Change.NOTHING : old.bucket());
+    }
+    seal();
   }
 
   /**
    * Retires and holds every destination, and stores what the ledger knows.
    *
-   * @param exact whether no history has acted on anything beyond the restored state
    * @param proved the metadata after the last entry that is sure to have committed, if others
    *     follow
    */
-  void write(RestoreLedger ledger, boolean exact, @Nullable GroupMetadata proved) {
+  void write(RestoreLedger ledger, @Nullable GroupMetadata proved) {
+    boolean complete = cut.complete() && proved == null;
+    boolean exact = cut.exact() && complete;
     Map<String, String> addresses = ledger.addresses();
-    for (int number = 1; number <= restored.destinations().size(); number++) {
+    int count = restored.destinations().size();
+    for (int number = 1; number <= count; number++) {
       AppliedDestination destination = restored.destinations().get(number - 1);
       DestinationRecord record = destination.record();
       if (!exact) {
@@ -109,43 +113,68 @@ final class HistoryStart {
       if (unasked) {
         entry().uncertainAbove(number, 0);
       }
-      record =
-          record
-              .afterRestore(destination.sequences().issued())
-              .retired(cut.history(), exact && !unasked);
-      entry().destination(number, held(record, exact));
+      retire(
+          number,
+          record.afterRestore(destination.sequences().issued()),
+          ledger,
+          complete && !unasked);
+    }
+    // The numbers that only dropped entries used stay taken, so that their receivers are asked too.
+    for (DestinationRecord record; (record = ledger.numbered(++count)) != null; ) {
+      if (restored.destinations().stream().anyMatch(it -> it.record().holds().awaitRetries())) {
+        record = record.withHold(Hold.RESTORE, Hold.AWAITS_RETRIES);
+      }
+      boolean isAsked = complete && record.kind() == DestinationKind.FENCED;
+      retire(count, isAsked ? record.afterRestore(0) : record, ledger, complete);
     }
     if (!exact) {
-      RestoreDoubts.Doubt doubt =
-          new RestoreDoubts.Doubt(
-              restored.lastCommandId(),
-              (proved == null ? restored : proved).time().wallMillis(),
-              addresses);
-      entry().groupField(GroupField.RESTORE_DOUBTS, RestoreDoubts.of(restored).encodeWith(doubt));
-      entry().groupField(GroupField.TWINS_END, new ByteWriter().varint(Long.MAX_VALUE).toArray());
+      writeDoubt(proved == null ? restored : proved, addresses);
     }
     if (cut.drill()) {
       entry().groupField(GroupField.DRILL, new byte[] {1});
     }
-    if (TimerTable.hasAny(rows)) {
-      entry().groupField(GroupField.TIMER_PAUSE, TimerPause.RESTORE.encode());
-    }
+    // Even a group with no timer may get an overdue one, from the retry of a lost command.
+    entry().groupField(GroupField.TIMER_PAUSE, TimerPause.RESTORE.encode());
     ledger
         .rows()
         .forEach(
             (key, row) -> entry().put(key.bytes(), row.toArray(), Row.PERMANENT, Row.PERMANENT));
-    messageGaps = cut.messages().write(rows, restored, this::entry);
+    messageGaps = cut.messages().write(rows, restored, exact, this::entry);
     entry().groupField(GroupField.ATTACHMENT, cut.attachment().encode());
     cut.obsoleteRows().forEach(key -> entry().delete(key, Row.PERMANENT));
     seal();
   }
 
-  private DestinationRecord held(DestinationRecord found, boolean exact) {
+  private void writeDoubt(GroupMetadata shared, Map<String, String> addresses) {
+    long sinceMillis = shared.time().wallMillis();
+    long overlapMillis = 0;
+    if (cut.parting() != null) {
+      sinceMillis = Math.min(sinceMillis, cut.parting().wallMillis());
+      overlapMillis = Math.max(0, restored.time().wallMillis() - sinceMillis);
+    }
+    RestoreDoubts.Doubt doubt =
+        new RestoreDoubts.Doubt(restored.lastCommandId(), sinceMillis, addresses, overlapMillis);
+    entry().groupField(GroupField.RESTORE_DOUBTS, RestoreDoubts.of(restored).encodeWith(doubt));
+    entry().groupField(GroupField.TWINS_END, new ByteWriter().varint(Long.MAX_VALUE).toArray());
+  }
+
+  private void retire(
+      int number, DestinationRecord record, RestoreLedger ledger, boolean complete) {
+    long mostIssued =
+        complete
+            ? ledger.issued(record.history(cut.history()), number)
+            : DestinationRecord.ANY_SEQUENCE;
+    entry().destination(number, held(record.retired(cut.history(), mostIssued), complete));
+  }
+
+  private DestinationRecord held(DestinationRecord found, boolean complete) {
     DestinationRecord record =
         found.withHolds(found.holds().without(hold -> hold == Hold.EXACT_RESTORE));
     if (cut.drill()) {
       return record.withHold(Hold.DRILL, Hold.CALLS_NOBODY);
-    } else if (exact && record.kind() == DestinationKind.FENCED && !record.holds().awaitRetries()) {
+    } else if (complete
+        && record.kind() == DestinationKind.FENCED
+        && !record.holds().awaitRetries()) {
       return record.withHolds(
           record
               .holds()

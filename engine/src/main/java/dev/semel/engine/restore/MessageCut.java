@@ -18,18 +18,18 @@ import java.util.function.Supplier;
  * and the hybrid clock follows it. So they fit exactly, at any time, unless the archive is
  * incomplete.
  *
- * @param exact whether every group is restored to the end of a complete archive
  * @param wholeOps for each group, the op through which its restored log holds all that it has told
  *     others
  */
-public record MessageCut(boolean exact, List<Long> wholeOps) {
+public record MessageCut(List<Long> wholeOps) {
   private static final int ROWS_PER_SCAN = 1024;
 
   /**
    * Starts a group's messages in the new history, and returns the other groups that have lost
    * something that this one has heard of.
    */
-  List<Integer> write(Rows rows, GroupMetadata restored, Supplier<EntryWriter> entry) {
+  List<Integer> write(
+      Rows rows, GroupMetadata restored, boolean exact, Supplier<EntryWriter> entry) {
     if (restored.fields().number(GroupField.USES_MESSAGES) == 0) {
       return List.of();
     }

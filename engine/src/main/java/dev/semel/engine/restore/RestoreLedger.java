@@ -3,20 +3,26 @@ package dev.semel.engine.restore;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.format.AppKey;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectId;
-import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.entry.EffectStep;
 import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.page.EffectPage;
+import dev.semel.format.page.PageCursor;
+import dev.semel.rows.Rows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  * What became of a group's effects after the time that is being restored, in that history and in
  * every later one. It keeps the effects of the commands that the restore keeps, and passes the
  * others on as they end.
+ *
+ * <p>Nothing pairs a call with its copy in another history, since a run that is made again may have
+ * another ID, key or group. So an effect may be sent, or count as not done, only if every other
+ * history knew it by this very ID. See journal/decisions/restore/proving-a-call-safe.md.
  */
 final class RestoreLedger {
   /** Calls beyond this much of one command's row are left out, so an operator gets them. */
@@ -38,25 +48,45 @@ final class RestoreLedger {
   private static final EffectProgress SUCCEEDED =
       new EffectProgress.Answered(new ServiceAnswer(true, 0, new byte[0]));
 
+  private static final EffectProgress NOT_INHERITED =
+      new EffectProgress.Unknown("another history may have sent it under another ID");
+
+  private static final EffectRow BLANK =
+      new EffectRow(
+          0, AppKey.of("", ""), new Intent("", "", "", new byte[0]), EffectProgress.PLAIN);
+
   private static final class Call {
     final EffectId id;
-    final String destination;
+    final DestinationRecord destination;
 
     /** Its first row, or null if it was emitted before the entries that were scanned. */
     @Nullable EffectRow emitted;
 
     EffectProgress progress = EffectProgress.PLAIN;
     boolean closed;
-    boolean dropped;
 
-    Call(EffectId id, String destination) {
+    /** Whether an operator has had it repeated under a new ID. */
+    boolean isMoved;
+
+    /** Why it is to be listed, or null if the restored state has emitted it. */
+    Finding.@Nullable Kind kind;
+
+    /** False while it only stands for another history's call, as one that began answered does. */
+    boolean mayHaveLeft = true;
+
+    /** Whether that other call may be in no part of the archive that is read. */
+    boolean mayStandForLostCall;
+
+    Call(EffectId id, DestinationRecord destination) {
       this.id = id;
       this.destination = destination;
     }
 
     /** Its answer, or why it has none though it was closed; null if it is still open. */
     @Nullable EffectProgress end(boolean hasHandler) {
-      if (progress instanceof EffectProgress.Answered) {
+      if (isMoved) {
+        return NOT_INHERITED;
+      } else if (progress instanceof EffectProgress.Answered) {
         return progress;
       } else if (!closed) {
         return null;
@@ -68,40 +98,49 @@ final class RestoreLedger {
     }
   }
 
-  private record Target(long commandId, String key, String destination) {}
-
-  private final int group;
+  private final Cut cut;
+  private final CarriedRows carried;
   private final long lastKeptCommandId;
   private final Consumer<Finding> findings;
   private final Map<EffectId, Call> calls = new LinkedHashMap<>();
   private final List<Call> followOns = new ArrayList<>();
   private final Map<String, Set<String>> addresses = new HashMap<>();
 
-  /** What later histories emitted for commands that the restored state may have too. */
-  private final Set<Target> emittedElsewhere = new HashSet<>();
+  /** How each history began that went its own way; null where the archive lacks that. */
+  private final List<@Nullable GroupMetadata> otherStarts = new ArrayList<>();
+
+  /** The destinations of each history, as of its last entry that was read. */
+  private final Map<Long, List<AppliedDestination>> lastDestinations = new LinkedHashMap<>();
 
   private long history;
-  private boolean inLaterHistory;
   private long lastSharedCommandId;
 
-  RestoreLedger(int group, long history, GroupMetadata cut, Consumer<Finding> findings) {
-    this.group = group;
-    this.history = history;
+  RestoreLedger(Cut cut, GroupMetadata restored, CarriedRows carried, Consumer<Finding> findings) {
+    this.carried = carried;
+    this.cut = cut;
     this.findings = findings;
-    lastKeptCommandId = cut.lastCommandId();
+    history = cut.history();
+    lastKeptCommandId = restored.lastCommandId();
     lastSharedCommandId = lastKeptCommandId;
-    add(List.of(), cut);
+    if (cut.parting() != null) {
+      otherStarts.add(cut.parting().start());
+    }
+    add(List.of(), restored);
   }
 
   /** The steps that follow are of a history that began with this metadata. */
-  void beginLaterHistory(long next, GroupMetadata start) {
+  void beginLaterHistory(long next, @Nullable GroupMetadata start) {
     history = next;
-    inLaterHistory = true;
-    lastSharedCommandId = Math.min(lastKeptCommandId, start.lastCommandId());
+    otherStarts.add(start);
+    if (start != null) {
+      lastSharedCommandId = Math.min(lastKeptCommandId, start.lastCommandId());
+      add(List.of(), start);
+    }
   }
 
   /** Takes one entry's steps, and the metadata after it. */
   void add(List<EffectStep> steps, GroupMetadata metadata) {
+    lastDestinations.put(history, metadata.destinations());
     for (AppliedDestination destination : metadata.destinations()) {
       DestinationRecord record = destination.record();
       if (!record.isRetired() && !record.calls().address().isEmpty()) {
@@ -110,12 +149,65 @@ final class RestoreLedger {
             .add(record.calls().address());
       }
     }
+    Call justEmitted = null;
     for (EffectStep step : steps) {
       DestinationRecord record = metadata.destinations().get(step.destination() - 1).record();
-      EffectId id =
-          new EffectId(record.history(history), group, step.destination(), step.sequence());
-      follow(calls.computeIfAbsent(id, _ -> new Call(id, record.name())), step);
+      Call call = callOf(record, step.destination(), step.sequence());
+      follow(call, step);
+      // An effect that begins with progress is emitted plain, and amended by the very next step.
+      if (call.equals(justEmitted) && step.row() != null && !isSendable(call.progress)) {
+        call.mayHaveLeft = false;
+        call.mayStandForLostCall =
+            call.progress instanceof EffectProgress.Unknown
+                && (history == cut.history() || !cut.complete());
+      }
+      justEmitted = step.emits() ? call : null;
     }
+  }
+
+  /**
+   * Takes the open effects of a checkpoint that follows a gap. What closed in the gap has no fate.
+   */
+  void bridgeGap(Rows checkpoint, GroupMetadata metadata) {
+    List<AppliedDestination> before = lastDestinations.getOrDefault(history, List.of());
+    add(List.of(), metadata);
+    for (int number = 1; number <= metadata.destinations().size(); number++) {
+      AppliedDestination destination = metadata.destinations().get(number - 1);
+      DestinationRecord record = destination.record();
+      long known = number <= before.size() ? before.get(number - 1).sequences().issued() : 0;
+      long next = known + 1;
+      long from = 1;
+      PageCursor open = new PageCursor(checkpoint, number);
+      for (EffectPage page; (page = open.seek(from)) != null; from = page.through() + 1) {
+        for (int i = 0; i < page.sequences().length; i++) {
+          long sequence = page.sequences()[i];
+          if (sequence >= from) {
+            reportUnseen(record, number, next, sequence);
+            next = Math.max(next, sequence + 1);
+            follow(
+                callOf(record, number, sequence),
+                new EffectStep(number, sequence, sequence > known, page.row(i), null));
+          }
+        }
+      }
+      reportUnseen(record, number, next, destination.sequences().issued() + 1);
+    }
+  }
+
+  private void reportUnseen(DestinationRecord record, int number, long from, long until) {
+    for (long sequence = from; sequence < until; sequence++) {
+      EffectId id = idOf(record, number, sequence);
+      findings.accept(
+          new Finding(Finding.Kind.IN_A_GAP, id, record.name(), BLANK, EffectProgress.PLAIN));
+    }
+  }
+
+  private Call callOf(DestinationRecord record, int number, long sequence) {
+    return calls.computeIfAbsent(idOf(record, number, sequence), id -> new Call(id, record));
+  }
+
+  private EffectId idOf(DestinationRecord record, int number, long sequence) {
+    return new EffectId(record.history(history), cut.group(), number, sequence);
   }
 
   private void follow(Call call, EffectStep step) {
@@ -125,68 +217,140 @@ final class RestoreLedger {
       if (step.answer() != null) {
         call.progress = new EffectProgress.Answered(step.answer());
       }
-      if (call.dropped) {
+      // A later history may inherit a call that has not succeeded, and send it after all.
+      boolean isFinal =
+          !cut.hasLaterHistories()
+              || !(call.progress instanceof EffectProgress.Answered)
+              || isSuccess(call.progress);
+      if (call.kind != null && isFinal) {
         calls.remove(call.id);
         report(call);
       }
       return;
     }
     call.progress = row.progress();
+    call.isMoved |= call.progress.equals(LedgerCall.MOVED);
+    call.mayHaveLeft |= isSendable(call.progress);
     if (step.emits()) {
       boolean shared = row.commandId() <= lastSharedCommandId;
       call.emitted = row;
-      call.dropped = inLaterHistory || !shared;
-      if (!call.dropped) {
+      call.kind = shared ? Finding.Kind.FOLLOW_ON : Finding.Kind.DROPPED;
+      if (shared && history == cut.history()) {
         followOns.add(call);
-      } else if (shared) {
-        emittedElsewhere.add(new Target(row.commandId(), row.appKey().key(), call.destination));
       }
     }
   }
 
-  /** Reports the dropped effects that were still open at the end of the last history. */
+  /** Reports the effects that had not ended for good by the end of the last history. */
   void finish() {
-    calls.values().stream().filter(call -> call.dropped).forEach(this::report);
+    calls.values().stream().filter(call -> call.kind != null).forEach(this::report);
   }
 
   private void report(Call call) {
-    boolean isSilent = call.closed && !(call.progress instanceof EffectProgress.Answered);
-    findings.accept(
-        new Finding(
-            Finding.Kind.DROPPED,
-            call.id,
-            call.destination,
-            requireNonNull(call.emitted),
-            isSilent ? null : call.progress));
-  }
-
-  private void reportIfWithdrawn(
-      EffectId id, String destination, EffectRow row, EffectProgress fate) {
-    if (fate instanceof EffectProgress.Answered(ServiceAnswer answer)
-        && answer.isWithdrawn()
-        && EffectName.of(row) != null
-        && !row.isCancelled()) {
-      findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, fate));
+    if (call.isMoved) {
+      return; // It is listed under its new ID.
+    }
+    EffectProgress fate = call.progress;
+    if (!call.mayHaveLeft) {
+      fate = NOT_INHERITED;
+    } else if (call.closed && !(fate instanceof EffectProgress.Answered)) {
+      fate = null;
+    }
+    EffectRow row = requireNonNull(call.emitted);
+    Finding.Kind kind = requireNonNull(call.kind);
+    if (kind == Finding.Kind.FOLLOW_ON && isWithdrawalDropped(row, fate)) {
+      kind = Finding.Kind.WITHDRAWN_LATER;
+    }
+    if (call.mayHaveLeft || (call.mayStandForLostCall && kind == Finding.Kind.DROPPED)) {
+      findings.accept(new Finding(kind, call.id, call.destination.name(), row, fate));
+    }
+    boolean mayRunAgain =
+        kind != Finding.Kind.DROPPED
+            || row.fields().number(EffectField.HOPS) > 0
+            || row.fields().number(EffectField.TIMED) > 0;
+    if (call.mayHaveLeft && mayRunAgain && row.hasRecurringKey() && !row.intent().hasChosenKey()) {
+      carried.addUsedKey(row, Duration.ofMillis(call.destination.keyLifetimeMillis()));
     }
   }
 
   /** The progress that an effect which is open in the restored state must go on from. */
   EffectProgress fateOf(EffectId id, String destination, EffectRow row) {
-    Call call = calls.get(id);
-    EffectProgress end = call == null ? null : call.end(row.intent().hasHandler());
     if (row.progress() instanceof EffectProgress.Answered) {
       return row.progress();
+    }
+    Call call = calls.get(id);
+    EffectProgress end = call == null ? null : call.end(row.intent().hasHandler());
+    if (isWithdrawalDropped(row, end)) {
+      findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, end));
+      // The lost end of a later history may have had it repeated.
+      end = cut.complete() || otherStarts.isEmpty() ? LedgerCall.WITHDRAWAL_DROPPED : NOT_INHERITED;
+    }
+    if (!isSuccess(end) && !otherStarts.stream().allMatch(start -> inherits(start, id))) {
+      return NOT_INHERITED;
     } else if (end != null) {
-      reportIfWithdrawn(id, destination, row, end);
       return end;
-    } else if (emittedElsewhere.contains(
-        new Target(row.commandId(), row.appKey().key(), destination))) {
-      return new EffectProgress.Unknown("a later history may have sent it under another ID");
     }
     // A mark is kept even if the ledger lifted it, since it names the first address and time.
     return call == null || call.progress instanceof EffectProgress.Plain
         ? row.progress()
         : call.progress;
+  }
+
+  /** Whether a history that began so has this effect, open or closed, and so never emits a copy. */
+  private static boolean inherits(@Nullable GroupMetadata start, EffectId id) {
+    if (start == null || id.destination() > start.destinations().size()) {
+      return false;
+    }
+    AppliedDestination known = start.destinations().get(id.destination() - 1);
+    // A restore has written its history into every record.
+    return known.record().history(-1) == id.cluster()
+        && id.sequence() <= known.sequences().issued();
+  }
+
+  /** Whether the ledger withdrew an effect for a reason that the restored state does not have. */
+  private boolean isWithdrawalDropped(EffectRow row, @Nullable EffectProgress fate) {
+    Terms terms = row.intent().terms();
+    return fate instanceof EffectProgress.Answered(ServiceAnswer answer)
+        && answer.isWithdrawn()
+        && !row.isCancelled()
+        && (terms == null || !terms.isOverdue(cut.plannedMillis()));
+  }
+
+  private static boolean isSuccess(@Nullable EffectProgress fate) {
+    return fate instanceof EffectProgress.Answered(ServiceAnswer answer) && answer.succeeded();
+  }
+
+  private static boolean isSendable(EffectProgress progress) {
+    return progress instanceof EffectProgress.Plain || progress instanceof EffectProgress.Marked;
+  }
+
+  /** The highest sequence that any history has issued under this history's name and this number. */
+  long issued(long owner, int number) {
+    long issued = 0;
+    for (Map.Entry<Long, List<AppliedDestination>> each : lastDestinations.entrySet()) {
+      if (number <= each.getValue().size()) {
+        AppliedDestination known = each.getValue().get(number - 1);
+        if (known.record().history(each.getKey()) == owner) {
+          issued = Math.max(issued, known.record().mostIssued(known.sequences().issued()));
+        }
+      }
+    }
+    return issued;
+  }
+
+  /** A blank record for the last destination that had this number, or null if none had. */
+  @Nullable DestinationRecord numbered(int number) {
+    DestinationRecord blank = null;
+    for (Map.Entry<Long, List<AppliedDestination>> each : lastDestinations.entrySet()) {
+      if (number <= each.getValue().size()) {
+        DestinationRecord record = each.getValue().get(number - 1).record();
+        blank =
+            DestinationRecord.of(
+                    record.name(), record.kind(), Duration.ofMillis(record.keyLifetimeMillis()))
+                .withHistory(record.history(each.getKey()));
+      }
+    }
+    return blank;
   }
 
   /** Every address at which the ledger has seen each third party, joined into one text. */
@@ -206,12 +370,15 @@ final class RestoreLedger {
         fate =
             new EffectProgress.Unknown(
                 "the history that a restore dropped may have sent it as " + call.id);
+      } else if (!isSuccess(fate) && !otherStarts.isEmpty()) {
+        fate = NOT_INHERITED;
+      } else if (isWithdrawalDropped(row, fate)) {
+        fate = LedgerCall.WITHDRAWAL_DROPPED;
       }
-      reportIfWithdrawn(call.id, call.destination, row, fate);
       ByteWriter value =
           rows.computeIfAbsent(new RowKey(LedgerCall.rowKey(row)), _ -> new ByteWriter());
       if (value.size() < MOST_ROW_BYTES) {
-        new LedgerCall(call.destination, row.intent().head(), row.intent().body(), fate)
+        new LedgerCall(call.destination.name(), row.intent().head(), row.intent().body(), fate)
             .writeTo(value);
       }
     }

@@ -199,9 +199,10 @@ public final class TimerWriter {
   /** The earliest wall time at which a twin of this timer can have fired, or 0 if none can have. */
   public long twinMillis(StoredTimer timer, long indexMillis) {
     long millis = timer.fields().number(StoredTimer.Field.TWIN_MILLIS);
-    if (millis == 0
-        && timer.fields().number(StoredTimer.Field.RESTORES) < outbox.doubts().all().size()) {
-      millis = timer.dueMillis(indexMillis);
+    long restores = timer.fields().number(StoredTimer.Field.RESTORES);
+    if (restores < outbox.doubts().all().size()) {
+      millis = millis == 0 ? timer.dueMillis(indexMillis) : millis;
+      millis = Math.max(1, millis - outbox.doubts().overlapMillis(restores));
     }
     return millis != 0 && millis <= twinsEndMillis() ? millis : 0;
   }

@@ -11,15 +11,15 @@ public enum DestinationField implements Fields.Field {
   /** 1 plus the history that begins its effects' IDs, if that is not the present cluster. */
   HISTORY(8),
   /**
-   * Set once a restore has ended its sequences: to 1 if the log has them all, and to 2 if another
-   * history may have issued more.
+   * Set once a restore has ended its sequences: to 1 if the log or {@link #RECEIVER_BOUND} bounds
+   * them, and to 2 if another history may have issued any.
    */
   RETIRED(9),
   /** What a retired destination adds to its views, to stay above another history's fence. */
   VIEW_LIFT(10),
   /** 1 until the receiver of a retired destination has heard that all its effects are closed. */
   OWES_REPORT(26),
-  /** 1 plus the highest sequence that a restore knew of, until the receiver has confirmed that. */
+  /** The highest sequence of a retired destination in all that its restores have read. */
   RECEIVER_BOUND(64),
   ;
 

@@ -32,6 +32,9 @@ public record DestinationRecord(
     public static final Stuck NONE = new Stuck(0, 0, 0);
   }
 
+  /** In place of a bound on the sequences that other histories have issued, if none is known. */
+  public static final long ANY_SEQUENCE = Long.MAX_VALUE;
+
   private static final DestinationKind[] KINDS = DestinationKind.values();
 
   public static DestinationRecord of(String name, DestinationKind kind, Duration keyLifetime) {
@@ -143,15 +146,32 @@ public record DestinationRecord(
     return withFields(fields.with(DestinationField.OWES_REPORT, owed ? 1 : 0));
   }
 
-  /** Whether another history may have issued sequences beyond this log's. */
-  public boolean mayLackSequences() {
-    return fields.number(DestinationField.RETIRED) == 2;
+  /**
+   * The highest sequence that any history has issued, given this log's, or {@link #ANY_SEQUENCE}. A
+   * receiver that has taken a higher one proves that entries were lost.
+   */
+  public long mostIssued(long issuedHere) {
+    return fields.number(DestinationField.RETIRED) == 2
+        ? ANY_SEQUENCE
+        : Math.max(issuedHere, fields.number(DestinationField.RECEIVER_BOUND));
   }
 
-  /** Ends its sequences, in a log that was this cluster's until now. */
-  public DestinationRecord retired(long cluster, boolean hasAllSequences) {
-    long how = hasAllSequences && !mayLackSequences() ? 1 : 2;
-    return withFields(fields.with(DestinationField.RETIRED, how)).withHistory(history(cluster));
+  /** Whether its receiver has yet to confirm that a restore's archive was complete. */
+  public boolean awaitsReceiver() {
+    return kind == DestinationKind.FENCED
+        && isRetired()
+        && restore.isPending()
+        && mostIssued(0) != ANY_SEQUENCE;
+  }
+
+  /** Ends its sequences, in a log that was this cluster's until now. See {@link #mostIssued}. */
+  public DestinationRecord retired(long cluster, long mostIssued) {
+    boolean isBounded = mostIssued != ANY_SEQUENCE;
+    return withFields(
+            fields
+                .with(DestinationField.RETIRED, isBounded ? 1 : 2)
+                .with(DestinationField.RECEIVER_BOUND, isBounded ? mostIssued : 0))
+        .withHistory(history(cluster));
   }
 
   public void writeTo(ByteWriter out) {

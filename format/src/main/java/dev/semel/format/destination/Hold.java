@@ -35,6 +35,10 @@ public enum Hold {
   public static final String RECEIVER_CONFIRMS =
       "the cluster was restored, and this receiver is asked whether the archive was complete";
 
+  /** Its reason once an operator has released it. It then ends when the receiver has confirmed. */
+  public static final String RELEASED_UNCONFIRMED =
+      "it is released, but its receiver has yet to confirm that the archive was complete";
+
   /** The reason of a {@link #DRILL}. */
   public static final String CALLS_NOBODY = "this cluster is a drill, and calls nobody";
 

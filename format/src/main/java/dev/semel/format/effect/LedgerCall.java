@@ -16,6 +16,15 @@ import java.util.List;
  * @param fate its answer, or why that is unknown
  */
 public record LedgerCall(String destination, String head, byte[] body, EffectProgress fate) {
+  /** The fate of a call that was withdrawn for a reason which the restore has dropped. */
+  public static final EffectProgress WITHDRAWAL_DROPPED =
+      new EffectProgress.Unknown(
+          "it never acted, but a restore has dropped what withdrew it; repeat it if it is still wanted, and otherwise resolve it as refused");
+
+  /** The last progress of such a call, once an operator has had it repeated under a new ID. */
+  public static final EffectProgress MOVED =
+      new EffectProgress.Unknown("it has been repeated under a new ID");
+
   /** The key of the row for this effect's command. */
   public static byte[] rowKey(EffectRow effect) {
     return SystemTable.LEDGER.key().varint(effect.commandId()).toArray();

@@ -1,11 +1,12 @@
 package dev.semel.format.entry;
 
-import dev.semel.format.AppKey;
 import dev.semel.rows.BlockReader;
+import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Opens one entry after another and tells what each decided, without storing any of it. */
 public final class EntryScanner {
@@ -27,8 +28,11 @@ public final class EntryScanner {
     return metadata;
   }
 
-  /** Returns the next entry's steps on effects, and shows the idempotency records that it wrote. */
-  public List<EffectStep> scan(Entry entry, BiConsumer<byte[], byte[]> idempotencyRecords) {
+  /**
+   * Returns the next entry's steps on effects, and shows the wanted rows with a lifetime that it
+   * wrote.
+   */
+  public List<EffectStep> scan(Entry entry, Predicate<byte[]> wanted, Consumer<Row> written) {
     metadata = GroupMetadata.decode(metadata.encode()); // This forgets the last entry's effects.
     Applier applier = new Applier(unread, metadata);
     List<EffectStep> steps = applier.describe(entry);
@@ -38,8 +42,8 @@ public final class EntryScanner {
                 .open(block)
                 .forEach(
                     (key, value) -> {
-                      if (value != null && AppKey.isIdempotencyRecord(key)) {
-                        idempotencyRecords.accept(key, value);
+                      if (value != null && wanted.test(key)) {
+                        written.accept(new Row(key, value, block.bucket()));
                       }
                     }));
     return steps;

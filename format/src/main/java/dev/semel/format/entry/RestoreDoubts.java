@@ -28,8 +28,11 @@ public record RestoreDoubts(List<Doubt> all) {
    * @param throughCommandId the last command that both histories may share
    * @param sinceMillis the wall time at which they parted, or 0 if the log did not show it
    * @param addresses where the other history called each third party, as far as is known
+   * @param overlapMillis for how long the restored log had gone on after they parted. A run in that
+   *     time may have repeated one that the other history had made so much earlier.
    */
-  public record Doubt(long throughCommandId, long sinceMillis, Map<String, String> addresses) {
+  public record Doubt(
+      long throughCommandId, long sinceMillis, Map<String, String> addresses, long overlapMillis) {
     private void writeTo(ByteWriter out) {
       out.varint(throughCommandId).varint(sinceMillis);
       out.list(
@@ -38,7 +41,7 @@ public record RestoreDoubts(List<Doubt> all) {
     }
 
     private static Doubt readFrom(ByteReader in) {
-      Doubt doubt = new Doubt(in.varint(), in.varint(), new TreeMap<>());
+      Doubt doubt = new Doubt(in.varint(), in.varint(), new TreeMap<>(), 0);
       for (int left = in.varint32(); left > 0; left--) {
         doubt.addresses.put(in.text(), in.text());
       }
@@ -50,11 +53,17 @@ public record RestoreDoubts(List<Doubt> all) {
   public static RestoreDoubts of(GroupMetadata metadata) {
     byte[] stored = metadata.fields.bytes(GroupField.RESTORE_DOUBTS);
     if (stored.length > 0) {
-      return new RestoreDoubts(new ByteReader(stored).list(Doubt::readFrom));
+      ByteReader in = new ByteReader(stored);
+      List<Doubt> all = new ArrayList<>(in.list(Doubt::readFrom));
+      if (in.hasMore()) { // Restores below feature level 8 stored no overlaps.
+        all.replaceAll(
+            it -> new Doubt(it.throughCommandId, it.sinceMillis, it.addresses, in.varint()));
+      }
+      return new RestoreDoubts(all);
     }
     return new RestoreDoubts(
         metadata.wasRestoredInPlace()
-            ? List.of(new Doubt(metadata.restoredCommandId, 0, Map.of()))
+            ? List.of(new Doubt(metadata.restoredCommandId, 0, Map.of(), 0))
             : List.of());
   }
 
@@ -62,7 +71,17 @@ public record RestoreDoubts(List<Doubt> all) {
   public byte[] encodeWith(Doubt next) {
     List<Doubt> longer = new ArrayList<>(all);
     longer.add(next);
-    return new ByteWriter().list(longer, Doubt::writeTo).toArray();
+    ByteWriter out = new ByteWriter().list(longer, Doubt::writeTo);
+    longer.forEach(doubt -> out.varint(doubt.overlapMillis));
+    return out.toArray();
+  }
+
+  /**
+   * By how much a timer's twin may have been due before it, if so many doubts came before the
+   * timer.
+   */
+  public long overlapMillis(long earlierDoubts) {
+    return all.stream().skip(earlierDoubts).mapToLong(Doubt::overlapMillis).max().orElse(0);
   }
 
   /** Whether another history may have gone on with this effect's chain. */

@@ -192,7 +192,7 @@ final class RestoreCheck {
     // meanwhile.
     if (!store.isEmpty() && !store.equals(reply.store())) {
       return Result.Alarm.OTHER_STORE.why();
-    } else if (shown > sequences.issued() && !destinationState.record().mayLackSequences()) {
+    } else if (shown > destinationState.record().mostIssued(sequences.issued())) {
       return UNKNOWN_EFFECTS
           + ", up to sequence "
           + shown

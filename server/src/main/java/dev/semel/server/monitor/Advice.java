@@ -27,7 +27,8 @@ public final class Advice {
     return !DestinationText.decisions(cluster).isEmpty()
         || cluster.primaries().stream()
             .map(PrimaryReport::timers)
-            .anyMatch(it -> it.stuck() > 0 || it.pause() == TimerPause.RESTORE);
+            .anyMatch(
+                it -> it.stuck() > 0 || (it.pause() == TimerPause.RESTORE && it.pending() > 0));
   }
 
   public static List<String> on(ClusterStatus clusterStatus) {

@@ -43,6 +43,8 @@ final class FindingsFile implements Closeable {
           case DROPPED -> dropped;
           case UNPROVED_OUTCOME -> "unproved-outcome";
           case WITHDRAWN_LATER -> "withdrawn-later";
+          case FOLLOW_ON -> "follow-on";
+          case IN_A_GAP -> "in-a-gap";
         });
     line.put("id", finding.id().toString());
     line.put("destination", finding.destination());

@@ -11,6 +11,7 @@ import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
+import dev.semel.format.FeatureLevel;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
 import dev.semel.server.restore.RestorePlan.Group;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +155,12 @@ public final class Planner {
         || plans.find(plan.claimOf(node)) != null
         || archive.history(plan.map().cluster()).stream(node).last() > 0) {
       return false;
+    } else if (plan.level() != FeatureLevel.HIGHEST) {
+      throw new IllegalArgumentException(
+          ("the restore that began at %s still awaits node %d, but another release of Semel began it."
+                  + " Finish it with that release. Or give it up, and restore every node again with this"
+                  + " one, the first with --afresh")
+              .formatted(Instant.ofEpochMilli(plan.wallMillis()), node));
     } else if (isFor(plan)) {
       return true;
     }
@@ -218,13 +226,14 @@ public final class Planner {
         known != null
             ? known.map().groups()
             : reader(line.getFirst().history).manifest().description().groups();
+    String parting = partingOf(line, source);
     List<Group> groups = new ArrayList<>();
     for (int group = 0; group < count; group++) {
       Group planned = sourceOf(group, line.get(source));
       for (Step later : line.subList(source + 1, line.size())) {
         planned = withLater(planned, group, later);
       }
-      groups.add(planned);
+      groups.add(parting == null ? planned : planned.with(planned.later(), false, parting));
     }
     Map<Integer, String> disks = new TreeMap<>();
     request
@@ -232,6 +241,7 @@ public final class Planner {
         .forEach(it -> disks.put(it.id(), HexFormat.of().toHexDigits(random.nextLong())));
     ClusterMap map = ClusterMap.found(request.nodes(), count, disks);
     return new RestorePlan(
+        FeatureLevel.HIGHEST,
         request,
         map.withOrigin(request.takeOver() ? ClusterMap.Origin.TAKE_OVER : ClusterMap.Origin.DRILL),
         line.getLast().history,
@@ -243,12 +253,7 @@ public final class Planner {
 
   private void gatherShortfalls(List<Step> line, List<Shortfall> heard) throws IOException {
     List<String> detachments =
-        Stream.concat(
-                Stream.of(request),
-                line.stream().map(Step::plan).filter(Objects::nonNull).map(RestorePlan::request))
-            .map(RestoreRequest::detached)
-            .filter(Objects::nonNull)
-            .toList();
+        requestsOf(line).map(RestoreRequest::detached).filter(Objects::nonNull).toList();
     for (Step step : line) {
       List<Shortfall> all = new ArrayList<>(archive.history(step.history).shortfalls(detachments));
       all.addAll(step.equals(line.getLast()) ? heard : List.of());
@@ -262,7 +267,7 @@ public final class Planner {
     if (request.history() != null) {
       return step.history.equals(request.history());
     }
-    return !archive.history(step.history).streamEnds().isEmpty()
+    return hasStreams(step)
         && (atMillis == null || step.plan == null || step.plan.wallMillis() <= atMillis);
   }
 
@@ -273,13 +278,7 @@ public final class Planner {
       var _ = trusts(step.plan.whyIncomplete() == null, "its source was");
       boolean complete =
           isComplete(step, group, null) && trusts(again.complete(), "its source was");
-      return new Group(
-          again.source(),
-          again.checkpoint(),
-          again.provedOp(),
-          again.atMillis(),
-          again.later(),
-          complete);
+      return again.with(again.later(), complete, again.parting());
     }
     GroupEnd end = reader(step.history).end(group);
     Long atMillis = request.atMillis();
@@ -290,7 +289,8 @@ public final class Planner {
         end.committedOp(),
         atMillis,
         List.of(),
-        isComplete(step, group, end));
+        isComplete(step, group, end),
+        null);
   }
 
   private ArchivedCheckpoint before(long atMillis, Step step, int group) throws IOException {
@@ -305,29 +305,87 @@ public final class Planner {
 
   private Group withLater(Group planned, int group, Step step) throws IOException {
     GroupEnd end = hasCheckpoint(step, group) ? reader(step.history).end(group) : null;
-    List<Log> later = new ArrayList<>(planned.later());
-    if (end != null) {
-      later.add(new Log(step.history, end.op()));
-    }
-    return new Group(
-        planned.source(),
-        planned.checkpoint(),
-        planned.provedOp(),
-        planned.atMillis(),
-        later,
+    boolean complete =
         planned.complete()
             && trusts(
                 Objects.requireNonNull(step.plan).request().trust() != Trust.INCOMPLETE,
                 "an earlier restore was given --incomplete")
-            && isComplete(step, group, end));
+            && isComplete(step, group, end);
+    // A history can have acted through its other groups, or in a part that the archive has lost.
+    boolean mayHaveActed =
+        end != null
+            || hasStreams(step)
+            || (!complete
+                && archive.vault().find(RestorePlan.startOf(step.history, group)) != null);
+    List<Log> later = new ArrayList<>(planned.later());
+    if (mayHaveActed) {
+      later.add(new Log(step.history, end == null ? 0 : end.op()));
+    }
+    return planned.with(later, complete, planned.parting());
+  }
+
+  /**
+   * Goes back through the restores that led to the source. Returns the history of the earliest that
+   * took the archive for complete, against evidence that no restore since has acted on; or null.
+   */
+  private @Nullable String partingOf(List<Step> line, int source) throws IOException {
+    boolean isDistrusted =
+        requestsOf(line.subList(source + 1, line.size()))
+            .anyMatch(it -> it.trust() == Trust.INCOMPLETE);
+    List<String> names = line.stream().map(Step::history).toList();
+    List<String> unexpired = archive.histories();
+    String parting = null;
+    int handledFrom = line.size();
+    for (int at = source; at > 0; ) {
+      RestorePlan plan = Objects.requireNonNull(line.get(at).plan);
+      int from = 0;
+      int parted = at;
+      for (Group group : plan.groups()) {
+        from = Math.max(from, names.indexOf(group.source().history()));
+        parted =
+            group.parting() == null ? parted : Math.min(parted, names.indexOf(group.parting()));
+      }
+      for (Step read : line.subList(from, at)) {
+        if (at < handledFrom
+            && plan.whyIncomplete() == null
+            && unexpired.contains(read.history)
+            && !(trusts(!isDistrusted, "--incomplete says so") && wasWhole(read, plan))) {
+          parting = names.get(at);
+        }
+      }
+      handledFrom = Math.min(handledFrom, parted);
+      at = from;
+    }
+    return parting;
+  }
+
+  /** Whether nothing shows that a history had acted on more than a plan read of it. */
+  private boolean wasWhole(Step read, RestorePlan plan) {
+    return IntStream.range(0, plan.groups().size())
+        .allMatch(
+            group -> hasNoShortfall(read, group, plan.groups().get(group).endOpOf(read.history)));
+  }
+
+  private boolean hasNoShortfall(Step step, int group, long endOp) {
+    return shortfalls.getOrDefault(step.history, List.of()).stream()
+        .allMatch(each -> trusts(!each.standsAt(group, endOp), each.why()));
+  }
+
+  private boolean hasStreams(Step step) throws IOException {
+    return !archive.history(step.history).streamEnds().isEmpty();
+  }
+
+  /** This request, and those that began these histories. */
+  private Stream<RestoreRequest> requestsOf(List<Step> steps) {
+    return Stream.concat(
+        Stream.of(request),
+        steps.stream().map(Step::plan).filter(Objects::nonNull).map(RestorePlan::request));
   }
 
   /** {@code end} is null for a group of which the history has archived no checkpoint. */
   private boolean isComplete(Step step, int group, @Nullable GroupEnd end) throws IOException {
-    for (Shortfall each : shortfalls.getOrDefault(step.history, List.of())) {
-      if (!trusts(!each.standsAt(group, end == null ? -1 : end.op()), each.why())) {
-        return false;
-      }
+    if (!hasNoShortfall(step, group, end == null ? -1 : end.op())) {
+      return false;
     }
     String written =
         end == null

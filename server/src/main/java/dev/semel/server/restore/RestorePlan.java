@@ -4,18 +4,22 @@ import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.server.map.ClusterMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that decides a new history's first state. It is stored in the archive, so that every node
  * builds the same, whatever the old cluster has written since.
  *
+ * @param level the feature level of the release that made it, or 0 below level 8. Another release
+ *     may build another state from it.
  * @param map the new cluster's first. Its name is the history's.
  * @param parent the history that was the latest when this one was planned
  * @param place {@link dev.semel.backup.layout.Archive#placeAt where} the archive was then
  * @param whyIncomplete why the archive may lack something that has acted, or null
  */
 public record RestorePlan(
+    int level,
     RestoreRequest request,
     ClusterMap map,
     String parent,
@@ -30,6 +34,8 @@ public record RestorePlan(
    * @param checkpoint the number of the checkpoint of the source to start from
    * @param provedOp the source's last op that is known to have committed
    * @param later the histories after the source, whose entries are the ledger's too
+   * @param parting the first history that led to the source from an archive which then counted as
+   *     complete, and no longer does; or null
    */
   public record Group(
       Log source,
@@ -37,18 +43,40 @@ public record RestorePlan(
       long provedOp,
       @Nullable Long atMillis,
       List<Log> later,
-      boolean complete) {}
+      boolean complete,
+      @Nullable String parting) {
+    Group with(List<Log> allLater, boolean isComplete, @Nullable String partedAt) {
+      return new Group(source, checkpoint, provedOp, atMillis, allLater, isComplete, partedAt);
+    }
 
-  /** A group's entries in one history. */
+    /** The last op of a history that the group's restore reads, or -1 if it reads none. */
+    long endOpOf(String history) {
+      return Stream.concat(Stream.of(source), later.stream())
+          .filter(it -> it.history.equals(history))
+          .mapToLong(Log::endOp)
+          .max()
+          .orElse(-1);
+    }
+  }
+
+  /** A group's entries in one history. {@code endOp} is 0 if it has archived no checkpoint. */
   public record Log(String history, long endOp) {}
 
   /** How the other groups' restored logs fit this one's. */
   MessageCut messageCutOf(int group) {
     String history = groups.get(group).source().history();
-    return new MessageCut(
-        groups.stream()
-            .allMatch(it -> it.complete() && it.atMillis() == null && it.later().isEmpty()),
-        groups.stream().map(it -> wholeOp(it, history)).toList());
+    return new MessageCut(groups.stream().map(it -> wholeOp(it, history)).toList());
+  }
+
+  /** A run that is made again may reach another group, so no group is complete unless all are. */
+  boolean allComplete() {
+    return groups.stream().allMatch(Group::complete);
+  }
+
+  /** Whether every group is restored to the end of a complete archive. */
+  boolean allExact() {
+    return allComplete()
+        && groups.stream().allMatch(it -> it.atMillis() == null && it.later().isEmpty());
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.semel.engine.restore.GroupRestore;
 import dev.semel.format.Attachment;
 import dev.semel.format.Deployment;
 import dev.semel.format.EntryTime;
+import dev.semel.format.entry.EntryScanner;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.rows.GroupChanges;
 import dev.semel.server.admin.MapAuthority;
@@ -27,6 +28,7 @@ import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -147,17 +149,27 @@ public final class StoreBuilder {
       long[] after = new long[plan.map().groups()];
       long[] through = new long[after.length];
       for (Group group : history.getValue()) {
-        after[group.number] = round == 0 ? group.metadata().op() : group.begin(history.getKey());
-        through[group.number] = group.logs.get(round).endOp();
+        Log log = group.logs.get(round);
+        after[group.number] = round == 0 ? group.metadata().op() : group.begin(log);
+        through[group.number] = log.endOp();
       }
-      long[] reached =
-          new HistoryReader(archive.history(history.getKey()))
-              .replayAvailable(after, through, readers, this::add);
-      applyBatch();
-      await();
-      for (Group group : history.getValue()) {
-        if (reached[group.number] < through[group.number]) {
-          group.onGap(history.getKey(), reached[group.number] + 1);
+      if (Arrays.stream(through).allMatch(op -> op == 0)) {
+        continue; // It may have no manifest either.
+      }
+      HistoryReader reader = new HistoryReader(archive.history(history.getKey()));
+      for (boolean bridged = true; bridged; ) {
+        long[] reached = reader.replayAvailable(after, through, readers, this::add);
+        applyBatch();
+        await();
+        bridged = false;
+        for (Group group : history.getValue()) {
+          int number = group.number;
+          after[number] = through[number];
+          if (reached[number] < through[number]) {
+            group.onGap(history.getKey(), reached[number] + 1);
+            after[number] = group.bridgeGap(reader, group.logs.get(round), reached[number]);
+            bridged = true;
+          }
         }
       }
     }
@@ -216,7 +228,7 @@ public final class StoreBuilder {
     long highestView;
     GroupRestore.@Nullable Result result;
 
-    Group(int number, Attachment attachment) {
+    Group(int number, Attachment attachment) throws IOException {
       this.number = number;
       planned = plan.groups().get(number);
       logs.add(planned.source());
@@ -230,14 +242,26 @@ public final class StoreBuilder {
               HexFormat.fromHexDigitsToLong(planned.source().history()),
               lastHybrid,
               planned.provedOp(),
-              // A message's twin may have had another target, in any group that is incomplete.
-              plan.groups().stream().allMatch(RestorePlan.Group::complete),
+              plan.allComplete(),
+              plan.allExact(),
+              !planned.later().isEmpty(),
+              parting(),
+              plan.wallMillis(),
               plan.map().drill(),
               attachment,
               Duration.ofSeconds(plan.request().idempotencyRetentionSeconds()),
               MapAuthority.rowKeys(),
               plan.messageCutOf(number));
       restore = new GroupRestore(cut, store.rows(number), this::apply, findings);
+    }
+
+    private Cut.@Nullable Parting parting() throws IOException {
+      if (planned.parting() == null) {
+        return null;
+      }
+      byte[] start = archive.vault().find(RestorePlan.startOf(planned.parting(), number));
+      return new Cut.Parting(
+          start == null ? null : new EntryScanner(store.rows(number), start).metadata());
     }
 
     GroupMetadata metadata() {
@@ -253,26 +277,17 @@ public final class StoreBuilder {
           throw new BadArchive(
               "group %d has no checkpoint that is old enough; name a later time".formatted(number));
         }
-        ArchivedCheckpoint checkpoint = shelf.series().get(next--);
-        StateStore.Install install = store.beginInstall(number);
-        try {
-          for (ArchivedCheckpoint.Part part : checkpoint.parts()) {
-            install.add(shelf.read(part));
-            bytesRead.add(part.bytes());
-          }
-        } catch (IOException | RuntimeException failure) {
-          install.abort();
-          throw failure;
-        }
-        install.commit(checkpoint.checkpoint());
+        load(number, shelf, shelf.series().get(next--));
       } while (metadata().time().hybrid() > lastHybrid);
       highestView = requireNonNull(store.checkpoints().get(number)).view();
     }
 
     /** Returns the op after which a later history's own entries start. */
-    long begin(String history) throws IOException {
-      byte[] start = archive.vault().get(RestorePlan.startOf(history, number));
-      return restore.beginLaterHistory(HexFormat.fromHexDigitsToLong(history), start);
+    long begin(Log log) throws IOException {
+      String name = RestorePlan.startOf(log.history(), number);
+      byte[] start = log.endOp() == 0 ? archive.vault().find(name) : archive.vault().get(name);
+      long op = restore.beginLaterHistory(HexFormat.fromHexDigitsToLong(log.history()), start);
+      return Math.min(op, log.endOp());
     }
 
     /** An operator may do without a part of the ledger, and never without a part of the state. */
@@ -286,9 +301,41 @@ public final class StoreBuilder {
                     op,
                     number,
                     inLedger
-                        ? "it comes after the time asked for, so --incomplete --afresh can do without it, but commands after it are then not listed, and their retries run again"
+                        ? "it comes after the time asked for, so --incomplete --afresh can do without it, but calls that began and ended inside the gap are then listed only by their IDs"
                         : "--at and --afresh can restore another time"));
       }
+    }
+
+    /**
+     * Reads the first checkpoint after a gap into the ledger, and returns the op to go on after.
+     */
+    long bridgeGap(HistoryReader reader, Log log, long reachedOp) throws IOException {
+      for (ArchivedCheckpoint checkpoint : reader.checkpoints(number)) {
+        if (checkpoint.op() > reachedOp && checkpoint.op() <= log.endOp()) {
+          int spare = plan.map().groups();
+          load(spare, archive.history(log.history()).checkpoints(number), checkpoint);
+          restore.bridgeGap(store.rows(spare));
+          store.drop(spare);
+          highestView = Math.max(highestView, checkpoint.checkpoint().view());
+          return checkpoint.op();
+        }
+      }
+      return log.endOp();
+    }
+
+    private void load(int into, CheckpointShelf shelf, ArchivedCheckpoint checkpoint)
+        throws IOException {
+      StateStore.Install install = store.beginInstall(into);
+      try {
+        for (ArchivedCheckpoint.Part part : checkpoint.parts()) {
+          install.add(shelf.read(part));
+          bytesRead.add(part.bytes());
+        }
+      } catch (IOException | RuntimeException failure) {
+        install.abort();
+        throw failure;
+      }
+      install.commit(checkpoint.checkpoint());
     }
 
     void finish() throws IOException {

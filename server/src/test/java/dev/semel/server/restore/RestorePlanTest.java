@@ -21,8 +21,19 @@ class RestorePlanTest {
     plan.checkMessageGaps(0, List.of(2));
   }
 
+  @Test
+  void noGroupIsExactUnlessAllAre() {
+    RestorePlan.Group quiet = endingAt(10, true);
+    RestorePlan.Group followed = quiet.with(List.of(new RestorePlan.Log("next", 0)), true, null);
+
+    assertThat(planOf(quiet, quiet).allExact()).isTrue();
+    assertThat(planOf(quiet, followed).allExact()).isFalse();
+    assertThat(planOf(quiet, endingAt(10, false)).allExact()).isFalse();
+  }
+
   private static RestorePlan.Group endingAt(long op, boolean complete) {
-    return new RestorePlan.Group(new RestorePlan.Log("old", op), 1, op, null, List.of(), complete);
+    return new RestorePlan.Group(
+        new RestorePlan.Log("old", op), 1, op, null, List.of(), complete, null);
   }
 
   private static RestorePlan planOf(RestorePlan.Group... groups) {
@@ -30,6 +41,7 @@ class RestorePlanTest {
         List.of(
             new NodeEntry(1, new Address("a", 1), new Address("a", 2), "", NodeEntry.State.ACTIVE));
     return new RestorePlan(
+        0,
         new RestoreRequest(nodes, true, null, null, RestoreRequest.Trust.AS_FOUND, true, 1, null),
         ClusterMap.found(nodes, groups.length, Map.of(1, "0000000000000001")),
         "old",

@@ -58,8 +58,11 @@ final class AcrossHistories implements Checker {
   }
 
   void onFinding(Finding finding) {
-    exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
-    if (finding.kind() == Finding.Kind.DROPPED) {
+    if (finding.kind() != Finding.Kind.IN_A_GAP) {
+      exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
+    }
+    if (finding.kind() != Finding.Kind.UNPROVED_OUTCOME
+        && finding.kind() != Finding.Kind.WITHDRAWN_LATER) {
       onDropped(finding.id());
     }
   }

@@ -1,0 +1,103 @@
+package dev.semel.engine.restore;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.command.IdempotencyRecord;
+import dev.semel.format.AppKey;
+import dev.semel.format.RowKey;
+import dev.semel.format.SystemTable;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.UsedKeys;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the new history the idempotency keys that dropped entries have used, since clients and
+ * providers still know them.
+ */
+final class CarriedRows {
+  private static final int ROWS_AT_ONCE = 8192;
+  private static final byte[] CLAIMS = SystemTable.CHOSEN_KEYS.key().toArray();
+
+  private final Rows rows;
+  private final HistoryStart start;
+  private final Duration idempotencyRetention;
+  private final Map<RowKey, Row> unstored = new TreeMap<>();
+  private long droppedCommands;
+
+  CarriedRows(Rows rows, HistoryStart start, Duration idempotencyRetention) {
+    this.rows = rows;
+    this.start = start;
+    this.idempotencyRetention = idempotencyRetention;
+  }
+
+  /** Whether a row is a command's idempotency record, or a claim on a chosen key. */
+  static boolean isCarried(byte[] key) {
+    return AppKey.isIdempotencyRecord(key) || Arrays.mismatch(key, CLAIMS) == CLAIMS.length;
+  }
+
+  /** Whether such a row adds anything. Another history may have run a command that is kept too. */
+  boolean isNew(Row row) {
+    Row known = read(row.key());
+    return known == null
+        || (!AppKey.isIdempotencyRecord(row.key())
+            && (known.bucket() < row.bucket() || !Arrays.equals(known.value(), row.value())));
+  }
+
+  /** Takes such a row of a dropped history, whose group time was then this. */
+  void add(Row row, long clockMillis) {
+    if (!isNew(row)) {
+      return;
+    }
+    if (AppKey.isIdempotencyRecord(row.key())) {
+      write(row.key(), IdempotencyRecord.asDropped(row.value()), idempotencyRetention);
+      droppedCommands++;
+    } else {
+      Duration left = Duration.ofSeconds(Math.max(0, row.bucket() - clockMillis / 1000));
+      write(row.key(), row.value(), left);
+    }
+  }
+
+  /** Notes a call whose generated key a run of the new history may draw again. */
+  void addUsedKey(EffectRow call, Duration keyLifetime) {
+    byte[] key = UsedKeys.rowKey(call);
+    Row known = read(key);
+    ByteWriter value = new ByteWriter();
+    if (known != null) {
+      value.raw(known.value(), 0, known.value().length);
+    }
+    write(key, UsedKeys.add(call, value).toArray(), keyLifetime);
+  }
+
+  long droppedCommands() {
+    return droppedCommands;
+  }
+
+  void store() {
+    if (!unstored.isEmpty()) {
+      start.store(unstored.values());
+      unstored.clear();
+    }
+  }
+
+  private @Nullable Row read(byte[] key) {
+    Row row = unstored.get(new RowKey(key));
+    return row != null ? row : rows.get(key);
+  }
+
+  private void write(byte[] key, byte[] value, Duration lifetime) {
+    long bucket = GroupClock.bucketFor(start.restored().clockMillis() / 1000, lifetime);
+    Row known = read(key);
+    unstored.put(
+        new RowKey(key),
+        new Row(key, value, known == null ? bucket : Math.max(bucket, known.bucket())));
+    if (unstored.size() == ROWS_AT_ONCE) {
+      store();
+    }
+  }
+}

@@ -1,0 +1,377 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Transaction;
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.restore.Finding;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a restore may send and must list, given all that other histories have done. */
+class RepeatedRestoresTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final Service pay = group.services.get("pay");
+
+  private void start(DestinationKind kind) {
+    group.isArchived = true;
+    group.startWithPay(kind);
+  }
+
+  private TestRestore archive() {
+    return new TestRestore(group, log());
+  }
+
+  private List<Entry> log() {
+    return List.copyOf(group.log.subList(0, group.commit));
+  }
+
+  /** The present time, after which a quiet second passes. */
+  private long moment() {
+    long millis = group.wallMillis;
+    group.runSeconds(1);
+    return millis;
+  }
+
+  private void resume() {
+    group.release();
+    group.ask(new GroupRequest.SetTimersPaused(false));
+    group.runSeconds(60);
+  }
+
+  private static Effect call(int body) {
+    return Effect.call("pay", "/book", body);
+  }
+
+  private GroupRequest.Command command(Consumer<Transaction> handler) {
+    return app.command(
+        tx -> {
+          handler.accept(tx);
+          return 0;
+        });
+  }
+
+  private GroupRequest.Command timer(int seconds, Consumer<Transaction> handler) {
+    int input = Integer.parseInt(new String(command(handler).body(), UTF_8));
+    return command(tx -> tx.schedule("t", Duration.ofSeconds(seconds), "run", input));
+  }
+
+  private EffectId theUnknown() {
+    GroupReply reply = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
+    List<EffectReport> stuck = ((GroupReply.Effects) reply).effects();
+    assertThat(stuck).map(EffectReport::state).containsExactly(EffectReport.State.UNKNOWN);
+    return stuck.getFirst().id();
+  }
+
+  private void repeatTheUnknown() {
+    group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0));
+    group.runSeconds(5);
+  }
+
+  private void assertThatTheReceiverAccuses() {
+    assertThat(group.primary.report().destinations())
+        .map(DestinationReport::alarm)
+        .anyMatch(it -> it != null && it.contains("--incomplete"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aTimersCallIsHeldIfALaterHistoryHasFiredThatTimerAgain(DestinationKind kind) {
+    start(kind);
+    pay.down = true;
+    group.ask(timer(3, tx -> tx.emit(call(1))));
+    long unfired = moment();
+    group.runSeconds(5);
+    TestRestore first = archive();
+    pay.down = false;
+    archive().at(unfired).run();
+    resume();
+    repeatTheUnknown();
+
+    first.followedBy(log()).run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    theUnknown();
+  }
+
+  @Test
+  void aRefusalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall() {
+    start(DestinationKind.FENCED);
+    app.onOutcome = (tx, outcome) -> tx.put("status", outcome.status());
+    pay.down = true;
+    group.ask(timer(3, tx -> tx.emit(call(1).then(Scripted.OUTCOME, ""))));
+    long unfired = moment();
+    group.runSeconds(5);
+    long open = moment();
+    pay.down = false;
+    pay.answer = new ServiceAnswer(false, 402, new byte[0]);
+    group.runSeconds(40);
+    assertThat(app.read("status")).isEqualTo("402");
+    pay.answer = FakeServices.OK;
+    TestRestore first = archive();
+    archive().at(unfired).run();
+    resume();
+    repeatTheUnknown();
+
+    first.at(open).followedBy(log()).run();
+    resume();
+
+    theUnknown();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierRestoreComparesTheReceiverWithTheLedger(boolean losesItsEnd) {
+    start(DestinationKind.FENCED);
+    long before = moment();
+    app.run(tx -> tx.emit(call(1)));
+    TestRestore shorter = archive();
+    GroupRequest.Command order = command(tx -> tx.emit(call(2)));
+    if (losesItsEnd) {
+      group.ask(order);
+    }
+
+    shorter.at(before).run();
+    group.ask(order);
+    resume();
+
+    assertThat(pay.actions).containsExactly("1", "2");
+    if (losesItsEnd) {
+      assertThatTheReceiverAccuses();
+    }
+  }
+
+  @Test
+  void aGroupThatLoggedNothingAfterTheCutHasDoubtsAllTheSame() {
+    start(DestinationKind.FENCED);
+    group.ask(timer(3, tx -> tx.emit(call(1))));
+
+    archive().at(group.wallMillis + 1).run();
+    resume();
+
+    assertThat(pay.actions).isEmpty();
+    theUnknown();
+  }
+
+  @Test
+  void theReceiverIsAskedAboutADiscardedHistoryToo() {
+    start(DestinationKind.FENCED);
+    TestRestore first = archive();
+    archive().run();
+    resume();
+    first.followedBy(log());
+    GroupRequest.Command order = command(tx -> tx.emit(call(1)));
+    group.ask(order);
+
+    first.run();
+    group.ask(order);
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThatTheReceiverAccuses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReceiverThatWasDownAtTheReleaseGetsCallsOnlyOnceItHasConfirmed(boolean losesItsEnd) {
+    start(DestinationKind.FENCED);
+    TestRestore shorter = archive();
+    GroupRequest.Command order = command(tx -> tx.emit(call(1)));
+    if (losesItsEnd) {
+      group.ask(order);
+    }
+    pay.down = true;
+    shorter.run();
+    group.ask(order);
+    group.release();
+    group.newView();
+    pay.down = false;
+    group.runSeconds(60);
+
+    assertThat(pay.actions).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void restoringAgainAsIncompleteHoldsWhatTheRetriesHaveEmitted(DestinationKind kind) {
+    start(kind);
+    TestRestore shorter = archive();
+    GroupRequest.Command order = command(tx -> tx.emit(call(1)));
+    group.ask(order);
+    shorter.run();
+    group.ask(order);
+
+    archive().incompleteSinceItsStart().run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    theUnknown();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoringAgainAsIncompleteDoubtsARetrysTimer(boolean retriesAfterTheFirst) {
+    start(DestinationKind.FENCED);
+    TestRestore shorter = archive();
+    GroupRequest.Command order = timer(50, tx -> tx.emit(call(1)));
+    group.ask(order);
+    group.runSeconds(55);
+    shorter.run();
+    if (retriesAfterTheFirst) {
+      group.ask(order);
+    }
+
+    archive().incompleteSinceItsStart().run();
+    group.ask(order);
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    theUnknown();
+  }
+
+  @Test
+  void aCallIsListedOnceThoughLaterHistoriesTookItsAnswer() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    app.onOutcome = (tx, _) -> tx.emit(call(2));
+    long before = moment();
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1).then(Scripted.OUTCOME, "")));
+    long open = moment();
+    pay.down = false;
+    group.runSeconds(40);
+    TestRestore first = archive();
+    assertThat(archive().at(open).run()).map(Finding::kind).containsExactly(Finding.Kind.FOLLOW_ON);
+    resume();
+
+    assertThat(first.at(before).followedBy(log()).run())
+        .map(it -> new String(it.row().intent().body(), UTF_8))
+        .containsExactly("1", "2");
+  }
+
+  /** Returns a time at which a call was waiting that a purge has withdrawn since. */
+  private long emitAndPurge() {
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1)));
+    long open = moment();
+    app.run(Transaction::purge);
+    pay.down = false;
+    group.runSeconds(60);
+    assertThat(group.openEffects()).isZero();
+    return open;
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aCallThatADroppedPurgeWithdrewIsListedAndWaitsForAnOperator(DestinationKind kind) {
+    start(kind);
+    long open = emitAndPurge();
+
+    List<Finding> findings = archive().at(open).run();
+    resume();
+
+    assertThat(findings).map(Finding::kind).containsExactly(Finding.Kind.WITHDRAWN_LATER);
+    assertThat(pay.actions).isEmpty();
+    repeatTheUnknown();
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.openEffects()).isZero();
+  }
+
+  @Test
+  void aCallThatWasRepeatedUnderANewIdIsNotRepeatedSoAgain() {
+    start(DestinationKind.FENCED);
+    long open = emitAndPurge();
+    TestRestore first = archive();
+    archive().at(open).run();
+    resume();
+    repeatTheUnknown();
+
+    first.at(open).followedBy(log()).run();
+    resume();
+    repeatTheUnknown();
+
+    assertThat(pay.actions).containsExactly("1");
+  }
+
+  @Test
+  void aDroppedCallKeepsItsChosenKey() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    long before = moment();
+    app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge")));
+    group.runSeconds(1);
+
+    archive().at(before).run();
+    app.run(tx -> tx.emit(call(9000).withIdempotencyKey("charge")));
+    resume();
+
+    assertThat(pay.calls).containsExactly("450");
+    theUnknown();
+  }
+
+  @Test
+  void aWithdrawnCallThatALaterHistoryMadeIsNotListedAsWithdrawn() {
+    start(DestinationKind.AT_MOST_ONCE);
+    long before = moment();
+    long open = emitAndPurge();
+    TestRestore first = archive();
+    archive().at(open).run();
+    resume();
+    repeatTheUnknown();
+    assertThat(pay.actions).containsExactly("1");
+
+    assertThat(first.at(before).followedBy(log()).run())
+        .singleElement()
+        .matches(
+            it ->
+                !(it.fate() instanceof EffectProgress.Answered(var answer)
+                    && answer.isWithdrawn()));
+  }
+
+  @Test
+  void theLedgerGoesOnAfterAGap() {
+    start(DestinationKind.AT_MOST_ONCE);
+    long before = moment();
+    List<GroupRequest.Command> orders =
+        Stream.of(1, 2, 3).map(body -> command(tx -> tx.emit(call(body)))).toList();
+    int gapAfter = group.commit;
+    group.ask(orders.get(0));
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.ask(orders.get(1));
+    int gapThrough = group.commit;
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.ask(orders.get(2));
+    group.runSeconds(5);
+
+    List<Finding> findings = archive().at(before).withGap(gapAfter, gapThrough).run();
+    resume();
+
+    assertThat(orders).map(it -> ((GroupReply.Done) group.ask(it)).status()).containsOnly(409);
+    assertThat(findings)
+        .map(
+            it ->
+                it.id().sequence()
+                    + " "
+                    + it.kind()
+                    + " "
+                    + new String(it.row().intent().body(), UTF_8))
+        .containsExactlyInAnyOrder("1 IN_A_GAP ", "2 DROPPED 2", "3 DROPPED 3");
+  }
+}
