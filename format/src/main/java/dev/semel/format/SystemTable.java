@@ -30,8 +30,6 @@ public enum SystemTable {
   DUE_SUMMARIES(8, Access.WHOLE),
   /** For each timer, by its key and name, where {@link #DUE} has it. */
   TIMERS(9, Access.BY_KEY),
-  /** The keys whose later timers wait behind one that could not run yet. */
-  DEFERRED_KEYS(48, Access.BY_KEY),
   /** The effects that can be cancelled, by their keys and names. */
   EFFECT_NAMES(10, Access.IN_ORDER),
   /** The cancellations whose effects have yet to be found. */
