@@ -23,6 +23,7 @@ public sealed interface GroupRequest {
    * @param isEvent whether {@code idempotencyKey} is the ID of a webhook's event. That alone then
    *     tells a repeat, and a refusal is not remembered.
    * @param trace the traceparent that its effects are to carry, or empty
+   * @param eventParts tells this event from another whose fields join to the same ID; or empty
    */
   record Command(
       String app,
@@ -32,8 +33,21 @@ public sealed interface GroupRequest {
       byte[] body,
       long settleMillis,
       boolean isEvent,
-      String trace)
+      String trace,
+      String eventParts)
       implements GroupRequest {
+    public Command(
+        String app,
+        String key,
+        String name,
+        String idempotencyKey,
+        byte[] body,
+        long settleMillis,
+        boolean isEvent,
+        String trace) {
+      this(app, key, name, idempotencyKey, body, settleMillis, isEvent, trace, "");
+    }
+
     public Command(
         String app,
         String key,
@@ -49,7 +63,12 @@ public sealed interface GroupRequest {
     }
 
     public Command traced(String traceparent) {
-      return new Command(app, key, name, idempotencyKey, body, settleMillis, isEvent, traceparent);
+      return new Command(
+          app, key, name, idempotencyKey, body, settleMillis, isEvent, traceparent, eventParts);
+    }
+
+    public Command withEventParts(String parts) {
+      return new Command(app, key, name, idempotencyKey, body, settleMillis, isEvent, trace, parts);
     }
   }
 
