@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * When a primary sealed an entry of decisions.
  *
- * @param wallMillis that primary's wall clock, which may be wrong and may go back
+ * @param wallMillis the time by a majority's clocks, which may go back. Below level 8 it may be
+ *     that of the primary's clock alone.
  * @param hybrid the group's hybrid logical clock: the latest wall time that its log has shown, in
  *     milliseconds, above a count of 16 bits. It rises with every entry, in all views, so the
  *     entries up to any reading are a prefix of the log.

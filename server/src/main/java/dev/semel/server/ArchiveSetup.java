@@ -39,14 +39,7 @@ final class ArchiveSetup {
         backup.effectsWait(),
         backup.retention(),
         CHECKPOINT_BYTES,
-        (history, groups) ->
-            new HistoryManifest.Description(
-                archive.placeAt(backup.url()),
-                groups,
-                addresses(declared),
-                new JarFiles(options.data()).putInto(history),
-                options.file().nodes().stream()
-                    .collect(Collectors.toMap(it -> it.id(), it -> it.http().toString()))),
+        new NodeDescriber(archive, backup.url(), options, declared),
         history -> Planner.ancestorsOf(history, archive),
         Executors.newFixedThreadPool(
             ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));
@@ -74,6 +67,48 @@ final class ArchiveSetup {
                 + "); mend it, or run `semel backup detach`",
             e);
       }
+    }
+  }
+
+  private static final class NodeDescriber implements ArchivePorts.Describer {
+    private final Archive archive;
+    private final String url;
+    private final NodeOptions options;
+    private final List<Destination> declared;
+
+    /** True at first, since the node may have stopped before it had stored a jar. */
+    private volatile boolean owesJars = true;
+
+    NodeDescriber(Archive archive, String url, NodeOptions options, List<Destination> declared) {
+      this.archive = archive;
+      this.url = url;
+      this.options = options;
+      this.declared = declared;
+    }
+
+    @Override
+    public synchronized HistoryManifest.Description describe(ArchivedHistory history, int groups)
+        throws IOException {
+      try {
+        String place = archive.placeAt(url);
+        Map<String, String> jars = new JarFiles(options.data()).putInto(history);
+        owesJars = false;
+        return new HistoryManifest.Description(
+            place,
+            groups,
+            addresses(declared),
+            jars,
+            options.file().nodes().stream()
+                .collect(Collectors.toMap(it -> it.id(), it -> it.http().toString())));
+      } catch (IOException failure) {
+        owesJars = true;
+        throw failure;
+      }
+    }
+
+    @Override
+    public boolean owesJars() {
+      return owesJars;
     }
   }
 

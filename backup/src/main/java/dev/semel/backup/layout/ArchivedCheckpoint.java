@@ -26,6 +26,11 @@ public record ArchivedCheckpoint(
     return checkpoint.op();
   }
 
+  /** The checkpoints for which its parts were uploaded. */
+  public List<Long> owners() {
+    return parts.stream().map(Part::owner).distinct().toList();
+  }
+
   public long bytes() {
     return parts.stream().mapToLong(Part::bytes).sum();
   }

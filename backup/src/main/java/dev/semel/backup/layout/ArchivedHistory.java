@@ -16,8 +16,10 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +43,66 @@ public final class ArchivedHistory {
     return new CheckpointShelf(vault, folder + "/groups/" + group);
   }
 
-  /** A node keeps its stream across boots and disks. */
+  /** A node keeps its stream across boots and disks. See {@link StreamNumbers}. */
   public Series<StreamSegment> stream(int node) {
     return new Series<>(vault, folder + "/streams/" + node, StreamSegment::readFrom);
   }
 
-  /** Where each stream ends now, by node. */
+  /** The numbers of the streams, in order. */
+  public List<Integer> streams() throws IOException {
+    return Series.numbersIn(vault, folder + "/streams").stream().map(Long::intValue).toList();
+  }
+
+  void beginStream(int number) throws IOException {
+    stream(number).put(1, StreamSegment.EMPTY.encode(new ByteWriter()));
+  }
+
+  /** Deletes a segment that was stored on top of lost ones, if it was, and abandons its stream. */
+  public void takeBack(int stream, long segment) throws IOException {
+    if (stream(stream).last() == segment) {
+      beginStream(StreamNumbers.after(stream));
+      vault.delete(stream(stream).nameOf(segment));
+    }
+  }
+
+  /**
+   * The segments up to this one, and in its folder, that are gone although retention keeps them.
+   */
+  public List<Long> lostSegmentsBeside(int stream, long segment) throws IOException {
+    long[] absent = stream(stream).absentBeside(segment).toArray();
+    HistoryManifest latest = absent.length == 0 ? null : manifests().latest();
+    long first = latest == null ? 1 : latest.stream(stream).first();
+    return Arrays.stream(absent).filter(it -> it >= first).boxed().toList();
+  }
+
+  /**
+   * Stores a segment with its predecessor's marks and no entries under each of these rising
+   * numbers, until one is taken. Readers then meet an ordinary gap, which a checkpoint can bridge.
+   */
+  public void fillStream(int stream, List<Long> numbers) throws IOException {
+    Series<StreamSegment> series = stream(stream);
+    byte[] filler = {};
+    long filled = -1;
+    for (long number : numbers) {
+      if (number != filled + 1) {
+        long before = series.lastBefore(number);
+        StreamSegment last = before == 0 ? StreamSegment.EMPTY : series.get(before);
+        filler =
+            new StreamSegment(last.seal(), last.wallMillis(), last.marks(), List.of())
+                .encode(new ByteWriter());
+      }
+      if (!series.put(number, filler)) {
+        return;
+      }
+      filled = number;
+    }
+  }
+
+  /** Where each stream ends now. */
   public SortedMap<Integer, StreamEnd> streamEnds() throws IOException {
     SortedMap<Integer, StreamEnd> ends = new TreeMap<>();
-    for (long node : Series.numbersIn(vault, folder + "/streams")) {
-      ends.put((int) node, StreamEnd.of(stream((int) node)));
+    for (int node : streams()) {
+      ends.put(node, StreamEnd.of(stream(node)));
     }
     return ends;
   }
@@ -62,8 +114,8 @@ public final class ArchivedHistory {
   public void seal() throws IOException {
     vault.put(folder + "/sealed", new byte[0]);
     byte[] seal = StreamSegment.SEAL.encode(new ByteWriter());
-    for (long node : Series.numbersIn(vault, folder + "/streams")) {
-      Series<StreamSegment> stream = stream((int) node);
+    for (int node : streams()) {
+      Series<StreamSegment> stream = stream(node);
       for (StreamEnd end = StreamEnd.of(stream); !end.sealed(); end = StreamEnd.of(stream)) {
         // A running node may take each number first, but only until it next looks for the seal.
         long number = end.number() + 1;
@@ -92,8 +144,8 @@ public final class ArchivedHistory {
   /** Deletes a sealed history, apart from the seals, which must shut its nodes out for ever. */
   public void expire() throws IOException {
     vault.put(folder + "/expired", new byte[0]);
-    for (long node : Series.numbersIn(vault, folder + "/streams")) {
-      stream((int) node).deleteBefore(stream((int) node).last());
+    for (int node : streams()) {
+      stream(node).deleteBefore(stream(node).last());
     }
     for (long group : Series.numbersIn(vault, folder + "/groups")) {
       checkpoints((int) group).deleteBefore(Long.MAX_VALUE, List.of());
@@ -211,9 +263,16 @@ public final class ArchivedHistory {
           new HistoryManifest(
               0, 0, description, Map.of(), Collections.nCopies(description.groups(), Span.EMPTY));
     }
-    Map<Integer, Span> streams = new TreeMap<>(latest.streams());
-    for (long node : Series.numbersIn(vault, folder + "/streams")) {
-      streams.put((int) node, extended(latest.stream((int) node), stream((int) node)));
+    Map<Integer, Span> streams = new TreeMap<>();
+    Set<Integer> present = new TreeSet<>(streams());
+    present.addAll(latest.streams().keySet());
+    for (int node : present) {
+      Span kept = latest.stream(node);
+      streams.put(
+          node,
+          StreamNumbers.isAbandoned(node, present)
+              ? new Span(kept.first(), stream(node).last())
+              : extended(kept, stream(node)));
     }
     List<Span> checkpoints = new ArrayList<>();
     for (Span kept : latest.checkpoints()) {

@@ -6,6 +6,7 @@ import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +51,7 @@ public final class CheckpointShelf {
     long number = previous == null ? 1 : previous.number() + 1;
     Map<String, Part> shared = new HashMap<>();
     if (previous != null) {
-      previous.parts().forEach(part -> shared.put(part.digest(), part));
+      presentOf(previous).forEach(part -> shared.put(part.digest(), part));
     }
     Set<String> begun = Set.copyOf(vault.list(partsFolder + "/" + number));
     List<Part> parts = new ArrayList<>();
@@ -74,24 +75,36 @@ public final class CheckpointShelf {
     return publish(made, previous);
   }
 
-  /** Storage that is put back during an upload loses parts, which later checkpoints would share. */
+  /** Storage that is put back during an upload loses parts. */
   private ArchivedCheckpoint publish(ArchivedCheckpoint made, @Nullable ArchivedCheckpoint previous)
       throws IOException {
     long number = made.number();
     ArchivedCheckpoint latest = series.latest();
     if (latest != null && latest.number() >= number) {
       return latest;
-    } else if (Objects.equals(latest, previous)) {
-      if (!series.put(number, made.encode())) {
-        return series.get(number);
-      }
-      Set<String> own = Set.copyOf(vault.list(partsFolder + "/" + number));
-      if (made.parts().stream().allMatch(it -> it.owner() < number || own.contains(it.digest()))) {
-        return made;
-      }
-      series.takeBack(number);
+    } else if (!Objects.equals(latest, previous) || !isWhole(made)) {
+      throw new IOException("it lost objects during the upload of " + series.nameOf(number));
     }
-    throw new IOException("it lost objects during the upload of " + series.nameOf(number));
+    return series.put(number, made.encode()) ? made : series.get(number);
+  }
+
+  /** Whether the store lists all of a checkpoint's parts. */
+  public boolean isWhole(ArchivedCheckpoint checkpoint) throws IOException {
+    return presentOf(checkpoint).size() == checkpoint.parts().size();
+  }
+
+  private List<Part> presentOf(ArchivedCheckpoint checkpoint) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (long owner : checkpoint.owners()) {
+      names.addAll(namesOf(owner));
+    }
+    return checkpoint.parts().stream().filter(part -> names.contains(nameOf(part))).toList();
+  }
+
+  private List<String> namesOf(long owner) throws IOException {
+    return vault.list(partsFolder + "/" + owner).stream()
+        .map(digest -> nameOf(new Part(owner, digest, 0)))
+        .toList();
   }
 
   /** Gives a checkpoint's chunks in order, as {@link StateStore.Install#add} takes them. */
@@ -114,12 +127,7 @@ public final class CheckpointShelf {
     Set<String> needed = parts.stream().map(this::nameOf).collect(Collectors.toSet());
     for (long owner : Series.numbersIn(vault, partsFolder)) {
       if (owner <= first) {
-        for (String digest : vault.list(partsFolder + "/" + owner)) {
-          String name = nameOf(new Part(owner, digest, 0));
-          if (!needed.contains(name)) {
-            vault.delete(name);
-          }
-        }
+        vault.deleteAll(namesOf(owner).stream().filter(name -> !needed.contains(name)).toList());
       }
     }
   }

@@ -62,7 +62,13 @@ public final class Retention {
       return false;
     }
     for (Map.Entry<Integer, Span> stream : streams.entrySet()) {
-      history.stream(stream.getKey()).deleteBefore(stream.getValue().first());
+      Series<StreamSegment> series = history.stream(stream.getKey());
+      Span kept = stream.getValue();
+      series.deleteBefore(kept.first());
+      // Two segments with no entries let the next pruning delete an ended stream's last entries.
+      if (kept.first() + 1 == kept.last() && hasOnlyExpiredEntries(series, kept, needed)) {
+        history.fillStream(stream.getKey(), List.of(kept.last() + 1, kept.last() + 2));
+      }
     }
     for (Map.Entry<Integer, ArchivedCheckpoint> first : firsts.entrySet()) {
       history
@@ -72,5 +78,12 @@ public final class Retention {
     history.manifests().deleteBefore(whole.number() - SPARE_MANIFESTS);
     return firsts.values().stream().filter(it -> it.wallMillis() <= cutOffMillis).count()
         == firstOps.length;
+  }
+
+  private static boolean hasOnlyExpiredEntries(
+      Series<StreamSegment> stream, Span pair, Predicate<StreamSegment> needed) throws IOException {
+    StreamSegment last = stream.get(pair.last());
+    return !needed.test(last)
+        && !(last.runs().isEmpty() && stream.get(pair.first()).runs().isEmpty());
   }
 }

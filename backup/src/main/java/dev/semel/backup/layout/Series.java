@@ -4,9 +4,11 @@ import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +42,31 @@ public final class Series<T> {
     return vault.has(nameOf(number));
   }
 
-  /** Deletes an object that its writer has just stored on top of others that were lost. */
-  public void takeBack(long number) throws IOException {
-    vault.delete(nameOf(number));
+  /** The first number in the same folder as this one. */
+  public static long firstBeside(long number) {
+    return Math.max(1, number / FOLDER_SIZE * FOLDER_SIZE);
+  }
+
+  /** The numbers up to this one, and in its folder, that have no object. */
+  LongStream absentBeside(long number) throws IOException {
+    Set<Long> present = Set.copyOf(numbersIn(vault, folder + "/" + number / FOLDER_SIZE));
+    return LongStream.rangeClosed(firstBeside(number), number).filter(it -> !present.contains(it));
   }
 
   /** The highest number, or 0 if there is no object. */
   public long last() throws IOException {
+    return lastBefore(Long.MAX_VALUE);
+  }
+
+  /** The highest number below this one, or 0 if there is no such object. */
+  long lastBefore(long number) throws IOException {
     for (long thousand : numbersIn(vault, folder).reversed()) {
-      List<Long> numbers = numbersIn(vault, folder + "/" + thousand);
-      if (!numbers.isEmpty()) {
-        return numbers.getLast();
+      if (thousand * FOLDER_SIZE < number) {
+        for (long each : numbersIn(vault, folder + "/" + thousand).reversed()) {
+          if (each < number) {
+            return each;
+          }
+        }
       }
     }
     return 0;

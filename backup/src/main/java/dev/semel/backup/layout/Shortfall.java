@@ -12,6 +12,11 @@ import java.util.List;
  * @param ops the last such entry of each group, or empty if there is no bound
  */
 public record Shortfall(String why, List<Long> ops) {
+  /** The archive had these ops, or needs them, and has lost objects. */
+  public static Shortfall ofLoss(List<Long> ops) {
+    return new Shortfall("it lost objects, and had not caught up again", ops);
+  }
+
   /** Whether it still stands against an archive that restores a group through this op. */
   public boolean standsAt(int group, long op) {
     return ops.isEmpty() || op < ops.get(group);

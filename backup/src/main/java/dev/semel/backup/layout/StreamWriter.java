@@ -21,6 +21,7 @@ public final class StreamWriter {
   /** The number of an import's stream, which no node has. */
   public static final int IMPORT = 0;
 
+  private final int number;
   private final Series<StreamSegment> stream;
   private final Map<Integer, Mark> marks = new TreeMap<>();
   private final ByteWriter buffer = new ByteWriter();
@@ -35,11 +36,12 @@ public final class StreamWriter {
       throw new BadArchive(
           "the archive has an import of this cluster's folders, to which the cluster cannot add; set backup.url to another place");
     }
-    stream = history.stream(node);
+    number = StreamNumbers.presentOf(node, history.streams());
+    stream = history.stream(number);
     if (history.isSealed()) {
       throw new Sealed();
     } else if (stream.last() == 0) {
-      stream.put(1, StreamSegment.EMPTY.encode(new ByteWriter()));
+      history.beginStream(number);
     }
     StreamEnd end = StreamEnd.of(stream);
     if (end.sealed() || history.isSealed()) {
@@ -47,6 +49,11 @@ public final class StreamWriter {
     }
     last = end.number();
     end.marks().forEach(mark -> marks.put(mark.group(), mark));
+  }
+
+  /** See {@link StreamNumbers}. */
+  public int number() {
+    return number;
   }
 
   /** The number of the last segment. */

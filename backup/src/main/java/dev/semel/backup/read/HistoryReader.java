@@ -7,6 +7,7 @@ import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Series;
 import dev.semel.backup.layout.StreamEnd;
+import dev.semel.backup.layout.StreamNumbers;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.store.BadArchive;
 import java.io.IOException;
@@ -40,7 +41,8 @@ public final class HistoryReader {
     for (int node : manifest.streams().keySet()) {
       StreamEnd end = ends.get(node);
       long listed = manifest.stream(node).last();
-      if (listed > (end == null ? 0 : end.number() + (end.sealed() ? 1 : 0))) {
+      if (listed > (end == null ? 0 : end.number() + (end.sealed() ? 1 : 0))
+          && !StreamNumbers.isAbandoned(node, ends.keySet())) {
         throw BadArchive.object(history.stream(node).nameOf(listed), "is missing");
       }
     }

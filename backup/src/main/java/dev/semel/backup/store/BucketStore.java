@@ -13,6 +13,7 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -28,6 +29,9 @@ public final class BucketStore implements ObjectStore {
 
   /** This also ends a write that the server has stopped reading. */
   private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(60);
+
+  /** Pauses are random, and three attempts may all fall within another's write. */
+  private static final int ATTEMPTS = 5;
 
   private static final int DELETES_AT_ONCE = 32;
 
@@ -54,8 +58,25 @@ public final class BucketStore implements ObjectStore {
           .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
           .serviceConfiguration(it -> it.chunkedEncodingEnabled(false).expectContinueEnabled(false))
           .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
-          .overrideConfiguration(it -> it.apiCallAttemptTimeout(LONGEST_ATTEMPT))
+          .overrideConfiguration(
+              it ->
+                  it.apiCallAttemptTimeout(LONGEST_ATTEMPT)
+                      .retryStrategy(
+                          retries ->
+                              retries
+                                  .maxAttempts(ATTEMPTS)
+                                  .retryOnException(Access::isConflict)
+                                  .treatAsThrottling(
+                                      failure ->
+                                          failure instanceof SdkServiceException refusal
+                                              && (refusal.isThrottlingException()
+                                                  || isConflict(refusal)))))
           .build();
+    }
+
+    /** Two conditional writes of one name overlapped. The pause must outlast the other write. */
+    private static boolean isConflict(Throwable failure) {
+      return failure instanceof S3Exception refusal && refusal.statusCode() == 409;
     }
   }
 

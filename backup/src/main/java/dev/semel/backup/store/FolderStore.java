@@ -4,11 +4,14 @@ import dev.semel.storage.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -20,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FolderStore implements ObjectStore {
   private static final String TEMPORARY = ".incoming-";
+
+  /**
+   * An older temporary file is taken for a dead writer's. If not, its write fails and is repeated.
+   */
+  private static final Duration LONGEST_WRITE = Duration.ofSeconds(20);
 
   private final Path root;
 
@@ -95,6 +103,26 @@ public final class FolderStore implements ObjectStore {
   @Override
   public String origin(String name) throws IOException {
     return "made " + Files.getAttribute(root.resolve(name), "unix:ctime");
+  }
+
+  /** Also deletes the unfinished writes beside these objects, which may hold the same data. */
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
+    ObjectStore.super.deleteAll(names);
+    for (Path folder :
+        names.stream().map(it -> root.resolve(it).resolveSibling("")).distinct().toList()) {
+      try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder, TEMPORARY + "*")) {
+        // The deletions have just set the folder's time, by the same clock as its files'.
+        Instant limit = Files.getLastModifiedTime(folder).toInstant().minus(LONGEST_WRITE);
+        for (Path file : unfinished) {
+          if (Files.getLastModifiedTime(file).toInstant().isBefore(limit)) {
+            delete(root.relativize(file).toString());
+          }
+        }
+      } catch (NoSuchFileException gone) {
+        // The folder went with its last object, or a write has just ended.
+      }
+    }
   }
 
   @Override

@@ -14,21 +14,23 @@ import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.ArchiveNews.Reached;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads checkpoints, and prunes the archive. It lives on the control loop. */
 final class ArchiveUpkeep {
-  private static final int UPLOADS_AT_ONCE = ArchivePorts.WORKERS - 3;
+  private static final int UPLOADS_AT_ONCE = ArchivePorts.WORKERS - 4;
 
   /** Each group has this many checkpoints in a retention, so that little older data is kept. */
   private static final int CHECKPOINTS_A_RETENTION = 8;
@@ -38,7 +40,7 @@ final class ArchiveUpkeep {
   /**
    * A restore reads every segment since the oldest group's checkpoint, up to 40 a second a node.
    */
-  private static final long LONGEST_PERIOD_MILLIS = 30 * 60_000;
+  static final long LONGEST_PERIOD_MILLIS = 30 * 60_000;
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
 
@@ -47,12 +49,17 @@ final class ArchiveUpkeep {
    *
    * @param neededOp a checkpoint at this op or later must bridge a gap; or -1
    * @param bytesAnOp the size of its recent entries
+   * @param wallMillis the time by the members' clocks, or {@link AgreedTime#UNKNOWN}
    */
-  record Candidate(int group, long op, long neededOp, long bytesAnOp) {}
+  record Candidate(int group, long op, long neededOp, long bytesAnOp, long wallMillis) {}
 
-  /** What decides when a group's next checkpoint is due. */
-  private record Latest(Reached reached, long wallMillis, long uploadedBytes) {
-    static Latest of(int group, ArchivedCheckpoint stored) {
+  /**
+   * What decides when a group's next checkpoint is due.
+   *
+   * @param notedOps the ops up to which notes say that objects may have been lost
+   */
+  private record Latest(Reached reached, long wallMillis, long uploadedBytes, List<Long> notedOps) {
+    static Latest of(int group, ArchivedCheckpoint stored, List<Long> notedOps) {
       return new Latest(
           new Reached(
               group, stored.op(), stored.checkpoint().hash(), Reached.CHECKPOINT, stored.number()),
@@ -60,7 +67,8 @@ final class ArchiveUpkeep {
           stored.parts().stream()
               .filter(part -> part.owner() == stored.number())
               .mapToLong(ArchivedCheckpoint.Part::bytes)
-              .sum());
+              .sum(),
+          notedOps);
     }
   }
 
@@ -69,7 +77,6 @@ final class ArchiveUpkeep {
   private final ArchivedHistory history;
   private final ArchiveTasks tasks;
   private final StateStore store;
-  private final LongSupplier wallMillis;
   private final long periodMillis;
   private final Interval prunes;
 
@@ -95,7 +102,6 @@ final class ArchiveUpkeep {
     this.history = history;
     this.tasks = tasks;
     store = host.store();
-    wallMillis = host.wallMillis();
     periodMillis =
         Math.min(ports.retention().toMillis() / CHECKPOINTS_A_RETENTION, LONGEST_PERIOD_MILLIS);
     prunes = new Interval(MILLISECONDS.toNanos(Math.min(periodMillis, LONGEST_PRUNE_PAUSE_MILLIS)));
@@ -119,10 +125,11 @@ final class ArchiveUpkeep {
     startUploads(archive);
   }
 
-  void pruneIfDue(long nowNanos) {
-    if (cluster.leadsHere(0) && !pruning && prunes.take(nowNanos)) {
+  /** Goes by a time that most of these members' clocks have reached, and waits if there is none. */
+  void pruneIfDue(long nowNanos, Members members) {
+    long now = cluster.clocks().agreedAmong(members).reachedMillis();
+    if (cluster.leadsHere(0) && now != AgreedTime.UNKNOWN && !pruning && prunes.take(nowNanos)) {
       pruning = true;
-      long now = wallMillis.getAsLong();
       tasks.run(
           () -> {
             var description = ports.describer().describe(history, cluster.groupCount());
@@ -152,8 +159,11 @@ final class ArchiveUpkeep {
       return last == null || last.reached().op() < candidate.neededOp();
     }
     long ops = candidate.op() - last.reached().op();
-    return ops * candidate.bytesAnOp() >= Math.max(ports.checkpointBytes(), last.uploadedBytes())
-        || (ops > 0 && Math.abs(wallMillis.getAsLong() - last.wallMillis()) >= periodMillis);
+    return last.notedOps().stream().anyMatch(op -> last.reached().op() < op && op <= candidate.op())
+        || ops * candidate.bytesAnOp() >= Math.max(ports.checkpointBytes(), last.uploadedBytes())
+        || (ops > 0
+            && candidate.wallMillis() != AgreedTime.UNKNOWN
+            && Math.abs(candidate.wallMillis() - last.wallMillis()) >= periodMillis);
   }
 
   private void startUploads(KnownArchive archive) {
@@ -196,8 +206,13 @@ final class ArchiveUpkeep {
       return Optional.empty();
     }
     CheckpointShelf shelf = history.checkpoints(group);
+    List<Long> notedOps =
+        history.shortfalls(List.of()).stream()
+            .filter(it -> !it.ops().isEmpty())
+            .map(it -> it.ops().get(group))
+            .toList();
     Optional<Latest> last =
-        Optional.ofNullable(shelf.series().latest()).map(it -> Latest.of(group, it));
+        Optional.ofNullable(shelf.series().latest()).map(it -> Latest.of(group, it, notedOps));
     if (!isDue(candidate, last.orElse(null))) {
       return last;
     }
@@ -206,15 +221,18 @@ final class ArchiveUpkeep {
       if (snapshot == null) {
         return last;
       }
-      // These rows may be later than the snapshot, which can only make it count as incomplete.
-      Attachment attachment = Attachment.of(GroupMetadata.read(store.rows(group)).fields());
+      // These rows may be later than the snapshot, which can only make it count as incomplete, and
+      // as younger.
+      GroupMetadata metadata = GroupMetadata.read(store.rows(group));
+      Attachment attachment = Attachment.of(metadata.fields());
       return Optional.of(
           Latest.of(
               group,
               shelf.upload(
                   snapshot,
-                  wallMillis.getAsLong(),
-                  attachment.waitsFromOp(cluster.id, archiveId))));
+                  Math.max(candidate.wallMillis(), metadata.time().wallMillis()),
+                  attachment.waitsFromOp(cluster.id, archiveId)),
+              notedOps));
     }
   }
 }

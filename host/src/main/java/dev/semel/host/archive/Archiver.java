@@ -44,7 +44,11 @@ public final class Archiver {
   private final ArchivePorts ports;
   private final ArchiveUpkeep upkeep;
   private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
+  private final ArchiveAudit audit;
   final StreamUploader stream;
+
+  /** The members of group 0 when this node last led it. Their clocks decide what has expired. */
+  volatile @Nullable Members timekeepers;
 
   /** Runs {@code onSealed} if it finds that a restore has taken over. */
   public Archiver(
@@ -62,13 +66,16 @@ public final class Archiver {
     nanoTime = host.log().nanoTime();
     ArchiveTasks tasks = new ArchiveTasks(lifecycle.bind(ports.workers()), loop);
     ArchivedHistory history = ports.archive().history(HexFormat.of().toHexDigits(cluster.id, 12));
-    stream = new StreamUploader(cluster, ports, history, tasks, host, random, onSealed);
+    LossCheck losses = new LossCheck(ports.archive(), history);
+    stream = new StreamUploader(cluster, ports, losses, tasks, host, random, onSealed);
+    audit = new ArchiveAudit(cluster, losses, tasks, stream);
     upkeep = new ArchiveUpkeep(cluster, ports, history, tasks, host);
   }
 
   public void start() {
     loop.execute(stream::start);
     loop.execute(this::tick);
+    loop.execute(audit::start);
   }
 
   public void onNews(int node, ArchiveNews news) {
@@ -125,6 +132,10 @@ public final class Archiver {
         && (backups.isEmpty() || backups.get(group % backups.size()).equals(cluster.self));
   }
 
+  long agreedMillis(Members members) {
+    return cluster.clocks().agreedAmong(members).latestMillis();
+  }
+
   void consider(ArchiveUpkeep.Candidate candidate, KnownArchive known) {
     loop.execute(() -> upkeep.consider(candidate, known));
   }
@@ -146,7 +157,10 @@ public final class Archiver {
           frames.send(node.member(), Network.HEARTBEAT_CHANNEL, Envelope.Kind.ARCHIVE, frame);
         }
       }
-      upkeep.pruneIfDue(nanoTime.getAsLong());
+      Members members = timekeepers;
+      if (members != null) {
+        upkeep.pruneIfDue(nanoTime.getAsLong(), members);
+      }
     }
     loop.schedule(NEWS_NANOS, this::tick);
   }

@@ -18,6 +18,7 @@ import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,12 @@ public final class GroupArchiver {
   /** Such an entry is smaller than this. */
   private static final int IDLE_BYTES = 64;
 
+  /** Checkpoints wait this long for the archive to take an entry. A longer outage leaves a gap. */
+  private static final long LONGEST_CARRY_NANOS = SECONDS.toNanos(15);
+
+  /** Half of what a primary may always decide between checkpoints. */
+  private static final long MOST_CARRIED_BYTES = 2 << 20;
+
   private final @Nullable Archiver archiver;
   private final long cluster;
   private final int group;
@@ -59,6 +66,13 @@ public final class GroupArchiver {
   private boolean agreed;
   private long behindSinceNanos = -1;
   private long behindOp;
+
+  /**
+   * The commit number that the archive has yet to reach, of an earlier checkpoint, and its time.
+   */
+  private long carriedOp;
+
+  private long carriedSinceNanos;
 
   /** The archiver is null on a node with no archive, whose groups may still wait for one. */
   public GroupArchiver(
@@ -97,6 +111,9 @@ public final class GroupArchiver {
 
   /** Called at each tick of a primary. */
   public void tick(GroupEngine engine) {
+    if (archiver != null && group == 0) {
+      archiver.timekeepers = replica.members();
+    }
     KnownArchive known = known();
     Attachment attachment = engine.attachment();
     agreed =
@@ -133,7 +150,10 @@ public final class GroupArchiver {
     }
     boolean joined = !forked && reached.op() >= gapOp;
     if (!joined && log.checkpoint().op() >= gapOp && bridges.take(tasks.nanos())) {
-      archiver.consider(new ArchiveUpkeep.Candidate(group, log.checkpoint().op(), gapOp, 0), known);
+      archiver.consider(
+          new ArchiveUpkeep.Candidate(
+              group, log.checkpoint().op(), gapOp, 0, archiver.agreedMillis(replica.members())),
+          known);
     }
     if (sentOp < Math.min(engine.decidedOp(), log.commit())
         || (sentOp < log.commit() && tasks.nanos() - sentNanos >= IDLE_NANOS)
@@ -208,16 +228,26 @@ public final class GroupArchiver {
   }
 
   /**
-   * Where a checkpoint should end. It leaves an idle group's unarchived entries in the log, so that
-   * a restart opens no gap. It leaves no others, since only a checkpoint frees their memory.
+   * Where a checkpoint should end. It leaves unarchived entries in the log, so that a restart opens
+   * no gap. Only a checkpoint frees their memory, so it leaves none if they are too large or too
+   * old.
    */
-  public long checkpointLimit() {
+  public long checkpointLimit(long mostBytes) {
     long op = log.commit();
     long archivedOp = neededOp();
-    if (archivedOp >= op || archivedOp < Math.max(log.checkpoint().op(), op - 2 * IDLE_ENTRIES)) {
+    if (archivedOp >= op || archivedOp < log.checkpoint().op()) {
       return op;
     }
-    return log.between(archivedOp, op).stream().allMatch(it -> Room.plainBytesOf(it) <= IDLE_BYTES)
+    LongSummaryStatistics sizes =
+        log.between(archivedOp, op).stream().mapToLong(Room::plainBytesOf).summaryStatistics();
+    if (sizes.getCount() <= 2 * IDLE_ENTRIES && sizes.getMax() <= IDLE_BYTES) {
+      return archivedOp;
+    } else if (archivedOp >= carriedOp) {
+      carriedOp = op;
+      carriedSinceNanos = tasks.nanos();
+    }
+    return sizes.getSum() <= Math.min(mostBytes, MOST_CARRIED_BYTES)
+            && tasks.nanos() - carriedSinceNanos < LONGEST_CARRY_NANOS
         ? archivedOp
         : op;
   }
@@ -242,7 +272,10 @@ public final class GroupArchiver {
         && isArchivedLog(known.of(group))
         && archiver.uploadsCheckpoints(group, replica.members(), replica.primary())) {
       long bytesAnOp = (log.bytesThrough(op) - log.bytesThrough(before)) / (op - before);
-      archiver.consider(new ArchiveUpkeep.Candidate(group, op, -1, bytesAnOp), known);
+      archiver.consider(
+          new ArchiveUpkeep.Candidate(
+              group, op, -1, bytesAnOp, archiver.agreedMillis(replica.members())),
+          known);
     }
   }
 

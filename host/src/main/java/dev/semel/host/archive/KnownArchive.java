@@ -3,6 +3,8 @@ package dev.semel.host.archive;
 import dev.semel.backup.layout.Mark;
 import dev.semel.host.wire.ArchiveNews.Reached;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 
@@ -11,6 +13,8 @@ import java.util.stream.IntStream;
  * control loop writes it, and any thread may read it.
  */
 final class KnownArchive {
+  record Segment(int stream, long number) {}
+
   final long id;
 
   /**
@@ -21,8 +25,13 @@ final class KnownArchive {
 
   private final AtomicReferenceArray<Reached> reached;
 
-  /** The number of the last segment of this node's stream that it has relied on. */
-  volatile long lastSegment;
+  /** The last segment of this node's that it has relied on. */
+  volatile Segment lastSegment = new Segment(0, 0);
+
+  /**
+   * By stream, the last segment that is known to have been stored. Only the control loop uses it.
+   */
+  final Map<Integer, Long> streamEnds = new TreeMap<>();
 
   KnownArchive(long id, long fingerprint, int groups) {
     this.id = id;
@@ -40,15 +49,18 @@ final class KnownArchive {
   }
 
   void learn(Reached news) {
+    if (news.stream() != Reached.CHECKPOINT) {
+      streamEnds.merge(news.stream(), news.object(), Math::max);
+    }
     if (news.group() < reached.length() && news.op() > of(news.group()).op()) {
       reached.set(news.group(), news);
     }
   }
 
   /** A mark has 0 where no checkpoint was known. */
-  void learn(Mark mark, int node, long segment) {
+  void learn(Mark mark, int stream, long segment) {
     if (mark.archivedOp() > 0) {
-      learn(new Reached(mark.group(), mark.archivedOp(), mark.archivedHash(), node, segment));
+      learn(new Reached(mark.group(), mark.archivedOp(), mark.archivedHash(), stream, segment));
     }
   }
 

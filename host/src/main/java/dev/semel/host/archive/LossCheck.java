@@ -3,6 +3,7 @@ package dev.semel.host.archive;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.Shortfall;
+import dev.semel.backup.layout.StreamNumbers;
 import dev.semel.host.wire.ArchiveNews.Reached;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -14,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds out whether the archive still has the objects that a node relies on. Every call blocks. */
-record LossCheck(Archive archive, ArchivedHistory history, int node) {
+record LossCheck(Archive archive, ArchivedHistory history) {
   private static final Logger LOG = LoggerFactory.getLogger(LossCheck.class);
 
   /** See {@link KnownArchive#fingerprint}. */
@@ -31,7 +32,7 @@ record LossCheck(Archive archive, ArchivedHistory history, int node) {
    * it back would need a further note, which would do the same to the other nodes, without end.
    */
   void checkBeforeWriting(KnownArchive known, List<Reached> starts) throws IOException {
-    if (isOutdated(known, foreign(starts))) {
+    if (isOutdated(known, foreign(known, starts))) {
       throw new IOException("it has changed since this node read it");
     }
   }
@@ -43,7 +44,7 @@ record LossCheck(Archive archive, ArchivedHistory history, int node) {
    * @param starts where its groups' entries go on from
    */
   void confirm(KnownArchive known, List<Reached> starts) throws IOException {
-    List<Reached> foreign = foreign(starts);
+    List<Reached> foreign = foreign(known, starts);
     if (hasLost(known, foreign) || isOutdated(known, foreign)) {
       throw new IOException("it no longer holds what this node had seen in it");
     }
@@ -54,21 +55,23 @@ record LossCheck(Archive archive, ArchivedHistory history, int node) {
    * far the archive had been. The note makes every node forget what it knew, and upload again.
    */
   void noteAnyLoss(KnownArchive known, RandomGenerator random) throws IOException {
-    long unconfirmed = known.lastSegment + 1;
+    int stream = known.lastSegment.stream();
+    long unconfirmed = known.lastSegment.number() + 1;
     if ((hasLost(known, known.all())
-            || (fingerprint() != known.fingerprint && history.stream(node).has(unconfirmed)))
+            || (fingerprint() != known.fingerprint && history.stream(stream).has(unconfirmed))
+            || StreamNumbers.isAbandoned(stream, history.streams()))
         && !history.isSealed()) {
       LOG.warn(
           "the archive has lost objects or was replaced, and is incomplete until it has caught up");
-      history.stream(node).takeBack(unconfirmed);
-      history.note(
-          HexFormat.of().toHexDigits(random.nextLong()),
-          new Shortfall("it lost objects, and had not caught up again", known.ops()));
+      history.takeBack(stream, unconfirmed);
+      history.note(HexFormat.of().toHexDigits(random.nextLong()), Shortfall.ofLoss(known.ops()));
     }
   }
 
-  private List<Reached> foreign(List<Reached> starts) {
-    return starts.stream().filter(it -> it.op() >= 0 && it.stream() != node).toList();
+  private static List<Reached> foreign(KnownArchive known, List<Reached> starts) {
+    return starts.stream()
+        .filter(it -> it.op() >= 0 && it.stream() != known.lastSegment.stream())
+        .toList();
   }
 
   /** A node that has noted a loss uses the lost numbers again, so their names prove nothing. */
@@ -77,7 +80,8 @@ record LossCheck(Archive archive, ArchivedHistory history, int node) {
   }
 
   private boolean hasLost(KnownArchive known, List<Reached> relied) throws IOException {
-    Map<Integer, Long> segments = new TreeMap<>(Map.of(node, known.lastSegment));
+    KnownArchive.Segment own = known.lastSegment;
+    Map<Integer, Long> segments = new TreeMap<>(Map.of(own.stream(), own.number()));
     for (Reached each : relied) {
       if (each.stream() != Reached.CHECKPOINT) {
         segments.merge(each.stream(), each.object(), Math::max);

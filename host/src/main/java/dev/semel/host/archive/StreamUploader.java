@@ -38,7 +38,7 @@ final class StreamUploader {
   private static final Logger LOG = LoggerFactory.getLogger(StreamUploader.class);
 
   /** Segments begin at least this far apart, since each costs a request or two syncs. */
-  private static final long PACE_NANOS = MILLISECONDS.toNanos(25);
+  static final long PACE_NANOS = MILLISECONDS.toNanos(25);
 
   private static final int FULL_SEGMENT_BYTES = 4 << 20;
   private static final long STALL_NANOS = SECONDS.toNanos(5);
@@ -91,15 +91,15 @@ final class StreamUploader {
   StreamUploader(
       KnownCluster cluster,
       ArchivePorts ports,
-      ArchivedHistory history,
+      LossCheck losses,
       ArchiveTasks tasks,
       HostPorts host,
       RandomGenerator random,
       Runnable onSealed) {
     this.cluster = cluster;
     this.ports = ports;
-    this.history = history;
-    losses = new LossCheck(ports.archive(), history, cluster.self.node());
+    this.history = losses.history();
+    this.losses = losses;
     this.tasks = tasks;
     this.random = random;
     this.onSealed = onSealed;
@@ -158,7 +158,7 @@ final class StreamUploader {
               .forEach(
                   (node, end) ->
                       end.marks().forEach(mark -> found.learn(mark, node, end.number())));
-          found.lastSegment = opened.writer().last();
+          found.lastSegment = lastOf(opened.writer());
           writer = opened.writer();
           known = found;
           if (error != null) {
@@ -183,8 +183,14 @@ final class StreamUploader {
     if (history.manifests().last() == 0) {
       history.publish(
           ports.describer().describe(history, cluster.groupCount()), wallMillis.getAsLong());
+    } else if (ports.describer().owesJars()) {
+      var _ = ports.describer().describe(history, cluster.groupCount());
     }
     return new Opened(id, fingerprint, opened, history.streamEnds());
+  }
+
+  private static KnownArchive.Segment lastOf(StreamWriter stream) {
+    return new KnownArchive.Segment(stream.number(), stream.last());
   }
 
   private void upload() {
@@ -217,12 +223,12 @@ final class StreamUploader {
           return size;
         },
         size -> {
-          archive.lastSegment = stream.last();
+          archive.lastSegment = lastOf(stream);
           failures = 0;
           bytes.add(size);
           objects.increment();
           for (Offer offer : taken) {
-            archive.learn(offer.mark(), cluster.self.node(), stream.last());
+            archive.learn(offer.mark(), stream.number(), stream.last());
             offers.set(offer.mark().group(), null); // A newer offer repeats these entries.
             offer.whenStored().run();
           }
@@ -288,7 +294,11 @@ final class StreamUploader {
           tasks.loop().schedule(CHECK_NANOS, this::check);
         };
     tasks.run(
-        () -> archive == null || (losses.isUnchanged(archive) && !history.isSealed()),
+        () ->
+            archive == null
+                || (losses.isUnchanged(archive)
+                    && !history.isSealed()
+                    && !ports.describer().owesJars()),
         then,
         _ -> then.accept(false));
   }

@@ -398,7 +398,9 @@ public final class Group
     }
     return checkpoints.begin(
         replica.replica,
-        replacingStore ? 0 : replica.archive.checkpointLimit(),
+        replacingStore
+            ? 0
+            : replica.archive.checkpointLimit(retention.mostCarriedBytes(cluster.health())),
         (reached, hasReaders) -> onCheckpoint(replica, reached, hasReaders));
   }
 

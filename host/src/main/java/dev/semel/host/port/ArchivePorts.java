@@ -25,9 +25,9 @@ public record ArchivePorts(
     Ancestry ancestry,
     Executor workers) {
   /**
-   * One for the stream, one to check the archive, one to prune it, and the rest for checkpoints.
+   * One for the stream, two to check the archive, one to prune it, and the rest for checkpoints.
    */
-  public static final int WORKERS = 5;
+  public static final int WORKERS = 6;
 
   /** Names the histories that restores have led from to this one, oldest first. */
   public interface Ancestry {
@@ -37,5 +37,10 @@ public record ArchivePorts(
   /** Says what a manifest lists of the cluster, and first stores the jars that it names. */
   public interface Describer {
     HistoryManifest.Description describe(ArchivedHistory history, int groups) throws IOException;
+
+    /** Whether the node may have jars that the archive lacks. Its stream then waits for those. */
+    default boolean owesJars() {
+      return false;
+    }
   }
 }

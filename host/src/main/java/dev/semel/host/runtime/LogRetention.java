@@ -1,5 +1,6 @@
 package dev.semel.host.runtime;
 
+import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;
@@ -18,11 +19,13 @@ public final class LogRetention {
   private static final int ROUNDS_FOR_READERS = 3;
 
   private final long budgetBytes;
+  private final long checkpointBytes;
   private final long[] bytesByGroup;
   private long usedBytes;
 
-  public LogRetention(long budgetBytes, int groups) {
-    this.budgetBytes = budgetBytes;
+  public LogRetention(HostSettings settings, int groups) {
+    budgetBytes = settings.spareBytes();
+    checkpointBytes = settings.checkpointBytes();
     bytesByGroup = new long[groups];
   }
 
@@ -95,6 +98,14 @@ public final class LogRetention {
       }
     }
     return op;
+  }
+
+  /**
+   * How much of a group's committed log a checkpoint may leave out. It is logged again, and must
+   * not make the next round due.
+   */
+  public long mostCarriedBytes(ClusterHealth clusterHealth) {
+    return checkpointBytes / 2 / clusterHealth.heldGroups();
   }
 
   public void release(int group) {

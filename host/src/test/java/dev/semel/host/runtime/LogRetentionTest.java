@@ -2,6 +2,7 @@ package dev.semel.host.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.host.port.HostSettings;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
@@ -23,7 +24,8 @@ class LogRetentionTest {
   void backupsLeaveThePrimariesRoomForTheirReaders() {
     List<ReplicaLog> logs = Stream.generate(LogRetentionTest::log).limit(GROUPS).toList();
     long budgetBytes = 16 * logs.getFirst().bytesThrough(1);
-    LogRetention retention = new LogRetention(budgetBytes, GROUPS);
+    LogRetention retention =
+        new LogRetention(HostSettings.DEFAULTS.withMemory(0, budgetBytes), GROUPS);
 
     for (int op = 1; op <= ROUNDS; op++) {
       for (int group = 0; group < GROUPS; group++) {

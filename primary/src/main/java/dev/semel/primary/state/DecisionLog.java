@@ -6,6 +6,7 @@ import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
@@ -68,6 +69,9 @@ public final class DecisionLog {
 
   private long quickestCommitNanos = Long.MAX_VALUE;
 
+  /** The last entry's wall time less its group time. */
+  private long wallLessClockMillis;
+
   private boolean entryOpen;
 
   /** Whether the open entry holds more than the clock, and the last sealed one that did. */
@@ -105,6 +109,7 @@ public final class DecisionLog {
     this.secret = rowHash.secret();
     this.writer = new EntryWriter(metadata, rowHash);
     this.groupFields = metadata.fields();
+    this.wallLessClockMillis = metadata.time().wallMillis() - metadata.clockMillis();
     raiseFeatureLevel(FeatureLevel.LOWEST_WRITTEN);
     if (metadata.dictionary().length > 0) {
       entry().compressWith(BlockCompressor.PLAIN);
@@ -341,7 +346,7 @@ public final class DecisionLog {
       int plainBytes = writer.size();
       long clockMillis = clock.millis();
       idleEntries.onSealed(clockMillis);
-      byte[] body = writer.seal(ports.wallMillis(), clockMillis, clock.advanceWatermark());
+      byte[] body = writer.seal(entryMillis(clockMillis), clockMillis, clock.advanceWatermark());
       unstored.enqueue(plainBytes);
       unstoredBytes += plainBytes;
       counters.add(Event.ENTRY_BYTES, body.length);
@@ -351,6 +356,20 @@ public final class DecisionLog {
     } else {
       sealed.add(new Sealed(op, primaryLog.requestRound(), ports.nanos(), waiters));
     }
+  }
+
+  /**
+   * The wall time of an entry, by which a restore cuts the log. One node's clock must not set it,
+   * since the hybrid clock never falls. While clocks disagree, it goes on by the group's clock.
+   */
+  private long entryMillis(long clockMillis) {
+    AgreedTime time = ports.agreedTime();
+    long wallMillis =
+        time.presentMillis() != AgreedTime.UNKNOWN
+            ? time.presentMillis()
+            : Math.max(time.reachedMillis(), clockMillis + wallLessClockMillis);
+    wallLessClockMillis = wallMillis - clockMillis;
+    return wallMillis;
   }
 
   /** Sends the answers that have become certain. */

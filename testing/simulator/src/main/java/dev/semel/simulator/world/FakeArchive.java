@@ -35,6 +35,7 @@ public final class FakeArchive {
   private final Prng prng;
   private final MemoryStore store = new MemoryStore();
   private final List<Spell> spells = new ArrayList<>();
+  private final List<String> deleted = new ArrayList<>();
   private final long latencyNanos;
   private final Duration retention;
   private final long checkpointBytes;
@@ -52,6 +53,11 @@ public final class FakeArchive {
   /** The archive as it is, with no fault. */
   public Archive direct() {
     return new Archive(new Vault(store, KEY));
+  }
+
+  /** The names that nodes have asked to delete. A copy of such a request may yet arrive. */
+  public List<String> deleted() {
+    return deleted;
   }
 
   public boolean effectsWait() {
@@ -133,6 +139,7 @@ public final class FakeArchive {
     public void delete(String name) throws IOException {
       mayFail();
       store.delete(name);
+      deleted.add(name);
       if (name.contains("/parts/")) {
         world.reached(Rare.ARCHIVED_CHECKPOINT_PRUNED);
       }

@@ -1,0 +1,62 @@
+package dev.semel.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.semel.backup.store.BucketStore;
+import dev.semel.backup.store.FolderStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoresTest {
+  @Test
+  void aWriteThatOverlapsAnotherIsSentAgain() throws IOException {
+    AtomicInteger requests = new AtomicInteger();
+    HttpServer bucket =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bucket.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(requests.incrementAndGet() < 3 ? 409 : 412, -1);
+          }
+        });
+    bucket.start();
+    try {
+      URI endpoint = URI.create("http://127.0.0.1:" + bucket.getAddress().getPort());
+      BucketStore store =
+          new BucketStore(
+              new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret"), "semel", "");
+
+      assertThat(store.putIfAbsent("plan", new byte[1])).isFalse();
+      assertThat(requests).hasValue(3);
+    } finally {
+      bucket.stop(0);
+    }
+  }
+
+  @Test
+  void pruningAFolderDeletesADeadWritersFileAndNoLiveOnes(@TempDir Path folder) throws IOException {
+    FolderStore store = new FolderStore(folder);
+    store.putIfAbsent("stream/1", new byte[1]);
+    Path dead = Files.write(folder.resolve("stream/.incoming-dead"), new byte[1]);
+    Path live = Files.write(folder.resolve("stream/.incoming-live"), new byte[1]);
+    Files.setLastModifiedTime(dead, FileTime.from(Instant.now().minusSeconds(3600)));
+
+    store.deleteAll(List.of("stream/1"));
+
+    assertThat(dead).doesNotExist();
+    assertThat(live).exists();
+  }
+}
