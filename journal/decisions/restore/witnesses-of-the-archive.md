@@ -23,6 +23,6 @@ A node that has noted a loss uses the lost numbers again, so a peer's check by n
 **Cost.** One `stat` or `HEAD` for each segment, which effects wait for, and two more requests every 2 s. It was not timed against a distant bucket.
 
 **What remains.** With no witness, [two runs cannot be told apart](../../../docs/guarantees.md#the-archive-keeps-what-it-confirmed-or-a-witness-survives). The HTTP route that releases one group does not wait for the other groups' receivers.
-A node that dies between a write and its check leaves a hole, which `verify` and `restore` report.
+Older objects, and the hole that a node leaves if it dies between a write and its check, are [audited separately](mending-the-archive.md).
 
 **Tests.** `BackupTest.objectsThatVanishWhileNoRequestFailsAreUploadedAgain`, two in `RestoreCommandTest`, and the simulator's `RestoreRun`, which puts the storage back under load.

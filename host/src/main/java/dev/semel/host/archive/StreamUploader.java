@@ -194,7 +194,7 @@ final class StreamUploader {
   }
 
   private void upload() {
-    if (suspect) {
+    if (suspect || ports.describer().owesJars()) {
       open();
       return;
     }
@@ -294,11 +294,7 @@ final class StreamUploader {
           tasks.loop().schedule(CHECK_NANOS, this::check);
         };
     tasks.run(
-        () ->
-            archive == null
-                || (losses.isUnchanged(archive)
-                    && !history.isSealed()
-                    && !ports.describer().owesJars()),
+        () -> archive == null || (losses.isUnchanged(archive) && !history.isSealed()),
         then,
         _ -> then.accept(false));
   }
