@@ -3,14 +3,15 @@ package dev.semel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.semel.host.disk.DurablePosition;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.StalledGroup;
+import dev.semel.server.data.FolderFingerprint;
 import dev.semel.storage.Folders;
 import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
-import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /** Members whose disks are old or empty, and what an operator is then told. */
@@ -109,7 +110,7 @@ class OldFoldersTest extends CopiedFoldersTest {
 
   /** A snapshot of a whole file system leaves no more trace than this. */
   private void hideThatItIsACopy(int node) throws IOException {
-    Files.delete(cluster.data(node).resolve("current/log/stamp"));
+    FolderFingerprint.renew(cluster.data(node).resolve("current/log"), DurablePosition.NONE);
   }
 
   private static boolean isStoppedAt(ClusterStatus clusterStatus, int node) {

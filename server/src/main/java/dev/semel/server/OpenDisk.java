@@ -71,6 +71,7 @@ final class OpenDisk implements Closeable {
     folder.ballast().releaseIfShort(folder.freeBytes());
     folder.sync();
     folder.bindTo(HexFormat.of().toHexDigits(cluster, CLUSTER_DIGITS));
+    FolderFingerprint.begin(folder.log());
     origin = FolderFingerprint.read(folder.log());
     storeFolder = StoreFolder.open(folder.store(), settings, tablePerGroup);
     storeFolder.startErasing(ports::wallMillis, erasureDelay);

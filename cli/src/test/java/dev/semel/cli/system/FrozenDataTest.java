@@ -2,10 +2,13 @@ package dev.semel.cli.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.host.disk.DurablePosition;
 import dev.semel.processes.JavaProcess;
 import dev.semel.server.data.DataFolder;
+import dev.semel.server.data.FolderFingerprint;
 import dev.semel.server.data.Inspection;
 import dev.semel.storage.ChecksummedFile;
+import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -118,9 +121,17 @@ public class FrozenDataTest {
     }
   }
 
+  /** Gives each node the stamp that its release had left beside these very files. */
   public static void unpack(Path archive, Path to) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), to);
+    }
+    try (Stream<Path> tree = Files.walk(to)) {
+      for (Path log : tree.filter(it -> it.endsWith("current/log")).toList()) {
+        if (!StoreFolder.isOfFirstRelease(log.resolveSibling("store"))) {
+          FolderFingerprint.renew(log, DurablePosition.NONE);
+        }
+      }
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * a single rename retires a disk identity whole.
  */
 public final class DataFolder implements Closeable {
+  static final String STORE = "store";
   private static final String LOCK = "lock";
   private static final String CURRENT = "current";
   private static final String SET_ASIDE = "set-aside-";
@@ -160,7 +161,11 @@ public final class DataFolder implements Closeable {
   }
 
   public Path store() {
-    return root.resolve(CURRENT).resolve("store");
+    return root.resolve(CURRENT).resolve(STORE);
+  }
+
+  public Path tokenHistory() {
+    return root.resolve("token-history");
   }
 
   public Ballast ballast() {

@@ -8,7 +8,9 @@ import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.storage.ChecksummedFile;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Folders;
 import dev.semel.storage.SyncedReads;
+import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Tells a data folder from a copy of it. The fingerprint is the file {@code stamp} beside the log,
@@ -26,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 public final class FolderFingerprint {
   private static final String NAME = "stamp";
   private static final int FORMAT = 1;
+  private static final DiskOrigin COPY = new DiskOrigin(true, DurablePosition.NONE);
 
   /** {@code birthNanos} is 0 on a file system that does not record births. */
   private record FileId(long inode, long birthNanos) {
@@ -46,13 +50,16 @@ public final class FolderFingerprint {
   private FolderFingerprint() {}
 
   /**
-   * Reads the fingerprint in a log's folder. Release 1.0.0 wrote none, so the origin of its folders
-   * is unknown.
+   * Reads the fingerprint in a log's folder. A log that lacks it counts as a copy, unless release
+   * 1.0.0, which wrote none, was the last to run on it.
    */
   public static DiskOrigin read(Path logFolder) throws IOException {
     Path file = logFolder.resolve(NAME);
     if (!Files.exists(file)) {
-      return DiskOrigin.UNKNOWN;
+      return holdsLog(logFolder)
+              && !StoreFolder.isOfFirstRelease(logFolder.resolveSibling(DataFolder.STORE))
+          ? COPY
+          : DiskOrigin.UNKNOWN;
     }
     FileId now = FileId.of(file);
     try {
@@ -61,7 +68,19 @@ public final class FolderFingerprint {
     } catch (DamagedDisk unreadable) {
       // An operator empties the file to mark a copy that keeps its inodes, such as a volume's
       // snapshot. One that is damaged could have said the same.
-      return new DiskOrigin(true, DurablePosition.NONE);
+      return COPY;
+    }
+  }
+
+  /**
+   * Gives a blank folder, or one of release 1.0.0, its first fingerprint, durably. It must come
+   * before the log is made and the store is converted, or a crash would leave a seeming copy.
+   */
+  public static void begin(Path logFolder) throws IOException {
+    if (!Files.exists(logFolder.resolve(NAME)) && !read(logFolder).copied()) {
+      Folders.create(logFolder);
+      renew(logFolder, DurablePosition.NONE);
+      Folders.sync(logFolder);
     }
   }
 
@@ -86,5 +105,11 @@ public final class FolderFingerprint {
   private static DiskOrigin compare(ByteReader in, FileId now) {
     FileId written = new FileId(in.int64(), in.int64());
     return new DiskOrigin(!written.isStill(now), DurablePosition.readFrom(in));
+  }
+
+  private static boolean holdsLog(Path logFolder) throws IOException {
+    try (Stream<Path> files = Files.exists(logFolder) ? Files.list(logFolder) : Stream.empty()) {
+      return files.anyMatch(file -> !file.getFileName().toString().startsWith(NAME));
+    }
   }
 }

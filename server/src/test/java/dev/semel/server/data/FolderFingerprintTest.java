@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.LogRecord.Identity;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,8 +83,19 @@ class FolderFingerprintTest {
   }
 
   @Test
-  void aFolderOfTheFirstReleaseIsTrusted() throws Exception {
-    shell("rm log/stamp");
+  void aLogWithoutItsStampIsACopyAndStaysOne() throws Exception {
+    shell("rm log/stamp && touch log/0.segment");
+    StoreFolder.open(folder.resolve("store"), BlockStore.Settings.DEFAULT).close();
+    FolderFingerprint.begin(log);
+
+    assertThat(FolderFingerprint.read(log).copied()).isTrue();
+  }
+
+  @Test
+  void aBlankFolderIsStampedBeforeItHasALog() throws Exception {
+    shell("rm -r log");
+    FolderFingerprint.begin(log);
+    shell("touch log/0.segment");
 
     assertThat(FolderFingerprint.read(log)).isEqualTo(DiskOrigin.UNKNOWN);
   }

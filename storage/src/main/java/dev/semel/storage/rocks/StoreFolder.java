@@ -133,6 +133,15 @@ public final class StoreFolder implements Closeable {
         && OldStore.FOLDERS.stream().map(folder::resolve).noneMatch(Files::exists);
   }
 
+  /** Whether release 1.0.0 wrote this store, and no later one has converted it. */
+  public static boolean isOfFirstRelease(Path folder) throws IOException {
+    try {
+      return Files.exists(folder.resolve(CATALOG)) && readCatalog(folder).isPresent();
+    } catch (DamagedDisk unreadable) {
+      return false;
+    }
+  }
+
   public BlockStore store() {
     return store;
   }
