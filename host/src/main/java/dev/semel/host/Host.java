@@ -282,6 +282,11 @@ public final class Host implements AutoCloseable {
         cluster.handOvers.sum());
   }
 
+  /** See {@link StateStore#groupBytes}. */
+  public Map<Integer, Long> groupBytes() {
+    return store.groupBytes();
+  }
+
   public Hearing hearing() {
     return cluster.hearing;
   }

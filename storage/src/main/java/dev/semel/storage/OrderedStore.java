@@ -41,6 +41,11 @@ public interface OrderedStore extends AutoCloseable {
 
   long bytesOnDisk();
 
+  /** About how much of the files the keys in a range take. A store without files has none. */
+  default long bytesIn(byte[] from, byte[] until) {
+    return 0;
+  }
+
   /** The free space that its background work may yet take. It throws if that work has failed. */
   long reservedBytes();
 

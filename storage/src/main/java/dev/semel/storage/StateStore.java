@@ -61,6 +61,9 @@ public interface StateStore extends AutoCloseable {
 
   long bytesOnDisk();
 
+  /** About how much of the disk each group took at the last flush. It never blocks. */
+  Map<Integer, Long> groupBytes();
+
   /** The free space that its background work may yet take. It throws if that work has failed. */
   long reservedBytes();
 

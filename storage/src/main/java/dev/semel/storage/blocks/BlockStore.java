@@ -2,6 +2,7 @@ package dev.semel.storage.blocks;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.semel.base.ByteReader;
 import dev.semel.rows.Erasure;
@@ -48,6 +49,9 @@ public final class BlockStore implements StateStore {
 
   /** A disk that frees much more at once may hold up the log's syncs. */
   private static final long DELETED_BYTES_A_STEP = 24 << 20;
+
+  /** Replicas that have gone are compacted away this often, and not while a node is starting. */
+  private static final long DELETED_PAUSE_MILLIS = 120_000;
 
   private static final long SCRUBBED_BYTES_A_STEP = 3 << 20;
 
@@ -97,9 +101,11 @@ public final class BlockStore implements StateStore {
 
   // Only the thread that erases uses these.
   private @Nullable Eraser eraser;
+  private long compactedMillis;
   private Iterator<StoredGroup> toErase = Collections.emptyIterator();
 
   private volatile long orderedBytes;
+  private volatile Map<Integer, Long> groupBytes = Map.of();
   private volatile boolean closed;
 
   /** The first failure. Nothing is written after it, since a write may be half done. */
@@ -294,6 +300,11 @@ public final class BlockStore implements StateStore {
   }
 
   @Override
+  public Map<Integer, Long> groupBytes() {
+    return groupBytes;
+  }
+
+  @Override
   public long reservedBytes() {
     checkUsable();
     return ordered.reservedBytes();
@@ -336,6 +347,7 @@ public final class BlockStore implements StateStore {
       if (eraser != null) {
         eraser = eraser.step() ? eraser : null;
       } else if (!toErase.hasNext()) {
+        compactDeletedIfDue(wallMillis, Math.min(delayMillis, DELETED_PAUSE_MILLIS));
         toErase = groups.values().iterator();
       } else {
         StoredGroup group = toErase.next();
@@ -348,6 +360,14 @@ public final class BlockStore implements StateStore {
       }
     } catch (RuntimeException cause) {
       fail(cause);
+    }
+  }
+
+  private void compactDeletedIfDue(long wallMillis, long pauseMillis) {
+    compactedMillis = compactedMillis == 0 ? wallMillis : compactedMillis;
+    if (Math.abs(wallMillis - compactedMillis) >= pauseMillis) {
+      compactedMillis = wallMillis;
+      permanent.compactDeleted();
     }
   }
 
@@ -383,6 +403,10 @@ public final class BlockStore implements StateStore {
           }
           folder.allowDeleting(released);
           orderedBytes = ordered.bytesOnDisk();
+          groupBytes =
+              groups.entrySet().stream()
+                  .filter(it -> it.getValue().committed() != null)
+                  .collect(toUnmodifiableMap(Map.Entry::getKey, it -> it.getValue().bytesOnDisk()));
         });
   }
 

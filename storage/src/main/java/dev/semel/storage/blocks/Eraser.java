@@ -95,27 +95,51 @@ final class Eraser {
             .findAny()
             .orElse(null);
     Map<Integer, Block> cleaned = old == null ? Map.of() : cleanedBlocks(state, old);
-    if (old == null || cleaned.isEmpty()) {
+    if (old == null || (cleaned.isEmpty() && old.index().dictionaries().length == 0)) {
       return true;
     }
     BlockFile file = old.file();
     if (folder.freeBytes() < 16 * file.bytes()) {
       return false;
     }
-    FileAppender copy =
-        new FileAppender(folder, folder.create(file.bucket(), file.rowHash()), new OpenIndex());
+    List<IndexedFile> copies = new ArrayList<>();
+    FileAppender copy = emptyCopyOf(file);
     for (FrameCursor frames = new FrameCursor(folder, file); frames.hasNext(); ) {
       int offset = frames.offset();
       Frame frame = frames.next();
-      if (!frame.isDictionary()) {
-        copy.add(
-            cleaned.getOrDefault(offset, frame.asBlock(file, old.dictionaryOf(offset, folder))));
+      if (frame.isDictionary()) {
+        continue;
       }
+      // Blocks grow when they lose their dictionary.
+      if (copy.isFull(FileAppender.MOST_FILE_BYTES, 1)) {
+        copies.add(copy.seal());
+        copy = emptyCopyOf(file);
+      }
+      Block block = cleaned.get(offset);
+      copy.add(block == null ? withoutDictionary(old, offset, frame) : block);
     }
-    IndexedFile fresh = file.isSealed() ? copy.seal() : copy.finish();
+    copies.add(
+        file.isSealed() || copy.isFull(FileAppender.MOST_FILE_BYTES, 1)
+            ? copy.seal()
+            : copy.finish());
     folder.syncNames();
-    group.replaceFile(file, fresh);
+    group.replaceFile(file, copies);
     return true;
+  }
+
+  private FileAppender emptyCopyOf(BlockFile file) {
+    return new FileAppender(folder, folder.create(file.bucket(), file.rowHash()), new OpenIndex());
+  }
+
+  /** Early releases made dictionaries from samples of any key's rows, so no dictionary may stay. */
+  private Block withoutDictionary(IndexedFile file, int offset, Frame frame) {
+    byte[] dictionary = file.dictionaryOf(offset, folder);
+    if (dictionary.length == 0) {
+      return frame.asBlock(file.file(), dictionary);
+    }
+    BlockWriter block = new BlockWriter(file.file().rowHash());
+    search.open(file, offset).forEach(block::add);
+    return block.seal(0, file.file().bucket(), BlockCompressor.PLAIN);
   }
 
   /** By offset, the blocks that hold an old value of one of the families, without those values. */

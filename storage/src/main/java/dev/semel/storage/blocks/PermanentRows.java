@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ final class PermanentRows {
 
   private final OrderedStore store;
   private final AtomicInteger lastGeneration = new AtomicInteger();
+
+  /** Deleted generations whose bytes may still lie in files that they share with others. */
+  private final Queue<Generations> uncompacted = new ConcurrentLinkedQueue<>();
+
+  private record Generations(int from, int until) {}
 
   PermanentRows(OrderedStore store) {
     this.store = store;
@@ -43,6 +50,15 @@ final class PermanentRows {
   /** At boot, deletes the rows that an install left when a crash cut it short. */
   void keepOnly(List<Integer> generations) {
     SortedSet<Integer> stored = new TreeSet<>(generations);
+    // Nothing records whether the last process got to compact what it deleted.
+    int from = RECORDS + 1;
+    for (int live : stored) {
+      if (from < live) {
+        uncompacted.add(new Generations(from, live));
+      }
+      from = live + 1;
+    }
+    uncompacted.add(new Generations(from, Integer.MAX_VALUE));
     for (int next = nextWithRows(RECORDS); next != RECORDS; next = nextWithRows(next)) {
       if (stored.add(next)) {
         discard(next);
@@ -109,15 +125,26 @@ final class PermanentRows {
     return batch;
   }
 
+  long bytesOf(int generation) {
+    return store.bytesIn(stored(generation, FIRST), stored(generation + 1, FIRST));
+  }
+
   /** See {@link OrderedStore#compact}. */
   boolean compact(int generation) {
     return store.compact(stored(generation, FIRST), stored(generation + 1, FIRST));
   }
 
   void discard(int generation) {
-    OrderedStore.Batch batch = store.newBatch();
-    delete(generation, batch);
-    batch.commit();
+    commitWithout(generation, store.newBatch());
+  }
+
+  /** Rids the files of deleted generations, whose own erasures have gone with them. */
+  void compactDeleted() {
+    for (Generations next;
+        (next = uncompacted.peek()) != null
+            && store.compact(stored(next.from, FIRST), stored(next.until, FIRST)); ) {
+      uncompacted.remove();
+    }
   }
 
   /**
@@ -129,15 +156,16 @@ final class PermanentRows {
       @Nullable GroupState after,
       OrderedStore.Batch batch) {
     byte[] recordKey = stored(RECORDS, ByteBuffer.allocate(Integer.BYTES).putInt(group).array());
-    if (before != null && (after == null || after.generation() != before.generation())) {
-      delete(before.generation(), batch);
-    }
     if (after == null) {
       batch.delete(recordKey);
     } else {
       batch.put(recordKey, after.toRecord());
     }
-    batch.commit();
+    if (before != null && (after == null || after.generation() != before.generation())) {
+      commitWithout(before.generation(), batch);
+    } else {
+      batch.commit();
+    }
   }
 
   /** The least generation above this one that has rows, or {@link #RECORDS} if there is none. */
@@ -148,8 +176,10 @@ final class PermanentRows {
     }
   }
 
-  private static void delete(int generation, OrderedStore.Batch batch) {
+  private void commitWithout(int generation, OrderedStore.Batch batch) {
     batch.deleteRange(stored(generation, FIRST), stored(generation + 1, FIRST));
+    batch.commit();
+    uncompacted.add(new Generations(generation, generation + 1));
   }
 
   private static List<Row> read(OrderedStore.Cursor cursor, int limit, long mostBytes) {

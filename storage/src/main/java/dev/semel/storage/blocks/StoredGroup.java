@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,16 +158,17 @@ final class StoredGroup implements Rows {
     }
   }
 
-  /** Puts a file with the same live rows in the place of one, and takes over the hold on it. */
-  synchronized void replaceFile(BlockFile old, IndexedFile fresh) {
+  /** Puts files with the same live rows in the place of one, and takes over the hold on them. */
+  synchronized void replaceFile(BlockFile old, List<IndexedFile> fresh) {
     GroupState before = Objects.requireNonNull(state);
-    UnaryOperator<IndexedFile> swap = it -> it.file().id() == old.id() ? fresh : it;
+    Function<IndexedFile, Stream<IndexedFile>> swap =
+        it -> it.file().id() == old.id() ? fresh.stream() : Stream.of(it);
     List<Bucket> buckets =
         before.buckets().stream()
             .map(
                 it ->
                     it.seconds() == old.bucket()
-                        ? it.with(it.files().stream().map(swap).toList())
+                        ? it.with(it.files().stream().flatMap(swap).toList())
                         : it)
             .toList();
     GroupState after =
@@ -188,6 +190,16 @@ final class StoredGroup implements Rows {
 
   void removeFollower(Follower follower) {
     followers.remove(follower);
+  }
+
+  long bytesOnDisk() {
+    GroupState seen = committed;
+    return seen == null
+        ? 0
+        : permanent.bytesOf(seen.generation())
+            + Stream.concat(seen.files().stream(), seen.hot().all().stream())
+                .mapToLong(BlockFile::bytes)
+                .sum();
   }
 
   /** The heap that its maps and its filter take, or would take. */

@@ -147,7 +147,7 @@ public final class HotRows {
         BlockFile last = transientRow;
         transientRow = null;
         // A file costs a sync, which a small row is not worth.
-        if (value != null && value.length > logBytes / 512) {
+        if (value != null && logBytes > 0 && value.length > logBytes / 512) {
           int sum = ChecksummedFile.checksum(value, 0, value.length);
           transientRow =
               folder.append(

@@ -49,7 +49,7 @@ final class CompactionGuard {
   private List<SstFileMetaData> level0 = List.of();
 
   private int level0Trigger = RocksTuning.LEVEL_0_FILES;
-  private boolean paused;
+  private volatile boolean paused;
   private long pausedNanos;
 
   /** How long the present or the last pause lasts; 0 if there has been room for certain since. */
@@ -65,6 +65,11 @@ final class CompactionGuard {
   /** The free space that the running or the next compaction may yet take. Any thread may ask. */
   long neededBytes() {
     return neededBytes;
+  }
+
+  /** Whether compactions wait for room. Any thread may ask. */
+  boolean isPaused() {
+    return paused;
   }
 
   void review(long freeBytes, long nowNanos) throws RocksDBException {

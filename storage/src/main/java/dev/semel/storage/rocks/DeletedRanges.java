@@ -57,7 +57,7 @@ final class DeletedRanges {
     }
   }
 
-  private long bytesIn(Keys range) {
+  long bytesIn(Keys range) {
     try (Slice from = new Slice(range.from);
         Slice until = new Slice(range.until)) {
       List<Range> ranges = List.of(new Range(from, until));

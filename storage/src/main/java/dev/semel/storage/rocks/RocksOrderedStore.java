@@ -156,21 +156,22 @@ final class RocksOrderedStore implements OrderedStore {
 
   @Override
   public boolean compact(byte[] from, byte[] until) {
-    return call(
-        () -> {
-          try (CompactRangeOptions options = new CompactRangeOptions()) {
-            options.setExclusiveManualCompaction(false).setAllowWriteStall(true);
-            options.setBottommostLevelCompaction(
-                CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-            db.compactRange(db.getDefaultColumnFamily(), from, until, options);
-            return true;
-          } catch (RocksDBException failure) {
-            if (wouldWait(failure)) { // An aborted compaction has the same status.
-              return false;
-            }
-            throw failure;
-          }
-        });
+    return !compactions.isPaused()
+        && call(
+            () -> {
+              try (CompactRangeOptions options = new CompactRangeOptions()) {
+                options.setExclusiveManualCompaction(false).setAllowWriteStall(true);
+                options.setBottommostLevelCompaction(
+                    CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+                db.compactRange(db.getDefaultColumnFamily(), from, until, options);
+                return true;
+              } catch (RocksDBException failure) {
+                if (wouldWait(failure)) { // An aborted compaction has the same status.
+                  return false;
+                }
+                throw failure;
+              }
+            });
   }
 
   /** Ends a running {@link #compact}, and all later ones. Call it only before {@link #close}. */
@@ -189,6 +190,11 @@ final class RocksOrderedStore implements OrderedStore {
   @Override
   public long bytesOnDisk() {
     return call(() -> db.getLongProperty("rocksdb.total-sst-files-size"));
+  }
+
+  @Override
+  public long bytesIn(byte[] from, byte[] until) {
+    return call(() -> deleted.bytesIn(new DeletedRanges.Keys(from, until)));
   }
 
   @Override

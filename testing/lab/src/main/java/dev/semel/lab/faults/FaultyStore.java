@@ -63,6 +63,11 @@ record FaultyStore(StateStore real, FaultInjector injector) implements StateStor
   }
 
   @Override
+  public Map<Integer, Long> groupBytes() {
+    return real.groupBytes();
+  }
+
+  @Override
   public long bytesOnDisk() {
     return real.bytesOnDisk();
   }

@@ -123,6 +123,11 @@ final class WatchedStore implements StateStore {
   }
 
   @Override
+  public Map<Integer, Long> groupBytes() {
+    return store.groupBytes();
+  }
+
+  @Override
   public long bytesOnDisk() {
     return store.bytesOnDisk();
   }
