@@ -16,6 +16,7 @@ import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,6 +39,9 @@ final class GroupRequests implements AutoCloseable {
   private static final String MAYBE = "; it may have been applied all the same";
   private static final Set<Integer> REFUSALS = Set.of(400, 404, 409, 413);
 
+  /** Long enough for a view change on a busy cluster. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
   record Request(String method, String target, byte[] body) {
     static Request get(String target) {
       return new Request("GET", target, new byte[0]);
@@ -45,6 +49,10 @@ final class GroupRequests implements AutoCloseable {
 
     static Request post(String target) {
       return new Request("POST", target, new byte[0]);
+    }
+
+    boolean changes() {
+      return !method.equals("GET");
     }
   }
 
@@ -115,6 +123,7 @@ final class GroupRequests implements AutoCloseable {
   private final ClusterAdmin admin;
   private final ClusterStatus clusterStatus;
   private final NodeEntry forwarder;
+  private final Repeater repeater = new Repeater(PATIENCE);
 
   GroupRequests(ClusterFile file) throws IOException {
     admin = new ClusterAdmin(file);
@@ -169,7 +178,7 @@ final class GroupRequests implements AutoCloseable {
   }
 
   /**
-   * Sends one request, once.
+   * Sends one request, which is applied at most once.
    *
    * @throws Refused if the cluster says that the request is wrong
    */
@@ -177,7 +186,7 @@ final class GroupRequests implements AutoCloseable {
     return read(send(request), request);
   }
 
-  /** Sends one request for each key, all at once and each only once. */
+  /** Sends one request for each key, all at once. Each is applied at most once. */
   <K extends Comparable<K>> Round<K> askEach(Collection<K> keys, Function<K, Request> request) {
     Map<K, CompletableFuture<HttpResponse>> sent = new TreeMap<>();
     keys.forEach(key -> sent.put(key, send(request.apply(key))));
@@ -201,11 +210,13 @@ final class GroupRequests implements AutoCloseable {
   }
 
   private CompletableFuture<HttpResponse> send(Request request) {
-    return admin.client().send(forwarder, request.method, request.target, request.body);
+    return repeater.send(
+        request.changes(),
+        () -> admin.client().send(forwarder, request.method, request.target, request.body));
   }
 
   static JsonNode read(CompletableFuture<HttpResponse> sent, Request request) throws IOException {
-    boolean changes = !request.method.equals("GET");
+    boolean changes = request.changes();
     HttpResponse response;
     try {
       response = sent.join();
