@@ -19,6 +19,8 @@ interpreter resumes in the wrong branch when the compiled code is left. That mat
 **Fix.** Nodes, the other commands and the tests run with that option. Skipping the parser for an empty reply would have mended only the one place that showed.
 Whether this explains [the crashes under a backlog](jvm-crashed-under-a-backlog.md) is not known.
 
+**Missed at first.** A model later found that `semel dev` started its nodes without the option, as would any launcher of a user's own. `semel dev` now passes it, and a node whose optimising compiler is on refuses to start without it (`RestartTest`). Semel cannot set it for programs that use its client or receiver libraries.
+
 **Cost.** Within the noise of `testing/primary-cost/run` on a busy machine: two JVMs with the option took 1.04 and 1.03, and two without it 1.00 and 1.04.
 
 **Test.** `CompiledBranchTest`, whose program failed three times of three without the option.

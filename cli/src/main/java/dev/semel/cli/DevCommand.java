@@ -39,7 +39,7 @@ final class DevCommand implements Callable<Integer> {
   /** The heap takes memory only as it needs it, which suits several nodes on a laptop. */
   private static final String JAVA_OPTIONS =
       "--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow"
-          + " -XX:+UseSerialGC -Xms64m -Xmx3g -XX:+ExitOnOutOfMemoryError ";
+          + " -XX:-SplitIfBlocks -XX:+UseSerialGC -Xms64m -Xmx3g -XX:+ExitOnOutOfMemoryError ";
 
   /** Long enough for many JVMs to start on few cores. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);

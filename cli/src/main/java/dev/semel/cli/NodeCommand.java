@@ -1,9 +1,11 @@
 package dev.semel.cli;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.semel.server.Node;
 import dev.semel.server.NodeOptions;
 import dev.semel.server.Ports;
 import dev.semel.server.rehearsal.Rehearsal;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -47,10 +49,21 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    checkCompiler();
     NodeOptions options = new NodeOptions(config.path(), config.read(), id, data, bind, insecure);
     Node node = Node.start(options, ports.get(), Rehearsal.forNode(options.file(), data));
     StopHook.beforeExit(node::stop);
     Thread.sleep(Long.MAX_VALUE);
     return 0;
+  }
+
+  /** See journal/bugs/load/compiler-takes-the-wrong-branch.md. */
+  private static void checkCompiler() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (Boolean.parseBoolean(jvm.getVMOption("SplitIfBlocks").getValue())
+        && jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")) {
+      throw new IllegalArgumentException(
+          "a node needs the JVM option -XX:-SplitIfBlocks, without which Java 25 can take the wrong side of an if; add it, or start the node with bin/semel");
+    }
   }
 }

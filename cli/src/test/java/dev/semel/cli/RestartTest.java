@@ -34,6 +34,17 @@ class RestartTest extends ProcessTest {
     }
   }
 
+  @Test
+  void aNodeDoesNotStartWithTheOptimisationThatTakesWrongBranches() throws Exception {
+    List<String> arguments = List.of("node", "--id=1", "--data=" + cluster.data(1));
+    try (var node =
+        new JavaProcess(
+            List.of("-XX:+SplitIfBlocks"), Semel.class, arguments, folder.resolve("log"))) {
+      assertThat(node.process().waitFor()).isEqualTo(2);
+      assertThat(node.output()).contains("needs the JVM option -XX:-SplitIfBlocks");
+    }
+  }
+
   /** Gives up as a program of its own would. */
   public static final class Quitter implements Application {
     @Override
