@@ -48,6 +48,8 @@ public final class DeploymentKeeper {
   /** Jars that were checked stay loaded for so long, while the node asks at every tick. */
   private static final int EXPECTANT_TICKS = 600;
 
+  private static final int PRUNE_TICKS = 600;
+
   /** Gives a request to this node's replica of a group. */
   public interface Groups {
     void submit(int group, GroupRequest request, Consumer<GroupReply> then);
@@ -177,7 +179,21 @@ public final class DeploymentKeeper {
       seekAgreement();
     }
     catchUp();
+    if (ticks % PRUNE_TICKS == 0) {
+      prune();
+    }
     loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  private void prune() {
+    Deployment running = applications.installed().committed();
+    try {
+      if (running.number() > 0 && !newest().comesAfter(running)) {
+        store.prune(running);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot delete unused jars: {}", e.toString());
+    }
   }
 
   /** A jar that only a few nodes have may be a mistake, and would be lost with their disks. */

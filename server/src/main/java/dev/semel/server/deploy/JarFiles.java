@@ -4,6 +4,7 @@ import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.base.Digests;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.host.port.HostSettings;
 import dev.semel.server.map.StatusJson;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.storage.ChecksummedFile;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The folder of a node's jars. A file there is named by its SHA-256, and never changes. */
@@ -39,10 +41,22 @@ public final class JarFiles {
   /** A file that is this new may belong to a deployment which is yet to be committed. */
   private static final Duration KEPT_UNUSED = Duration.ofHours(1);
 
+  /** With less, a node copies and compacts nothing. */
+  private static final long LEFT_FREE_BYTES = HostSettings.DEFAULTS.reserveBytes() / 2;
+
+  /** A jar is small if it takes at most one part in so many of the free space. */
+  private static final int SMALL_PARTS = 16;
+
   private final Path folder;
+  private final LongSupplier freeBytes;
 
   public JarFiles(Path dataFolder) {
+    this(dataFolder, dataFolder.toFile()::getUsableSpace);
+  }
+
+  JarFiles(Path dataFolder, LongSupplier freeBytes) {
     folder = dataFolder.resolve("jars");
+    this.freeBytes = freeBytes;
   }
 
   /** Each jar's file. */
@@ -112,6 +126,7 @@ public final class JarFiles {
     Folders.create(folder);
     Path partial = folder.resolve(jar.sha256() + ".part");
     try (RandomAccessFile file = new RandomAccessFile(partial.toFile(), "rw")) {
+      checkRoom(Math.max(part.length, jar.bytes() - offset));
       file.seek(offset);
       file.write(part);
       if (offset + part.length < jar.bytes()) {
@@ -119,6 +134,9 @@ public final class JarFiles {
       }
       file.setLength(jar.bytes());
       file.getFD().sync();
+    } catch (IOException e) {
+      Files.deleteIfExists(partial);
+      throw e;
     }
     if (!matches(partial, jar)) {
       throw new IllegalArgumentException("what arrived of " + jar + " has another SHA-256");
@@ -126,6 +144,16 @@ public final class JarFiles {
     Files.move(partial, whole, StandardCopyOption.ATOMIC_MOVE);
     Folders.sync(folder);
     return true;
+  }
+
+  /** A small jar may cut into what must stay free, since it may be the one that deletes records. */
+  private void checkRoom(long bytes) throws IOException {
+    long free = freeBytes.getAsLong();
+    if (bytes > Math.max(free - LEFT_FREE_BYTES, free / SMALL_PARTS)) {
+      throw new IOException(
+          "the disk has too little room for the jar: it needs %d MiB more, %d MiB are free, and %d MiB must stay so"
+              .formatted(Math.ceilDiv(bytes, 1 << 20), free >> 20, LEFT_FREE_BYTES >> 20));
+    }
   }
 
   byte[] read(String sha256, long offset) throws IOException {
@@ -155,6 +183,11 @@ public final class JarFiles {
     Folders.replace(
         folder.resolve(DEPLOYMENT),
         ChecksummedFile.wrap(FORMAT, out -> out.bytes(StatusJson.write(deployment))));
+    prune(deployment);
+  }
+
+  /** Deletes the files that are neither this deployment's nor new. */
+  void prune(Deployment deployment) throws IOException {
     Set<Path> needed = new HashSet<>(Set.of(folder.resolve(DEPLOYMENT)));
     Stream.concat(deployment.jars().stream(), deployment.previous().stream())
         .forEach(jar -> needed.add(pathOf(jar.sha256())));

@@ -39,4 +39,7 @@ public interface JarStore {
 
   /** Notes a committed deployment for the next start, and deletes the jars that nobody needs. */
   void keep(Deployment deployment) throws IOException;
+
+  /** Deletes the jars that were too new to go when this deployment was kept, or that came later. */
+  void prune(Deployment deployment) throws IOException;
 }

@@ -165,6 +165,11 @@ public final class NodeJars implements JarStore {
     files.keep(deployment);
   }
 
+  @Override
+  public void prune(Deployment deployment) throws IOException {
+    files.prune(deployment);
+  }
+
   /**
    * A jar's code runs on a thread of its own, so that one which hangs blocks no later deployment.
    */

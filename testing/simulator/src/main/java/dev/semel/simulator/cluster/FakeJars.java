@@ -89,6 +89,9 @@ final class FakeJars implements JarStore {
   }
 
   @Override
+  public void prune(Deployment deployment) {}
+
+  @Override
   public void keep(Deployment deployment) {}
 
   @Override
