@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ final class Gateway {
   private final Function<EventLoop, ClientLoop> clientLoops;
   private final Map<EventLoop, RequestRouter> routers = new ConcurrentHashMap<>();
 
+  private final Listings listings = new Listings();
   private volatile @Nullable Routing routing;
 
   /** Set before the first request, if the node traces. */
@@ -140,13 +142,14 @@ final class Gateway {
         group,
         span.isSampled() ? command.traced(own) : command,
         new HttpRequest(http.method(), http.target(), headers, http.body()),
-        new Traced(span, responder));
+        new Observed(span::end, responder));
   }
 
-  private record Traced(Tracing.OpenSpan span, Responder responder) implements Responder {
+  private record Observed(Consumer<HttpResponse> observer, Responder responder)
+      implements Responder {
     @Override
     public void respond(HttpResponse response) {
-      span.end(response);
+      observer.accept(response);
       responder.respond(response);
     }
 
@@ -165,6 +168,18 @@ final class Gateway {
         return;
       }
     }
+    if (Listings.include(request)) {
+      listings.add(
+          responder.loop(),
+          routerOf(responder)::nanos,
+          end -> submit(group, request, http, direct, new Observed(_ -> end.run(), responder)));
+    } else {
+      submit(group, request, http, direct, responder);
+    }
+  }
+
+  private void submit(
+      int group, GroupRequest request, HttpRequest http, boolean direct, Responder responder) {
     int otherLoop = direct ? cluster.otherLoop(group) : -1;
     long arrivedNanos = direct ? 0 : routerOf(responder).nanos();
     cluster.submit(

@@ -1,0 +1,55 @@
+package dev.semel.server.api;
+
+import dev.semel.primary.request.GroupRequest;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs only a few of the operators' listings at once, since each may hold megabytes of rows that no
+ * budget counts. One that waits holds only its request, which its connection has paid for.
+ */
+final class Listings {
+  static final int AT_ONCE = 4;
+
+  /** A host that ends over a damaged disk drops its tasks, and must not take their turns along. */
+  static final long LONGEST_TURN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Listing(Executor loop, Consumer<Runnable> start) {}
+
+  private final Queue<Listing> waiting = new ArrayDeque<>();
+  private final Map<Listing, Long> startedNanos = new HashMap<>();
+
+  static boolean include(GroupRequest request) {
+    return request instanceof GroupRequest.ListMessages
+        || request instanceof GroupRequest.ListTimers
+        || request instanceof GroupRequest.ListEffects
+        || request instanceof GroupRequest.ListRecords;
+  }
+
+  /** Runs {@code start} on the loop in its turn, with what it must call to end that turn. */
+  synchronized void add(Executor loop, LongSupplier nanos, Consumer<Runnable> start) {
+    waiting.add(new Listing(loop, start));
+    startMore(nanos);
+  }
+
+  private synchronized void end(Listing listing, LongSupplier nanos) {
+    startedNanos.remove(listing);
+    startMore(nanos);
+  }
+
+  private void startMore(LongSupplier nanos) {
+    long nowNanos = nanos.getAsLong();
+    startedNanos.values().removeIf(since -> nowNanos - since > LONGEST_TURN_NANOS);
+    while (startedNanos.size() < AT_ONCE && !waiting.isEmpty()) {
+      Listing next = waiting.remove();
+      startedNanos.put(next, nowNanos);
+      next.loop.execute(() -> next.start.accept(() -> end(next, nanos)));
+    }
+  }
+}
