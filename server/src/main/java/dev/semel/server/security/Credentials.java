@@ -9,10 +9,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -36,11 +40,28 @@ public record Credentials(Path folder) {
     return Tls.trusting(present(authority()));
   }
 
-  /** When other nodes and clients will stop accepting a node's certificate. */
+  /** When other nodes and clients will stop accepting a node's chain of certificates. */
   public Instant expiry(int node) throws IOException {
-    Instant own = read(certificate(node)).getNotAfter().toInstant();
-    Instant issuers = read(authority()).getNotAfter().toInstant();
-    return own.isBefore(issuers) ? own : issuers;
+    List<X509Certificate> chain = new ArrayList<>(readAll(certificate(node)));
+    List<X509Certificate> authorities = readAll(authority());
+    for (int i = chain.size() - 1; i < chain.size(); i++) {
+      X509Certificate last = chain.get(i);
+      authorities.stream()
+          .filter(it -> hasSigned(it, last))
+          .max(Comparator.comparing(X509Certificate::getNotAfter))
+          .filter(it -> !chain.contains(it))
+          .ifPresent(chain::add);
+    }
+    return Collections.min(chain.stream().map(it -> it.getNotAfter().toInstant()).toList());
+  }
+
+  private static boolean hasSigned(X509Certificate issuer, X509Certificate certificate) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException anothers) {
+      return false;
+    }
   }
 
   /** The one that a client shows, which is the first of {@link #clientTokens}. */
@@ -138,8 +159,16 @@ public record Credentials(Path folder) {
 
   /** The first certificate in a PEM file. */
   static X509Certificate read(Path file) throws IOException {
+    return readAll(file).getFirst();
+  }
+
+  private static List<X509Certificate> readAll(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(present(file))) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      var all = CertificateFactory.getInstance("X.509").generateCertificates(in);
+      if (all.isEmpty()) {
+        throw new CertificateException("it is empty");
+      }
+      return all.stream().map(X509Certificate.class::cast).toList();
     } catch (CertificateException e) {
       throw new IOException(file + " holds no certificate: " + e.getMessage(), e);
     }

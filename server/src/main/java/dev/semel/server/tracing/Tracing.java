@@ -47,6 +47,10 @@ public final class Tracing {
         }
       };
 
+  static {
+    ExporterLog.install();
+  }
+
   private final Tracer tracer;
 
   public Tracing(TracingSettings settings, int node, UnaryOperator<String> secrets) {
