@@ -12,8 +12,9 @@ a moment while some tools replace it, the node accepted the leaked token again.
 **Fix.** A node remembers the tokens that it has seen taken out of `operator.token`. It treats a `node.token` that admits one as a malformed file:
 it warns, and keeps the tokens that it had. The manual now names both files for a leak.
 
-**What is left.** A node that boots with only `node.token` has nothing to compare it with, and obeys it as it does any token's file. A restart also forgets which tokens were taken out.
+**Across restarts.** At first a restart forgot those tokens. A node now keeps digests of their digests, and of the present ones, in its data folder, so it also notices a token that was replaced while it was down.
+It does not start with only a `node.token` that admits one. A node that has never had `operator.token`, or has an empty folder, obeys `node.token` as it does any token's file.
 
 **Tried and failed.** Counting as taken out whatever only `node.token` admits at a boot. A node cannot tell which of its two files is the stale one. If it is `operator.token`, deleting that would no longer end its token.
 
-**Test.** `TokensTest.norDoesItOnceTheOperatorsFileIsMissing`.
+**Test.** `TokensTest.norDoesItOnceTheOperatorsFileIsMissing` and `norAfterARestartEvenIfTheTokenWasReplacedWhileTheNodeWasDown`.

@@ -200,7 +200,13 @@ final class NodesCommand {
       return false;
     }
     Set<Integer> draining = clusterStatus.map().idsIn(NodeEntry.State.DRAINING);
-    long toHandOver = draining.stream().mapToLong(clusterStatus::ledBy).sum();
+    List<Integer> withoutHeir = clusterStatus.map().drainedGroups();
+    long toHandOver =
+        clusterStatus.answers().values().stream()
+            .filter(node -> draining.contains(node.node()))
+            .flatMap(node -> node.groups().stream())
+            .filter(it -> it.view() != null && !withoutHeir.contains(it.group()))
+            .count();
     String progress =
         "%d replicas to move, %d primaries to hand over"
             .formatted(clusterStatus.moves(), toHandOver);

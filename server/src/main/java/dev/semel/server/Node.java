@@ -19,6 +19,7 @@ import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.admin.Readiness;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.admin.StuckRunReporter;
 import dev.semel.server.api.Api;
@@ -108,7 +109,6 @@ public final class Node implements AutoCloseable {
     servedNames = options.file().servedNames();
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
-    tokens = credentials == null ? Tokens.NONE : new Tokens(credentials);
     threads = new Threads(options.file().loops(), ports::halt);
     loops = threads.loops();
     engineFactory = EngineFactory.open(options, budget, threads, ports);
@@ -120,6 +120,7 @@ public final class Node implements AutoCloseable {
           "the restore into " + folder + " has not finished; run the same `semel restore` again");
     }
     startedBlank = folder.isBlank();
+    tokens = credentials == null ? Tokens.NONE : new Tokens(credentials, folder.tokenHistory());
     network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
     SecureRandom random = new SecureRandom();
     OperatorClient calls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
@@ -152,6 +153,7 @@ public final class Node implements AutoCloseable {
     healer =
         new Healer(
             self.id(),
+            self.zone(),
             options.file().healAfterMillis(),
             maps,
             supervisor::host,
@@ -319,6 +321,8 @@ public final class Node implements AutoCloseable {
     new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 
+    new Readiness(this::status, maps::map, peers::status)
+        .addTo(router, threads.blocking("readiness"));
     healer.addTo(router, threads.bulk());
     addresses.addTo(router);
     HttpServer.start(

@@ -120,10 +120,17 @@ public final class AddressChanges {
             .anyMatch(it -> it.id() == moved.id() && it.peer().equals(moved.peer()))
         && atOld.filter(it -> isNode(it, map, moved)).isEmpty()
         && atNew
-            .filter(it -> isNode(it, map, moved) && it.whyNotServing().isEmpty())
+            .filter(it -> isNode(it, map, moved) && takesPart(it, map))
             .map(NodeStatus::listens)
             .filter(moved::hasAddressesOf)
             .isPresent();
+  }
+
+  /** A node that holds no replica, as one that was dead, has no group to show that it serves. */
+  private static boolean takesPart(NodeStatus node, ClusterMap map) {
+    return node.whyNotServing().isEmpty()
+        || (node.state() == NodeStatus.State.SERVING
+            && map.placement().stream().noneMatch(it -> it.contains(node.node())));
   }
 
   private static boolean isNode(NodeStatus answer, ClusterMap map, NodeEntry node) {

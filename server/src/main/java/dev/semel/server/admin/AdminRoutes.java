@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The HTTP routes for a node's status and for the cluster map. */
@@ -46,8 +45,7 @@ public final class AdminRoutes {
   public void addTo(Router router) {
     // A node halts by itself when it breaks, so one that answers at all needs no restart.
     router.add("GET", LIVE, Access.OPEN, (_, out) -> out.respond(ok(Map.of("alive", true))));
-    router.add("GET", HEALTH, Access.OPEN, probe(NodeStatus::whyNotServing));
-    router.add("GET", READY, Access.OPEN, probe(it -> it.whyNotReady(maps.map())));
+    router.add("GET", HEALTH, Access.OPEN, probe(background, () -> status.get().whyNotServing()));
     router.add(
         "GET", STATUS, Access.MONITOR, new SharedResponse(background, () -> ok(status.get())));
     router.add("GET", MAP, Access.CLIENT, this::read);
@@ -55,16 +53,14 @@ public final class AdminRoutes {
     router.add("POST", REFRESH, Access.OPERATOR, this::refresh);
   }
 
-  private Router.Handler probe(Function<NodeStatus, Optional<String>> objection) {
+  static Router.Handler probe(Executor thread, Supplier<Optional<String>> objection) {
     return new SharedResponse(
-        background,
-        () -> {
-          NodeStatus now = status.get();
-          return objection
-              .apply(now)
-              .map(Problem.NOT_READY::response)
-              .orElseGet(() -> ok(Map.of("state", now.state())));
-        });
+        thread,
+        () ->
+            objection
+                .get()
+                .map(Problem.NOT_READY::response)
+                .orElseGet(() -> ok(Map.of("state", NodeStatus.State.SERVING))));
   }
 
   private void read(RouteRequest request, Responder out) {

@@ -1,5 +1,7 @@
 package dev.semel.server.admin;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.semel.format.Deployment;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.PrimaryReport;
@@ -14,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -93,6 +96,9 @@ public record ClusterStatus(
           nodes cannot go back, so stop the rest and start them with the new version."""
               .formatted(outdated));
     }
+    if (healthy() && unready().isEmpty()) {
+      return whyNotStopOne().stream().map(why -> "Not every node may stop: " + why + ".").toList();
+    }
     Stream<String> forStalls =
         groups().stream()
             .map(Group::stall)
@@ -121,7 +127,52 @@ public record ClusterStatus(
 
   /** Whether any one node may stop: all is whole, and every node could take its groups. */
   public boolean ready() {
-    return healthy() && unready().isEmpty();
+    return healthy() && unready().isEmpty() && whyNotStopOne().isEmpty();
+  }
+
+  /**
+   * Why some one node may not stop now. A group of one or two members can never spare any, so it is
+   * left out, and a drained node counts as an heir, since it does lead if no other can.
+   */
+  private Optional<String> whyNotStopOne() {
+    StopCheck check = stopCheck(answers.keySet());
+    return groups().stream()
+        .filter(group -> group.members().size() > 2)
+        .flatMap(
+            group ->
+                group.members().stream()
+                    .flatMap(node -> whyNotStop(check, group, List.of(node)).stream()))
+        .findFirst();
+  }
+
+  /** Why some group might not serve if these nodes stopped together now, if any might not. */
+  Optional<String> whyNotStop(Collection<Integer> stopping) {
+    StopCheck check = stopCheck(map.idsIn(NodeEntry.State.ACTIVE));
+    return groups().stream().flatMap(it -> whyNotStop(check, it, stopping).stream()).findFirst();
+  }
+
+  private Optional<String> whyNotStop(StopCheck check, Group group, Collection<Integer> stopping) {
+    // A node that is to join may become a member at any moment.
+    List<Integer> wanted = map.placement().get(group.group());
+    List<Integer> own =
+        stopping.stream()
+            .filter(it -> wanted.contains(it) || group.members().contains(it))
+            .toList();
+    if (own.isEmpty()) {
+      return Optional.empty();
+    }
+    return group.primary() == null
+        ? Optional.of("group %d does not serve: %s".formatted(group.group(), group.trouble()))
+        : check.whyNot(group.group(), group.members(), group.sound(), own);
+  }
+
+  private StopCheck stopCheck(Set<Integer> mayLead) {
+    return new StopCheck(
+        answers,
+        answers.values().stream()
+            .filter(it -> mayLead.contains(it.node()) && it.whyNotReady(map).isEmpty())
+            .map(NodeStatus::node)
+            .collect(toSet()));
   }
 
   /** For each node of the map that answers and is not ready, the reason. */
@@ -129,7 +180,10 @@ public record ClusterStatus(
     Map<Integer, String> reasons = new TreeMap<>();
     answers.values().stream()
         .filter(it -> map.node(it.node()).isPresent())
-        .forEach(it -> it.whyNotReady(map).ifPresent(why -> reasons.put(it.node(), why)));
+        .forEach(
+            it ->
+                it.whyNotReady(map, answers.values())
+                    .ifPresent(why -> reasons.put(it.node(), why)));
     return reasons;
   }
 

@@ -17,12 +17,15 @@ import dev.semel.server.map.StatusJson;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes the map when a node stays dead, and when it is back. Only the primary of the map's group
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * HealingPlan} says. It keeps no state, so the next primary goes on where this one stopped.
  */
 public final class Healer {
+  private static final Logger LOG = LoggerFactory.getLogger(Healer.class);
   private static final String PATH = AdminRoutes.MAP + "/liveness";
 
   /** A survey changes one node at most, so this also bounds the pace. */
@@ -38,6 +42,7 @@ public final class Healer {
   private static final int QUESTIONS_AT_ONCE = 32;
 
   private final int self;
+  private final @Nullable String zone;
   private final long healAfterMillis;
   private final MapKeeper maps;
   private final Supplier<@Nullable Host> hosts;
@@ -47,12 +52,14 @@ public final class Healer {
   /** The client must be the healer's own, since it hangs up after each survey. */
   public Healer(
       int self,
+      @Nullable String zone,
       long healAfterMillis,
       MapKeeper maps,
       Supplier<@Nullable Host> hosts,
       OperatorClient client,
       Loop loop) {
     this.self = self;
+    this.zone = zone;
     this.healAfterMillis = healAfterMillis;
     this.maps = maps;
     this.hosts = hosts;
@@ -81,7 +88,16 @@ public final class Healer {
     Host host = hosts.get();
     if (map == null || host == null) {
       return new LivenessReport(
-          map == null ? "" : map.cluster(), self, Hearing.NONE, healAfterMillis, 0, 0, 0, 0);
+          map == null ? "" : map.cluster(),
+          self,
+          Hearing.NONE,
+          healAfterMillis,
+          0,
+          0,
+          0,
+          0,
+          zone,
+          Map.of());
     }
     HostStatus status = host.status();
     long rebuilding = status.groups().stream().filter(it -> isRebuilding(it, map)).count();
@@ -93,7 +109,9 @@ public final class Healer {
         map.dead().size(),
         (int) rebuilding,
         status.storeBytes() / Math.max(1, status.groups().size()),
-        status.nodeHealth().disk().forCommands());
+        status.nodeHealth().disk().forCommands(),
+        zone,
+        host.groupBytes());
   }
 
   private static boolean isRebuilding(GroupStatus group, ClusterMap map) {
@@ -134,10 +152,15 @@ public final class Healer {
       if (open == 0) {
         client.closeConnections();
         answers.add(liveness());
-        // If the map has changed meanwhile, the authority refuses this version.
-        new HealingPlan(map, answers)
-            .next()
-            .ifPresent(next -> maps.propose("healing", next, _ -> {}));
+        try {
+          // If the map has changed meanwhile, the authority refuses this version.
+          new HealingPlan(map, answers)
+              .next()
+              .ifPresent(next -> maps.propose("healing", next, _ -> {}));
+        } catch (RuntimeException bug) {
+          // A plan changes nothing, and would halt each next primary in the same way.
+          LOG.error("healing waits, because its plan has failed", bug);
+        }
         start();
       }
     }

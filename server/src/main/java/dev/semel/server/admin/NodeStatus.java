@@ -12,6 +12,7 @@ import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -98,13 +99,59 @@ public record NodeStatus(
         return Optional.of("its replica of group %d is %s".formatted(group, replica));
       }
     }
-    if (wanted.isEmpty() || entry.state() != NodeEntry.State.ACTIVE) {
+    if (wanted.isEmpty()) {
       return Optional.empty();
+    }
+    if (entry.state() != NodeEntry.State.ACTIVE) {
+      return takesCommands() ? Optional.empty() : Optional.of("its disk is slow or full");
     }
     if (!condition.canLead()) {
       return Optional.of("the node is unwell, and takes no groups");
     }
     return condition.warm() ? Optional.empty() : Optional.of("the node is warming up");
+  }
+
+  /**
+   * The same with what other nodes hear. A node that is down says so itself, by not answering, but
+   * only the two ends of a broken link can show that.
+   */
+  Optional<String> whyNotReady(@Nullable ClusterMap map, Collection<NodeStatus> others) {
+    List<Integer> cutOff =
+        neededAndMissed().stream()
+            .filter(peer -> others.stream().anyMatch(it -> it.node != peer && it.vouchesFor(peer)))
+            .toList();
+    return whyNotReady(map)
+        .or(
+            () ->
+                cutOff.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of("it cannot hear nodes %s, though others can".formatted(cutOff)));
+  }
+
+  /** The members that it cannot hear, of the groups in which it hears none beyond a majority. */
+  List<Integer> neededAndMissed() {
+    return groups.stream()
+        .map(Group::members)
+        .filter(it -> 2 * (it.stream().filter(this::hears).count() - 1) <= it.size())
+        .flatMap(List::stream)
+        .filter(peer -> !hears(peer))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** A node of an earlier release does not say whom it hears, and passes for hearing all. */
+  boolean hears(int peer) {
+    return liveness == null || !liveness.hearing().misses(peer);
+  }
+
+  private boolean vouchesFor(int peer) {
+    return groups.stream().anyMatch(it -> it.sound().contains(peer)) && hears(peer);
+  }
+
+  /** In a quiet group, a member counts as caught up even if it can store nothing more. */
+  boolean takesCommands() {
+    return condition.canLead() || !(condition.shortOfRoom() || condition.hasSlowDisk());
   }
 
   /**

@@ -6,10 +6,9 @@ import dev.semel.base.LogLimiter;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,40 +62,6 @@ public final class Tokens {
     }
   }
 
-  /**
-   * Reads the digests of the operator's tokens. A {@code node.token} beside {@code operator.token}
-   * is unused and may be stale, and {@code operator.token} is missing for a moment while some tools
-   * replace it. So a token that was taken out of the one file never returns through the other.
-   */
-  private static final class OperatorDigests {
-    private final Credentials files;
-    private final Set<String> withdrawn = new HashSet<>();
-    private List<String> current = List.of();
-
-    OperatorDigests(Credentials files) {
-      this.files = files;
-    }
-
-    List<String> read() throws IOException {
-      if (files.hasOnlyNodeTokens()) {
-        return unlessWithdrawn(files.nodeTokens());
-      }
-      List<String> next = files.operatorTokens().stream().map(Credentials::nodeTokenOf).toList();
-      withdrawn.addAll(current);
-      next.forEach(withdrawn::remove);
-      current = next;
-      return next;
-    }
-
-    List<String> unlessWithdrawn(List<String> tokens) throws IOException {
-      if (tokens.stream().anyMatch(withdrawn::contains)) {
-        throw new IOException(
-            "node.token admits a token that was taken out of operator.token; `semel certs` renews it");
-      }
-      return tokens;
-    }
-  }
-
   private record Kinds(Kind client, Kind monitor, Kind feed, Kind node, Kind forPeers) {}
 
   private final @Nullable Kinds kinds;
@@ -105,8 +70,9 @@ public final class Tokens {
     kinds = null;
   }
 
-  public Tokens(Credentials files) throws IOException {
-    OperatorDigests digests = new OperatorDigests(files);
+  /** {@code history} is the file in which the node remembers the withdrawn operator tokens. */
+  public Tokens(Credentials files, Path history) throws IOException {
+    TokenHistory digests = new TokenHistory(files, history);
     kinds =
         new Kinds(
             new Kind(files::clientTokens),

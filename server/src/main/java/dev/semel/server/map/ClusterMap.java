@@ -268,4 +268,13 @@ public record ClusterMap(
   public List<Integer> crowdedGroups() {
     return Zones.crowdedGroups(living(), placement);
   }
+
+  /** The groups whose nodes are all drained, so that one of those has to lead. */
+  public List<Integer> drainedGroups() {
+    Set<Integer> active = idsIn(NodeEntry.State.ACTIVE);
+    return IntStream.range(0, groups())
+        .filter(group -> Collections.disjoint(placement.get(group), active))
+        .boxed()
+        .toList();
+  }
 }

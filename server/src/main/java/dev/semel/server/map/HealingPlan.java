@@ -64,7 +64,7 @@ public final class HealingPlan {
                 map.dead().stream()
                     .filter(node -> whyNotBack(node) == null)
                     .findFirst()
-                    .map(node -> MapChanges.revive(map, node, absent)));
+                    .map(this::revived));
   }
 
   /** Why a dead node does not get its share of replicas again now, or null if it does. */
@@ -74,9 +74,36 @@ public final class HealingPlan {
       return why;
     }
     LivenessReport report = reports.get(node);
-    return report != null && report.hearing().upMillis() >= healAfterMillis
-        ? whyNoRoom(MapChanges.revive(map, node, absent))
-        : "it has yet to run for " + healAfterMillis / 1000 + " s";
+    if (report == null || report.hearing().upMillis() < healAfterMillis) {
+      return "it has yet to run for " + healAfterMillis / 1000 + " s";
+    }
+    try {
+      return whyNoRoom(revived(node));
+    } catch (IllegalArgumentException refusal) {
+      return "%s. Correct its zone in the cluster file, and run `semel nodes add %d`"
+          .formatted(refusal.getMessage(), node);
+    }
+  }
+
+  /**
+   * Zones may have been given or renamed while the node was dead, so it is taken to be where it
+   * says. Only if the map has it beside living nodes, and its own word does not, is its file the
+   * older.
+   */
+  private ClusterMap revived(int node) {
+    NodeEntry listed = map.node(node).orElseThrow();
+    String zone = Objects.requireNonNull(reports.get(node)).zone();
+    NodeEntry said =
+        zone == null
+            ? listed
+            : new NodeEntry(node, listed.http(), listed.peer(), zone, listed.state());
+    return MapChanges.revive(
+        map, hasNeighbour(listed) && !hasNeighbour(said) ? listed : said, absent);
+  }
+
+  private boolean hasNeighbour(NodeEntry node) {
+    return map.living().stream()
+        .anyMatch(it -> it.zone().equals(node.zone()) || it.liesIn(node.region()));
   }
 
   /** For each absent node that holds replicas, what those wait for. */
@@ -131,12 +158,12 @@ public final class HealingPlan {
     }
     try {
       MapChanges.checkRoomWithout(map, absent);
-    } catch (IllegalArgumentException noRoom) {
-      return noRoom.getMessage();
+      return isMissedByItsGroups(node)
+          ? whyNoRoom(MapChanges.bury(map, node, absent))
+          : "its peers have yet to miss it for " + healAfterMillis / 1000 + " s";
+    } catch (IllegalArgumentException refusal) {
+      return refusal.getMessage();
     }
-    return isMissedByItsGroups(node)
-        ? whyNoRoom(MapChanges.bury(map, node, absent))
-        : "its peers have yet to miss it for " + healAfterMillis / 1000 + " s";
   }
 
   /**
@@ -159,18 +186,19 @@ public final class HealingPlan {
   }
 
   /**
-   * A repair that filled a disk would stop commands. Sizes are means, so half as much again must
-   * fit.
+   * A repair that filled a disk would stop commands. Groups grow meanwhile, so half as much again
+   * must fit.
    */
   private @Nullable String whyNoRoom(ClusterMap healed) {
     Map<Integer, Long> gainedBytes = new TreeMap<>();
     for (int group = 0; group < map.groups(); group++) {
       List<Integer> before = map.placement().get(group);
+      int number = group;
       long bytes =
           before.stream()
               .map(reports::get)
               .filter(Objects::nonNull)
-              .mapToLong(LivenessReport::replicaBytes)
+              .mapToLong(it -> it.bytesOf(number))
               .max()
               .orElse(0);
       healed.placement().get(group).stream()

@@ -64,14 +64,7 @@ public final class MapChanges {
     if (nodes.equals(map.nodes())) {
       return map;
     }
-    ClusterMap next = map.next(nodes, map.placement());
-    Set<Integer> active = next.idsIn(State.ACTIVE);
-    for (int group = 0; draining && group < next.groups(); group++) {
-      if (next.placement().get(group).stream().noneMatch(active::contains)) {
-        throw new IllegalArgumentException("no node would be left to lead group " + group);
-      }
-    }
-    return next;
+    return led(map, map.next(nodes, map.placement()));
   }
 
   /** Has primaries keep to the first of these regions or zones that can take them. */
@@ -85,10 +78,7 @@ public final class MapChanges {
 
   /** Refuses to do without these nodes if the rest cannot hold the groups as safely. */
   static void checkRoomWithout(ClusterMap map, Set<Integer> absent) {
-    List<NodeEntry> present =
-        map.living().stream().filter(it -> !absent.contains(it.id())).toList();
-    Placement.checkRoom(present, map.groupSize());
-    new Zones(present, map.groupSize()).checkAsSafeAs(new Zones(map.living(), map.groupSize()));
+    checkAsSafe(map, map.living().stream().filter(it -> !absent.contains(it.id())).toList());
   }
 
   /** Gives a dead node's replicas to others, though to none that is absent, and moves no more. */
@@ -101,13 +91,11 @@ public final class MapChanges {
         map.nodes(), Placement.refill(others, absent, map.placement()), dead, map.preferred());
   }
 
-  /** Gives a dead node its share again, and gives no replica to a node that is absent. */
-  static ClusterMap revive(ClusterMap map, int node, Set<Integer> absent) {
+  /** Gives a dead node its share again, in its entry's zone, and none to a node that is absent. */
+  static ClusterMap revive(ClusterMap map, NodeEntry node, Set<Integer> absent) {
     Set<Integer> dead = new HashSet<>(map.dead());
-    dead.remove(node);
-    List<NodeEntry> living = map.nodes().stream().filter(it -> !dead.contains(it.id())).toList();
-    return map.next(
-        map.nodes(), Placement.next(living, absent, map.placement()), dead, map.preferred());
+    dead.remove(node.id());
+    return spread(map, with(map.nodes(), List.of(node)), dead, absent, map.placement());
   }
 
   /** Drops the leaving nodes. Only for when no group has one as a member any more. */
@@ -156,9 +144,42 @@ public final class MapChanges {
       return map;
     }
     NodeEntry.checkDistinct(nodes);
-    List<NodeEntry> living = nodes.stream().filter(node -> !dead.contains(node.id())).toList();
-    new Zones(living, map.groupSize()).checkAsSafeAs(new Zones(map.living(), map.groupSize()));
-    return map.next(nodes, Placement.next(living, from), dead, map.preferred());
+    return led(map, spread(map, nodes, dead, Set.of(), from));
+  }
+
+  private static ClusterMap spread(
+      ClusterMap map,
+      List<NodeEntry> nodes,
+      Set<Integer> dead,
+      Set<Integer> absent,
+      List<List<Integer>> from) {
+    List<NodeEntry> living =
+        nodes.stream()
+            .filter(it -> it.state() != State.LEAVING && !dead.contains(it.id()))
+            .toList();
+    checkAsSafe(map, living);
+    return map.next(nodes, Placement.next(living, absent, from), dead, map.preferred());
+  }
+
+  /** Judges every change of the nodes that hold replicas, be it an operator's or healing's. */
+  private static void checkAsSafe(ClusterMap before, List<NodeEntry> living) {
+    int size = before.groupSize();
+    new Zones(living, size).checkAsSafeAs(new Zones(before.living(), size));
+    Placement.checkRoom(living, size);
+  }
+
+  /**
+   * Refuses an operator's change that takes a group's last member which is not drained. Healing may
+   * do that, since a drained node does lead if no other can, and a missing replica is worse.
+   */
+  private static ClusterMap led(ClusterMap before, ClusterMap after) {
+    List<Integer> groups = new ArrayList<>(after.drainedGroups());
+    groups.removeAll(before.drainedGroups());
+    if (!groups.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no node would be left to lead group " + groups.getFirst());
+    }
+    return after;
   }
 
   private static List<NodeEntry> with(List<NodeEntry> nodes, List<NodeEntry> addedNodes) {

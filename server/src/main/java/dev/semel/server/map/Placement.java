@@ -154,7 +154,11 @@ public final class Placement {
           make(
               safe.isPresent()
                   ? safe.get()
-                  : leastLoadedFor(group, slot, zones.largestShare()).orElseThrow());
+                  : leastLoadedFor(group, slot, zones.largestShare())
+                      .orElseThrow(
+                          () ->
+                              new IllegalArgumentException(
+                                  "the zones of the nodes that answer have no room for every group")));
         }
       }
     }

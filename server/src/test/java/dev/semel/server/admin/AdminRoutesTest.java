@@ -16,6 +16,7 @@ class AdminRoutesTest {
     List<Runnable> background = new ArrayList<>();
     Router router = new Router(Tokens.NONE);
     new AdminRoutes(null, () -> null, background::add).addTo(router);
+    new Readiness(null, null, null).addTo(router, background::add);
 
     for (int request = 0; request < 1000; request++) {
       for (String path : List.of(AdminRoutes.HEALTH, AdminRoutes.READY, AdminRoutes.STATUS)) {

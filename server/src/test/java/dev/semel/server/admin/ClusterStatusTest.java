@@ -1,6 +1,8 @@
 package dev.semel.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +139,20 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aNodeThatHoldsNoReplicaGetsItsNewAddressToo() {
+    answer(6, null, MEMBERS);
+    ClusterMap map =
+        MapChanges.readdress(
+            MAP,
+            new NodeEntry(6, new Address("old", 1), node(6).peer(), "", NodeEntry.State.ACTIVE));
+
+    assertThat(
+            AddressChanges.hasMoved(
+                map, List.of(), node(6), Optional.of(answers.get(6)), Optional.empty()))
+        .isTrue();
+  }
+
+  @Test
   void aGroupWithoutAMajorityCannotMove() {
     List.of(1, 2, 6, 7, 8).forEach(node -> answer(node, null, List.of(1, 2)));
 
@@ -188,6 +205,73 @@ class ClusterStatusTest {
     assertThat(clusterStatus.healthy()).isTrue();
     assertThat(clusterStatus.ready()).isFalse();
     assertThat(clusterStatus.unready()).containsOnlyKeys(2, 3);
+  }
+
+  @Test
+  void wheneverAClusterIsReadyAnyOneNodeMayStop() {
+    Random random = new Random(1);
+    int ready = 0;
+    for (int round = 0; round < 1_000; round++) {
+      MEMBERS.forEach(
+          node ->
+              unheard.put(
+                  node,
+                  MEMBERS.stream()
+                      .filter(it -> !it.equals(node) && random.nextInt(3) == 0)
+                      .collect(toMap(it -> it, _ -> 5_000L))));
+      answerAllWell();
+      if (clusterStatus.ready()) {
+        ready++;
+        assertThat(MEMBERS)
+            .allMatch(it -> new NodeAdvice(clusterStatus).whyNotStop(List.of(it)).isEmpty());
+      }
+    }
+    assertThat(ready).isBetween(20, 900);
+  }
+
+  @Test
+  void aNodeThatHearsOnlyABareMajorityIsNotReadyUnlessTheRestAreDown() {
+    unheard.put(2, Map.of(4, 5_000L, 5, 5_000L));
+    answerAllWell();
+    Readiness readiness =
+        new Readiness(() -> answers.get(2), () -> MAP, it -> completedFuture(answers.get(it.id())));
+    assertThat(readiness.whyNot()).contains("it cannot hear nodes [4, 5], though others can");
+    assertThat(clusterStatus.unready()).containsOnlyKeys(2);
+
+    List.of(1, 3).forEach(node -> unheard.put(node, unheard.get(2)));
+    answerAllWell();
+    assertThat(readiness.whyNot()).isEmpty();
+  }
+
+  @Test
+  void aProbeOutlastsAHandOverButNotAViewChangeThatIsStuck() {
+    answerAllWell();
+    NodeStatus well = answers.get(2);
+    String json = new String(StatusJson.write(well), UTF_8).replace("backup", "view-change");
+    NodeStatus changing = StatusJson.read(json.getBytes(UTF_8), NodeStatus.class);
+
+    assertThat(
+            new Readiness(List.of(changing, changing, well).iterator()::next, () -> MAP, null)
+                .whyNot())
+        .isEmpty();
+    assertThat(new Readiness(() -> changing, () -> MAP, null).whyNot())
+        .contains("its replica of group 0 is view-change");
+  }
+
+  @Test
+  void aDrainedNodeWithAFullDiskIsNotReady() {
+    answer(
+        2,
+        null,
+        MEMBERS,
+        StatusJson.read("{\"shortOfRoom\": true}".getBytes(UTF_8), NodeHealth.class));
+
+    assertThat(answers.get(2).whyNotReady(MapChanges.drain(MAP, List.of(2), true))).isPresent();
+  }
+
+  private void answerAllWell() {
+    IntStream.rangeClosed(1, 8)
+        .forEach(node -> answer(node, node == 1 ? 5L : null, MEMBERS, health(true, true)));
   }
 
   @Test
@@ -256,7 +340,8 @@ class ClusterStatusTest {
 
   private LivenessReport liveness(int node) {
     Hearing hearing = new Hearing(60_000, unheard.get(node), 7);
-    return new LivenessReport(MAP.cluster(), node, hearing, LivenessReport.NEVER, 0, 0, 0, 0);
+    return new LivenessReport(
+        MAP.cluster(), node, hearing, LivenessReport.NEVER, 0, 0, 0, 0, "", Map.of());
   }
 
   private static ClusterMap placedOn(Integer... nodes) {

@@ -7,6 +7,7 @@ import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AddressChanges;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.Healer;
+import dev.semel.server.admin.Readiness;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.intake.WebhookRoutes;
@@ -49,7 +50,8 @@ class OpenApiTest {
     new DeploymentRoutes(null, null, null).addTo(router);
     new ReleaseRoutes(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
-    new Healer(1, 0, null, null, null, null).addTo(router, null);
+    new Readiness(null, null, null).addTo(router, null);
+    new Healer(1, "", 0, null, null, null, null).addTo(router, null);
     new AddressChanges(null, null, null, null, null, null).addTo(router);
 
     new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router, null);

@@ -1,6 +1,8 @@
 package dev.semel.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
@@ -34,14 +36,14 @@ class TokensTest {
   void makeCredentials(@TempDir Path folder) throws IOException, GeneralSecurityException {
     files = new Credentials(folder);
     Authority.complete(files, List.of(nodeAt(1)));
-    tokens = new Tokens(files);
+    tokens = new Tokens(files, file("history"));
   }
 
   @Test
   void whatANodeShowsItsPeersIsNotAnOperatorsRight() throws IOException {
     String operators = files.operatorToken();
     Files.delete(file("operator.token"));
-    tokens = new Tokens(files);
+    tokens = new Tokens(files, file("history"));
     EventLoopGroup loops = Transport.loops("test", 1);
     CompletableFuture<Access> shown = new CompletableFuture<>();
     try (HttpServer peer =
@@ -69,7 +71,7 @@ class TokensTest {
   void aNodeThatStillHasTheOperatorsTokenShowsItForEarlierReleases() throws IOException {
     Files.delete(file("node.token"));
 
-    assertThat(new Tokens(files).forPeers()).isEqualTo(files.operatorToken());
+    assertThat(new Tokens(files, file("history")).forPeers()).isEqualTo(files.operatorToken());
   }
 
   @Test
@@ -97,6 +99,18 @@ class TokensTest {
     assertThat(grant(leaked)).isEqualTo(Access.OPEN);
     assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
     assertThat(grant(tokens.forPeers())).isEqualTo(Access.OPERATOR);
+  }
+
+  @Test
+  void norAfterARestartEvenIfTheTokenWasReplacedWhileTheNodeWasDown() throws Exception {
+    String digest = files.nodeTokens().getFirst();
+    Files.writeString(file("operator.token"), NEXT);
+    tokens = new Tokens(files, file("history"));
+    Files.delete(file("operator.token"));
+
+    assertThatThrownBy(() -> new Tokens(files, file("history")))
+        .hasMessageContaining("was taken out");
+    assertThat(file("history")).content(ISO_8859_1).doesNotContain(digest);
   }
 
   @Test
