@@ -62,6 +62,7 @@ final class Gateway {
           HttpHeaderNames.AUTHORIZATION,
           ApiNames.IDEMPOTENCY_KEY,
           ApiNames.EVENT,
+          ApiNames.EVENT_PARTS,
           Shape.TRACEPARENT,
           Api.CHECKED);
   private static final List<CharSequence> RETURNED =
