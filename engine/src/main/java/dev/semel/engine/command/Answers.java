@@ -82,6 +82,15 @@ final class Answers {
     }
   }
 
+  void toPurgedEvent(Consumer<GroupReply> then) {
+    counters.count(Event.REPEATED_COMMAND);
+    byte[] body = {'{', '}'};
+    log.await(
+        Waiter.ofRead(
+            new GroupReply.Done(group, view, log.tipOp(), 200, body, List.of(), true, false),
+            then));
+  }
+
   void toRepeat(IdempotencyRecord stored, long settleMillis, Consumer<GroupReply> then) {
     Consumer<GroupReply> held =
         waits(stored, settleMillis) ? then : holdOrRefuse(stored.body(), then);

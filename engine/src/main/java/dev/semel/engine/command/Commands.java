@@ -11,7 +11,6 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.Limits;
-import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.request.GroupReply;
@@ -26,9 +25,7 @@ import dev.semel.rows.Row;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each command once: its idempotency record commits with its decisions, and answers every
@@ -36,14 +33,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Commands {
   private static final int OK = 200;
-  static final String TOO_MANY_TIMERS = "this group has as many timers as timer-quota allows";
-  static final String SHORT_OF_ROOM = "the primary is short of memory or disk";
 
   /** A client that waits for effects waits far longer than one that waits for a commit. */
   private static final int SETTLEMENTS_PER_WAITING_REQUEST = 8;
 
   private final PrimaryLog primaryLog;
-  private final PrimaryPorts ports;
+  private final Admission admission;
   private final Limits limits;
   private final Counters counters;
   private final DecisionLog log;
@@ -59,7 +54,7 @@ final class Commands {
 
   Commands(
       PrimaryLog primaryLog,
-      PrimaryPorts ports,
+      Admission admission,
       Limits limits,
       Counters counters,
       DecisionLog log,
@@ -73,7 +68,7 @@ final class Commands {
       HandlerFailures failures) {
 
     this.primaryLog = primaryLog;
-    this.ports = ports;
+    this.admission = admission;
     this.limits = limits;
     this.counters = counters;
     this.log = log;
@@ -156,8 +151,7 @@ final class Commands {
               : IdempotencyRecord.decode(idempotencyRecord, outbox.destinations()::effectId);
       if (stored != null && !clock.hasExpired(stored.answerBucket())) {
         Purge purge = runs.purgeOf(appKey);
-        repeat(
-            stored, stored.isPurged() || (purge != null && purge.hides(recordRefs.getFirst().key)));
+        repeat(purge != null && purge.hides(recordRefs.getFirst().key) ? stored.purged() : stored);
         return;
       }
       earlierCommandId = stored == null ? CommandId.NONE : stored.commandId();
@@ -170,7 +164,7 @@ final class Commands {
         fail(lack.problem(), lack.detail());
         return;
       }
-      String overload = overload(declared);
+      String overload = admission.whyNotRun(declared);
       if (overload == null) {
         execute(declared, recordRefs);
       } else {
@@ -178,12 +172,15 @@ final class Commands {
       }
     }
 
-    private void repeat(IdempotencyRecord stored, boolean isPurged) {
+    private void repeat(IdempotencyRecord stored) {
+      boolean isPurged = stored.kind() == IdempotencyRecord.Kind.PURGED;
       if (isPurged && request.isEvent()) {
         // A provider would deliver it again after a 410, or stop delivering any.
-        answers.toQuery(OK, ValueJson.writePlain(Map.of()), then);
+        answers.toPurgedEvent(then);
       } else if (isPurged) {
-        fail(Problem.PURGED, "this command has run, and its answer was purged with its key");
+        fail(
+            Problem.PURGED,
+            "this command has been answered, and its answer was purged with its key");
       } else if (request.isEvent() || stored.fingerprint().matches(request.name(), body)) {
         answers.toRepeat(stored, request.settleMillis(), then);
       } else {
@@ -203,7 +200,7 @@ final class Commands {
     private void execute(Handlers.Command<?> declared, List<RowRef> recordRefs) {
       RowRef recordRef = recordRefs.getFirst();
       Fingerprint fingerprint =
-          request.isEvent() ? Fingerprint.OF_EVENT : Fingerprint.of(request.name(), body);
+          request.isEvent() ? Fingerprint.NONE : Fingerprint.of(request.name(), body);
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
       run.continuesTrace(request.trace());
       run.answersIn(recordRef);
@@ -219,18 +216,13 @@ final class Commands {
         // An event may have come early, so its next delivery must run the handler again.
         case HandlerRun.Refused(var refusal, byte[] reply) when request.isEvent() ->
             answers.toQuery(refusal.status(), reply, then);
-        case HandlerRun.Refused _ when lacksRoom(false) -> answers.refuse(SHORT_OF_ROOM, then);
-        case HandlerRun.Returned(var decision)
-            when ports.shortOfRoom() && lacksRoom(writer.makesRoom(decision)) ->
-            answers.refuse(SHORT_OF_ROOM, then);
-        case HandlerRun.Returned(var decision) when runs.exceedsTimerQuota(decision) ->
-            answers.refuse(TOO_MANY_TIMERS, then);
-
+        case HandlerRun.Refused _ when !admission.hasRoomForRefusal(Admission.Source.of(request)) ->
+            answers.refuse(Admission.SHORT_OF_ROOM, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(
                 recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
         case HandlerRun.Returned(var decision) -> {
-          String overload = writer.overload(decision);
+          String overload = admission.whyNot(Admission.Source.of(request), decision);
           if (overload != null) {
             answers.refuse(overload, then);
             return;
@@ -261,12 +253,6 @@ final class Commands {
           decide(recordRef, fingerprint, commandId, OK, ids, decision.reply());
         }
       }
-    }
-
-    /** A change of the map counts as making room, since it is how an operator adds nodes. */
-    private boolean lacksRoom(boolean makesRoom) {
-      boolean mayUseReserve = makesRoom || request.app().equals(GroupRequest.MAP_APP);
-      return ports.shortOfRoom() && !(mayUseReserve && log.hasRoomForFreeing());
     }
 
     /**
@@ -308,23 +294,5 @@ final class Commands {
       answers.toCommand(stored, false, request.settleMillis(), then);
       log.sealIfFull();
     }
-  }
-
-  /**
-   * Why a new command must be refused now, or null. Repeats are not checked, since they write
-   * nothing.
-   */
-  @Nullable String overload(Handlers.Command<?> declared) {
-    if (log.isAheadOfBackups()) {
-      return "this group's replicas are behind";
-    }
-    // One that calls no destination is run first, since it is taken if it makes room.
-    if (ports.shortOfRoom() && !declared.destinations().isEmpty()) {
-      return SHORT_OF_ROOM;
-    }
-    if (log.isAheadOfCheckpoints()) {
-      return "too many rows and effects of this group wait for a checkpoint";
-    }
-    return BacklogQuotas.overQuota(outbox, declared.destinations());
   }
 }

@@ -37,45 +37,6 @@ record DecisionWriter(
   private static final int MOST_EXPECTED_ROWS = 4;
 
   /**
-   * Whether a decision deletes a record that exists, emits nothing, and leaves fewer bytes than it
-   * found. So it may also update a count or an index of what it deletes.
-   */
-  boolean makesRoom(Decision<RowRef> decision) {
-    boolean deletes = false;
-    long grownBytes = 0;
-    for (Touched<RowRef> record : decision.records()) {
-      if (record.isWritten()) {
-        byte[] before = pending.read(record.row());
-        byte[] after = record.value();
-        deletes |= before != null && after == null;
-        grownBytes += (after == null ? 0 : after.length) - (before == null ? 0 : before.length);
-      }
-    }
-    return (decision.purges() || (deletes && grownBytes < 0)) && !decision.needsKeys();
-  }
-
-  /** Why the decision of a client's command cannot be taken now, or null. */
-  @Nullable String overload(Decision<RowRef> decision) {
-    for (Emitted effect : decision.effects()) {
-      String why = effect.target() == null ? null : messages.overload(effect.target());
-      if (why != null) {
-        return why;
-      }
-    }
-    return whyFull(decision);
-  }
-
-  /** Why the decision of a timer's or a message's command must wait for room, or null. */
-  @Nullable String whyFull(Decision<RowRef> decision) {
-    if (messages.isFull() && decision.effects().stream().anyMatch(it -> it.target() != null)) {
-      return "the command sends messages, and its group keeps too many already";
-    }
-    return !decision.cancelled().isEmpty() && outbox.cancellations().isFull()
-        ? "too many cancellations of this group wait for the disk"
-        : null;
-  }
-
-  /**
    * Adds the writes and effects to the open entry, and returns the effects that are calls. It may
    * seal that entry first, so nothing that must commit with them may have been added yet.
    */

@@ -18,8 +18,11 @@ import java.util.zip.Checksum;
  *     here or two CRCs, and they do not say which.
  */
 record Fingerprint(long first, OptionalLong second) {
-  /** That of every event, whose bytes may differ each time that it is delivered. */
-  static final Fingerprint OF_EVENT = new Fingerprint(0, OptionalLong.of(0));
+  /**
+   * Matches every request. It is that of an event, whose bytes may differ each time that it is
+   * delivered, and what a purge leaves.
+   */
+  static final Fingerprint NONE = new Fingerprint(0, OptionalLong.of(0));
 
   static Fingerprint of(String name, byte[] body) {
     byte[] head = head(name);
@@ -31,7 +34,7 @@ record Fingerprint(long first, OptionalLong second) {
   boolean matches(String name, byte[] body) {
     Fingerprint given = of(name, body);
     if (second.isPresent()) {
-      return equals(given);
+      return equals(given) || equals(NONE);
     }
     return first == given.first
         || first == (crc(new CRC32C(), name, body) << Integer.SIZE | crc(new CRC32(), name, body));

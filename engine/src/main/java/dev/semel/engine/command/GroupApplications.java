@@ -56,6 +56,12 @@ public final class GroupApplications {
     return apps.get(app);
   }
 
+  /** As {@link Handlers#isJar}. Every node has all the others, so a missing one is a jar's. */
+  boolean isJar(String app) {
+    Handlers handlers = apps.get(app);
+    return handlers == null || handlers.isJar();
+  }
+
   /** The reply to a request for a handler of some kind, such as "query", that is not here. */
   GroupReply.Failure lacks(String app, String kind, String name) {
     Handlers handlers = apps.get(app);

@@ -295,6 +295,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   void fires(long timersRestartMillis) {
     restartMillis = timersRestartMillis;
     beganByTimer = true;
+    handlesTimer();
   }
 
   /** Adds to an effect's fields what began its chain, unless that was a client. */
@@ -469,6 +470,11 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected boolean hasCommand(String name) {
     return primary.hasCommand(appKey.app(), name);
+  }
+
+  @Override
+  protected boolean isJar(String app) {
+    return primary.apps.isJar(app);
   }
 
   @Override

@@ -99,13 +99,14 @@ public final class HandlerRunner {
             new Twins(ports, limits, clock, pending, outbox));
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
+    Admission admission = new Admission(ports, log, pending, outbox, messages, timerWriter);
     failures = new HandlerFailures(group, ports, counters);
     answers =
         new Answers(group.group(), primaryLog.view(), limits, counters, memory, log, settlements);
     commands =
         new Commands(
             primaryLog,
-            ports,
+            admission,
             limits,
             counters,
             log,
@@ -120,7 +121,7 @@ public final class HandlerRunner {
     outcomes = new Outcomes(log, pending, outbox, turn, apps, runs, writer, settlements, failures);
     messageRuns =
         new MessageRuns(
-            ports,
+            group,
             log,
             clock,
             pending,
@@ -129,7 +130,7 @@ public final class HandlerRunner {
             apps,
             runs,
             writer,
-            commands::overload,
+            admission,
             outcomes,
             settlements,
             failures);
@@ -145,6 +146,7 @@ public final class HandlerRunner {
             timerWriter,
             runs,
             writer,
+            admission,
             failures,
             timerTable);
     outbox.watermark().add(new DueChains(timerTable, timerWriter, clock));

@@ -30,19 +30,42 @@ public record IdempotencyRecord(
       "{\"detail\":\"a restore to an earlier time dropped this command, whose effects may have acted\"}"
           .getBytes(UTF_8);
 
+  private static final int CONFLICT = 409;
   private static final int GONE = 410;
+
+  /** What a record says of its command. */
+  enum Kind {
+    /** It was given this answer. */
+    STORED,
+    /** It was answered, and the answer was purged with its key. */
+    PURGED,
+    /** A restore has dropped it, so the state holds nothing of it. A purge does not change that. */
+    DROPPED
+  }
+
+  /** No handler can answer with 410, and a handler's own 409 has an op. */
+  Kind kind() {
+    if (status == GONE) {
+      return Kind.PURGED;
+    }
+    return status == CONFLICT && op == 0 ? Kind.DROPPED : Kind.STORED;
+  }
+
+  /** Whether a command's run has written this, and not a purge or a restore. */
+  public static boolean isOfARun(byte[] value) {
+    return decodeAlone(value).kind() == Kind.STORED;
+  }
 
   /** What is left once its key has been purged. A hash of the body could confirm a guess at it. */
   public static byte[] asPurged(byte[] value) {
-    IdempotencyRecord old = decodeAlone(value);
-    Fingerprint none = new Fingerprint(0, OptionalLong.of(0));
-    return new IdempotencyRecord(
-            none, 0, old.commandId, GONE, List.of(), new byte[0], old.answerBucket)
-        .encode();
+    return decodeAlone(value).purged().encode();
   }
 
-  boolean isPurged() {
-    return status == GONE;
+  IdempotencyRecord purged() {
+    return kind() == Kind.DROPPED
+        ? dropped(Fingerprint.NONE)
+        : new IdempotencyRecord(
+            Fingerprint.NONE, 0, commandId, GONE, List.of(), new byte[0], answerBucket);
   }
 
   private static IdempotencyRecord decodeAlone(byte[] value) {
@@ -64,10 +87,12 @@ public record IdempotencyRecord(
 
   /** The record that refuses the retry of a command which a restore has dropped. */
   public static byte[] asDropped(byte[] value) {
-    Fingerprint fingerprint = decodeAlone(value).fingerprint;
+    return dropped(decodeAlone(value).fingerprint).encode();
+  }
+
+  private static IdempotencyRecord dropped(Fingerprint fingerprint) {
     return new IdempotencyRecord(
-            fingerprint, 0, CommandId.NONE, 409, List.of(), DROPPED, Row.PERMANENT)
-        .encode();
+        fingerprint, 0, CommandId.NONE, CONFLICT, List.of(), DROPPED, Row.PERMANENT);
   }
 
   /** {@code ids} makes an effect's ID from its destination and sequence. */

@@ -17,7 +17,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.GroupId;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
@@ -25,15 +25,13 @@ import dev.semel.primary.state.RowRef;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the commands of the messages that come to a group, and the outcome handlers of those that it
  * has sent.
  */
 record MessageRuns(
-    PrimaryPorts ports,
+    GroupId group,
     DecisionLog log,
     GroupClock clock,
     PendingState pending,
@@ -42,13 +40,17 @@ record MessageRuns(
     GroupApplications apps,
     HandlerRun.Factory runs,
     DecisionWriter writer,
-    Function<Handlers.Command<?>, @Nullable String> overloadOf,
+    Admission admission,
     Outcomes outcomes,
     SettlementWaits settlements,
     HandlerFailures failures) {
 
   private static final ServiceAnswer CANCELLED =
       MessageRules.refusal(410, "an operator has cancelled this message");
+
+  MessageRuns {
+    messages.outgoing().tellJarsBy(apps::isJar);
+  }
 
   /** Outcomes and commands take turns, so that neither kind starves the other. */
   void run(BooleanSupplier hasTime) {
@@ -97,7 +99,7 @@ record MessageRuns(
       incoming.fail(message, apps.lacks(appName, "command", message.command()).detail());
       return;
     }
-    String overload = overloadOf.apply(declared);
+    String overload = BacklogQuotas.overQuota(outbox, declared.destinations());
     if (overload != null) {
       incoming.fail(message, overload);
       return;
@@ -113,6 +115,7 @@ record MessageRuns(
             ValueJson.normalize(message.input()),
             declared.destinations(),
             restarts);
+    run.handlesMessage(message.jarReadsReply());
     run.continuesTrace(message.trace());
     run.receives(message.hops(), message.predatesRestart());
     switch (run.run("command", message.command(), declared::run, fail)) {
@@ -130,12 +133,8 @@ record MessageRuns(
   }
 
   private void decide(Notice.Message message, HandlerRun run, Decision<RowRef> decision) {
-    String whyNot =
-        ports.shortOfRoom() && !writer.makesRoom(decision)
-            ? Commands.SHORT_OF_ROOM
-            : runs.exceedsTimerQuota(decision)
-                ? Commands.TOO_MANY_TIMERS
-                : writer.whyFull(decision);
+    boolean isOwn = message.ticket().group() == group.group();
+    String whyNot = admission.whyNot(Admission.Source.of(message, isOwn), decision);
     if (whyNot != null) {
       messages.incoming().fail(message, whyNot);
       return;
@@ -177,6 +176,7 @@ record MessageRuns(
     outcomes.runHandler(
         row,
         message.answer(),
+        true,
         message.chain(),
         restarts,
         new Outcomes.Ending() {

@@ -131,6 +131,7 @@ final class Outcomes {
     runHandler(
         effect.row(),
         effect.answer(),
+        false,
         effect.chain(),
         restarts,
         new Ending() {
@@ -160,6 +161,7 @@ final class Outcomes {
   void runHandler(
       EffectRow row,
       ServiceAnswer answer,
+      boolean isOfMessage,
       @Nullable LiveChain chain,
       Restarts restarts,
       Ending ending) {
@@ -177,7 +179,8 @@ final class Outcomes {
           ending.onFailed("the outcome handler " + row.intent().handler() + " failed: " + cause);
         };
     Handlers app = apps.get(row.appKey().app());
-    Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
+    Function<Transaction, Object> handler =
+        app == null ? null : app.outcome(row.intent(), answer, isOfMessage);
     if (handler == null) {
       String why =
           apps.lacks(row.appKey().app(), "outcome handler", row.intent().handler()).detail();

@@ -1,6 +1,5 @@
 package dev.semel.engine.command;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.semel.app.Decision;
@@ -17,6 +16,7 @@ import dev.semel.format.timer.TimerId;
 import dev.semel.format.timer.TimerPause;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
+import dev.semel.primary.due.DeferringQueue;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
 import dev.semel.primary.port.AgreedTime;
@@ -31,7 +31,7 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fires timers, oldest first. One entry holds a timer's removal and its command's decision, so it
- * fires once whichever primary runs it. One whose run fails is stuck, and is tried again.
+ * fires once whichever primary runs it. One whose run fails moves among the stuck ones, and holds
+ * up no other. One that cannot run now is deferred in its place, and holds back its key's later
+ * ones.
  */
 public final class Timers {
   /** Timers slow down while a commit takes this much longer than the view's quickest did. */
@@ -74,17 +76,19 @@ public final class Timers {
   private final TimerTable table;
   private final DecisionWriter writer;
 
-  /** By key: a timer that waits for the disk, and then those that must not overtake it. */
-  private final Map<RowKey, List<Firing>> waiting = new HashMap<>();
+  private final Admission admission;
+
+  /** By key: a timer that waits for the disk or a worker, and those that must not overtake it. */
+  private final Map<RowKey, ArrayDeque<Firing>> waiting = new HashMap<>();
+
+  /** Those of them that are first of their keys, and wait only for a turn. */
+  private final ArrayDeque<Firing> ready = new ArrayDeque<>();
 
   private int waitingCount;
   private int failedRetries;
 
   /** Since the last tick. While commits are late, timers get only one turn between two ticks. */
   private boolean hasFired;
-
-  /** Whether a timer has found since the last tick that the node has yet to load its jar. */
-  private boolean lacksJars;
 
   Timers(
       PrimaryPorts ports,
@@ -97,6 +101,7 @@ public final class Timers {
       TimerWriter timers,
       HandlerRun.Factory runs,
       DecisionWriter writer,
+      Admission admission,
       HandlerFailures failures,
       TimerTable table) {
     this.ports = ports;
@@ -111,12 +116,13 @@ public final class Timers {
     this.apps = apps;
     this.timers = timers;
     this.writer = writer;
+    this.admission = admission;
   }
 
   /** Whether one could fire now. The first call starts to load them. */
   public boolean areDue() {
     return table.size() > 0
-        && next() != null
+        && hasNext()
         && mayFire()
         && !(hasFired && log.isCommitLate(LATE_NANOS, ports.nanos()));
   }
@@ -124,16 +130,28 @@ public final class Timers {
   /** Fires timers for as long as some are due, there is room for their decisions, and time. */
   public void fire(BooleanSupplier hasTime) {
     hasFired = true;
-    while (next() != null && mayFire() && hasTime.getAsBoolean()) {
-      DueQueue queue = requireNonNull(next());
-      Firing firing = new Firing(queue, requireNonNull(queue.take(timers.reachedMillis())));
-      List<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
-      if (earlier == null) {
-        firing.run();
+    while (hasNext() && mayFire() && hasTime.getAsBoolean()) {
+      if (ready.isEmpty()) {
+        takeNext();
       } else {
-        earlier.add(firing);
-        waitingCount++;
+        ready.remove().resume();
       }
+    }
+  }
+
+  private void takeNext() {
+    DeferringQueue queue = next();
+    DueRow row = queue == null ? null : queue.take(timers.reachedMillis());
+    if (queue == null || row == null) {
+      return;
+    }
+    Firing firing = new Firing(queue, row);
+    ArrayDeque<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
+    if (earlier == null) {
+      firing.run();
+    } else {
+      earlier.add(firing);
+      waitingCount++;
     }
   }
 
@@ -141,7 +159,10 @@ public final class Timers {
     timers.tick();
     failedRetries = 0;
     hasFired = false;
-    lacksJars = false;
+    if (table.size() > 0) {
+      table.firstRuns().tick(ports.nanos());
+      table.retries().tick(ports.nanos());
+    }
   }
 
   /** See {@link TimerRoots#onRaised}. */
@@ -168,43 +189,44 @@ public final class Timers {
     boolean isKnown = time.presentMillis() != AgreedTime.UNKNOWN;
     return new TimerStatus(
         table.size(),
-        table.stuck().size(),
+        table.stuck().size() + table.firstRuns().deferred(),
         first == null ? 0 : time.reachedMillis() - first.due(),
         TimerPause.of(log.groupFields()),
         !isKnown,
         isKnown ? ports.wallMillis() - time.presentMillis() : 0);
   }
 
+  private boolean hasNext() {
+    return !ready.isEmpty() || next() != null;
+  }
+
   /** The queue whose first timer is next, if any is due. */
-  private @Nullable DueQueue next() {
+  private @Nullable DeferringQueue next() {
     if (waitingCount >= MOST_WAITING) {
       return null;
     }
     long nowMillis = timers.reachedMillis();
-    DueRow first = table.waiting().peek(nowMillis);
-    DueRow retry = failedRetries < FAILED_RETRIES_A_TICK ? table.stuck().peek(nowMillis) : null;
+    DueRow first = table.firstRuns().peek(nowMillis);
+    DueRow retry = failedRetries < FAILED_RETRIES_A_TICK ? table.retries().peek(nowMillis) : null;
     if (retry != null && (first == null || retry.due() <= first.due())) {
-      return table.stuck();
+      return table.retries();
     }
-    return first == null ? null : table.waiting();
+    return first == null ? null : table.firstRuns();
   }
 
   private boolean mayFire() {
-    return !lacksJars
-        && log.hasRoom()
-        && !ports.shortOfRoom()
-        && TimerPause.of(log.groupFields()) == TimerPause.NONE;
+    return log.hasRoom() && TimerPause.of(log.groupFields()) == TimerPause.NONE;
   }
 
   /** One timer that has been taken from its queue. */
   private final class Firing {
-    private final DueQueue queue;
+    private final DeferringQueue queue;
     private final DueRow row;
     private final AppKey appKey;
     private final StoredTimer timer;
-    private final Restarts restarts = new Restarts();
+    private Restarts restarts = new Restarts();
 
-    Firing(DueQueue queue, DueRow row) {
+    Firing(DeferringQueue queue, DueRow row) {
       this.queue = queue;
       this.row = row;
       appKey = TimerId.decode(row.id()).appKey();
@@ -220,9 +242,8 @@ public final class Timers {
       Handlers.Command<?> declared = app == null ? null : app.command(timer.command());
       if (declared == null) {
         GroupReply.Failure lack = apps.lacks(appKey.app(), "command", timer.command());
-        lacksJars = lack.problem() == GroupReply.Problem.OVERLOADED;
-        if (lacksJars) {
-          end();
+        if (lack.problem() == GroupReply.Problem.OVERLOADED) {
+          defer(lack.detail());
         } else {
           postpone(lack.detail());
         }
@@ -230,24 +251,25 @@ public final class Timers {
       }
       String backlog = BacklogQuotas.overQuota(outbox, declared.destinations());
       if (backlog != null) {
-        postpone(backlog);
+        defer(backlog);
         return;
       }
       HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
       run.fires(timers.restartMillis(timer, row.due()));
       switch (run.run("command", timer.command(), declared::run, this::fail)) {
         case HandlerRun.NeedsRow(RowRef ref) -> {
-          if (waiting.putIfAbsent(key(), new ArrayList<>(List.of(this))) == null) {
+          if (waiting.putIfAbsent(key(), new ArrayDeque<>(List.of(this))) == null) {
             waitingCount++;
           }
           pending.whenLoaded(ref, run.rowsWith(List.of()), this::resume, null);
         }
+        case HandlerRun.Threw(NotReady notNow) -> defer(String.valueOf(notNow.getMessage()));
         case HandlerRun.Threw(Throwable cause) -> fail(cause);
         case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
         case HandlerRun.Returned(var decision) -> {
-          String full = writer.whyFull(decision);
-          if (full != null) {
-            postpone(full);
+          String whyNot = admission.whyNot(Admission.Source.of(timer), decision);
+          if (whyNot != null) {
+            defer(whyNot);
           } else {
             write(run, decision);
             consume(Event.TIMER_FIRED);
@@ -261,10 +283,13 @@ public final class Timers {
      * paused.
      */
     private void resume() {
-      if (queue.isTaken(row) && mayFire()) {
+      if (!queue.rows().isTaken(row)) {
+        end();
+      } else if (mayFire()) {
         run();
       } else {
-        end();
+        restarts = new Restarts();
+        ready.add(this);
       }
     }
 
@@ -294,22 +319,46 @@ public final class Timers {
       postpone("the command failed: " + cause);
     }
 
-    private void postpone(String why) {
+    private void postpone(String whole) {
+      String why = whole.substring(0, Math.min(whole.length(), LONGEST_FAILURE));
+      if (timer.failures() > 0 && ports.shortOfRoom()) { // A move would write its input again.
+        defer(why);
+        return;
+      }
       failedRetries += timer.failures() > 0 ? 1 : 0;
-      StoredTimer failed =
-          timer.failed(row.due(), why.substring(0, Math.min(why.length(), LONGEST_FAILURE)));
+      StoredTimer failed = timer.failed(row.due(), why);
       long waitMillis = NANOSECONDS.toMillis(RETRIES.nanos(failed.failures()));
       table.postpone(queue, row, Math.max(row.due(), timers.reachedMillis()) + waitMillis, failed);
       end();
     }
 
-    /** Gives back this timer if it is still taken, and those of its key that have waited for it. */
-    private void end() {
-      queue.putBack(row);
-      List<Firing> ofKey = waiting.isEmpty() ? null : waiting.remove(key());
+    private void defer(String why) {
+      ArrayDeque<Firing> ofKey = waiting.get(key());
+      List<DueRow> later = List.of();
       if (ofKey != null) {
-        ofKey.forEach(firing -> firing.queue.putBack(firing.row));
-        waitingCount -= ofKey.size();
+        later = ofKey.stream().filter(this::holdsBack).map(other -> other.row).toList();
+        ofKey.removeIf(this::holdsBack);
+        waitingCount -= later.size();
+      }
+      queue.defer(row, later, why);
+      end();
+    }
+
+    private boolean holdsBack(Firing other) {
+      return !other.equals(this) && other.queue.equals(queue);
+    }
+
+    /** Lets the next timer of its key go on, if one has waited for it. */
+    private void end() {
+      ArrayDeque<Firing> ofKey = waiting.isEmpty() ? null : waiting.get(key());
+      if (ofKey != null) {
+        ofKey.remove();
+        waitingCount--;
+        if (ofKey.isEmpty()) {
+          waiting.remove(key());
+        } else {
+          ready.add(ofKey.element());
+        }
       }
       log.sealIfFull();
     }

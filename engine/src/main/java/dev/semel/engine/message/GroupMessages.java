@@ -38,6 +38,9 @@ public final class GroupMessages {
   private static final int WINDOWS_FOR_CLIENTS = 16;
   private static final int WINDOWS_AT_MOST = 64;
 
+  /** Beyond the last, each hop may have 4,096. */
+  private static final int HOPS_PER_WINDOW = 4;
+
   private record Arrived(int group, byte[] batch) {}
 
   private final GroupId group;
@@ -81,7 +84,7 @@ public final class GroupMessages {
         new MessageTable(group, index.ordered(SystemTable.MESSAGES.key().toArray()), log, clock);
     sender = new NoticeSender(ports, log);
     outgoing = new OutgoingMessages(ports, limits, counters, memory, log, table, sender);
-    incoming = new IncomingMessages(ports, limits, index.ordered(receipts), sender);
+    incoming = new IncomingMessages(ports, limits, memory, index.ordered(receipts), sender);
     operations = new MessageOperations(ports, log, clock, watermark, table, outgoing, this::counts);
     watermark.add(table);
     inUse = log.groupFields().number(GroupField.USES_MESSAGES) != 0;
@@ -126,17 +129,21 @@ public final class GroupMessages {
       return "this group keeps too many messages; see `semel messages list`";
     }
     long quota = (long) WINDOWS_FOR_A_TARGET * limits.window();
-    return table.size() >= quota && table.waitingFor(groupOf(target)) >= quota
+    return table.size() >= quota && table.size(MessageState.WAITING, groupOf(target)) >= quota
         ? "too many messages of this group wait for group " + groupOf(target)
         : null;
   }
 
   /**
-   * Whether even the commands of messages must send no more, as when each sends several and none
-   * stops.
+   * Why the command of a timer or a message must wait to send messages of this hop, or null. Each
+   * hop has some places beyond the ceiling. So the deepest message can always run, and a finite
+   * tree drains, while one that never stops is still bounded.
    */
-  public boolean isFull() {
-    return table.size() >= (long) WINDOWS_AT_MOST * limits.window();
+  public @Nullable String whyFull(int hop) {
+    return table.size() >= (long) WINDOWS_AT_MOST * limits.window()
+            && table.ofHop(hop) >= Math.ceilDiv(limits.window(), HOPS_PER_WINDOW)
+        ? OutgoingMessages.FULL
+        : null;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.semel.engine.message;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
+import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.Contact;
@@ -10,6 +11,7 @@ import dev.semel.format.message.Ticket;
 import dev.semel.primary.due.OrderedRows;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.MemoryBudget;
 import dev.semel.rows.Row;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages that have come for a group's keys, and the receipts of those that have run. The
- * senders' windows bound the receipts, so they are all in memory, and a message costs no look-up in
- * the store.
+ * senders' windows bound the number of receipts, so their tickets are all in memory, and a new
+ * message costs no look-up in the store. A large answer is read again if its message is repeated.
  */
 public final class IncomingMessages {
   private static final int ROWS_PER_LOAD = 1024;
@@ -32,8 +34,14 @@ public final class IncomingMessages {
   /** About what the objects of a message or a receipt take. */
   private static final int OBJECT_BYTES = 192;
 
+  private static final int LARGEST_KEPT_ANSWER = 128;
+
   private static final class Receipt {
-    final ServiceAnswer answer;
+    /** Null if only its row has it. */
+    final @Nullable ServiceAnswer answer;
+
+    final int answerBytes;
+    boolean isReading;
 
     /** When its sender was last told of it, and the log's tip then. */
     long toldNanos;
@@ -41,12 +49,18 @@ public final class IncomingMessages {
     long toldOp;
 
     Receipt(ServiceAnswer answer, long nowNanos) {
-      this.answer = answer;
+      answerBytes = answer.body().length;
+      this.answer = answerBytes <= LARGEST_KEPT_ANSWER ? answer : null;
       toldNanos = nowNanos;
+    }
+
+    int heapBytes() {
+      return OBJECT_BYTES + (answer == null ? 0 : answerBytes);
     }
   }
 
   private final PrimaryPorts ports;
+  private final MemoryBudget memory;
   private final OrderedRows rows;
   private final NoticeSender sender;
   private final long mostQueuedBytes;
@@ -60,11 +74,18 @@ public final class IncomingMessages {
   private final ArrayDeque<Notice.Message> queue = new ArrayDeque<>();
   private long admittedBytes;
   private long receiptBytes;
+  private long readingBytes;
 
   private boolean loaded = true;
 
-  IncomingMessages(PrimaryPorts ports, Limits limits, OrderedRows rows, NoticeSender sender) {
+  IncomingMessages(
+      PrimaryPorts ports,
+      Limits limits,
+      MemoryBudget memory,
+      OrderedRows rows,
+      NoticeSender sender) {
     this.ports = ports;
+    this.memory = memory;
     this.rows = rows;
     this.sender = sender;
     mostQueuedBytes = limits.uncommittedBytes();
@@ -75,7 +96,7 @@ public final class IncomingMessages {
    * put it back.
    */
   public Notice.@Nullable Message take() {
-    return queue.poll();
+    return hasQueued() ? queue.remove() : null;
   }
 
   public void putBack(Notice.Message message) {
@@ -115,7 +136,7 @@ public final class IncomingMessages {
         ROWS_PER_LOAD,
         page -> {
           for (Row row : page.rows()) {
-            keep(Ticket.ofReceipt(row.key()), NoticeBatch.readAnswer(new ByteReader(row.value())));
+            keep(Ticket.ofReceipt(row.key()), answerIn(row));
           }
           byte[] next = page.next();
           if (next != null) {
@@ -132,7 +153,12 @@ public final class IncomingMessages {
   }
 
   boolean hasQueued() {
-    return !queue.isEmpty();
+    return !queue.isEmpty() && hasRoomForAnswers();
+  }
+
+  /** Answers wait only for this group's commits and archive, so no other group can use it up. */
+  private boolean hasRoomForAnswers() {
+    return sender.answerBytes() + readingBytes <= memory.partBytes() || !memory.isTight();
   }
 
   /** Takes a message that its sender had not closed when it sent the last batch heard from it. */
@@ -140,7 +166,7 @@ public final class IncomingMessages {
     Ticket ticket = message.ticket();
     Receipt receipt = receipts.get(ticket);
     if (receipt != null) {
-      tell(receipt, new Notice.Answer(ticket, receipt.answer));
+      answerAgain(ticket, receipt);
     } else if (contact.hasGap() && message.handling() == Notice.Handling.RUN_UNLESS_GAP) {
       String why =
           "it may have run before a restore, whose archive lacked the end of its sender's log";
@@ -151,11 +177,41 @@ public final class IncomingMessages {
     }
   }
 
+  /** If it does nothing, the message comes once more. */
+  private void answerAgain(Ticket ticket, Receipt receipt) {
+    if (receipt.answer != null) {
+      tell(receipt, new Notice.Answer(ticket, receipt.answer));
+    } else if (!receipt.isReading && !isBeingTold(receipt) && hasRoomForAnswers()) {
+      receipt.isReading = true;
+      readingBytes += receipt.answerBytes;
+      byte[] key = ticket.receiptKey();
+      rows.scan(
+          key,
+          RowKey.after(key),
+          1,
+          page -> {
+            receipt.isReading = false;
+            readingBytes -= receipt.answerBytes;
+            for (Row row : page.rows()) { // There is none if it has closed meanwhile.
+              tell(receipt, new Notice.Answer(ticket, answerIn(row)));
+            }
+          });
+    }
+  }
+
+  private static ServiceAnswer answerIn(Row receipt) {
+    return NoticeBatch.readAnswer(new ByteReader(receipt.value()));
+  }
+
+  private boolean isBeingTold(Receipt receipt) {
+    return receipt.toldOp != 0 && sender.holds(receipt.toldOp);
+  }
+
   void onClosed(Ticket ticket) {
     dismiss(ticket);
     Receipt receipt = receipts.remove(ticket);
     if (receipt != null) {
-      receiptBytes -= OBJECT_BYTES + receipt.answer.body().length;
+      receiptBytes -= receipt.heapBytes();
       rows.delete(ticket.receiptKey());
     }
   }
@@ -176,18 +232,18 @@ public final class IncomingMessages {
   }
 
   long heapBytes() {
-    return admittedBytes + receiptBytes;
+    return admittedBytes + receiptBytes + readingBytes + sender.answerBytes();
   }
 
   private Receipt keep(Ticket ticket, ServiceAnswer answer) {
     Receipt receipt = new Receipt(answer, ports.nanos());
     receipts.put(ticket, receipt);
-    receiptBytes += OBJECT_BYTES + answer.body().length;
+    receiptBytes += receipt.heapBytes();
     return receipt;
   }
 
   private void tell(Receipt receipt, Notice notice) {
-    if (receipt.toldOp == 0 || !sender.holds(receipt.toldOp)) {
+    if (!isBeingTold(receipt)) {
       receipt.toldOp = sender.send(notice.ticket().group(), notice);
     }
     receipt.toldNanos = ports.nanos();

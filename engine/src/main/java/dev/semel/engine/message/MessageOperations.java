@@ -97,7 +97,7 @@ public final class MessageOperations {
                 Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.NOT_FOUND, why), then));
             return;
           }
-          GroupReply before = describe(page.rows());
+          GroupReply before = reply(List.of(describe(page.rows().getFirst())));
           apply(change, page.rows().getFirst());
           ports.warn("an operator ruled " + change.verb() + " on message " + change.id(), null);
           log.await(Waiter.ofWrite(before, then));
@@ -150,34 +150,37 @@ public final class MessageOperations {
     }
   }
 
-  /** A page may be short, and only an empty one is the last. */
+  /**
+   * A page may be short, and only an empty one is the last. It reads many rows however few are
+   * wanted, since the store still has all that have closed since the last checkpoint.
+   */
   private void listFrom(
       byte[] from,
       byte[] until,
       GroupRequest.ListMessages request,
-      List<MessageRow> found,
+      List<MessageReport> found,
       Consumer<GroupReply> then) {
     AppKey sender = request.sender();
     table.scan(
         from,
         until,
-        sender == null ? request.limit() : ROWS_PER_SEARCH,
+        ROWS_PER_SEARCH,
         page -> {
           page.rows().stream()
               .filter(row -> sender == null || sender.isSameAs(row.effect().appKey()))
               .limit(request.limit() - found.size())
-              .forEach(found::add);
+              .forEach(row -> found.add(describe(row)));
           byte[] next = page.next();
           if (next != null && (sender == null ? found.isEmpty() : found.size() < request.limit())) {
             listFrom(next, until, request, found, then);
           } else if (reading.remove(then)) {
-            log.await(Waiter.ofRead(describe(found), then));
+            log.await(Waiter.ofRead(reply(found), then));
           }
         });
   }
 
-  private GroupReply describe(List<MessageRow> rows) {
-    return new GroupReply.MessageList(counts.get(), rows.stream().map(this::describe).toList());
+  private GroupReply reply(List<MessageReport> reports) {
+    return new GroupReply.MessageList(counts.get(), List.copyOf(reports));
   }
 
   private MessageReport describe(MessageRow row) {

@@ -34,10 +34,9 @@ final class MessageStream {
   /** Those that await their answers, in the order of their last deliveries. */
   private final SequencedSet<OpenMessage> inFlight = new LinkedHashSet<>();
 
-  /** How many are in memory. Retries have a window of their own, so that neither kind starves. */
-  private int untried;
+  /** How many of each state are in memory. Each has a window of its own, so that none starves. */
+  private final int[] held = new int[MessageState.values().length];
 
-  private int retried;
   private long bytes;
   private long deliveries;
 
@@ -55,15 +54,12 @@ final class MessageStream {
 
   /** How many more messages in this state may come into memory. The first always may. */
   int room(MessageState state, int window) {
-    int held = state == MessageState.WAITING ? untried : retried;
-    return (bytes < WINDOW_BYTES ? window : 1) - held;
+    return (bytes < WINDOW_BYTES ? window : 1) - held[state.ordinal()];
   }
 
   /** Counts a message that has come into memory, or with -1 one that has left. */
   void count(OpenMessage message, int change) {
-    boolean isNew = message.row().state() == MessageState.WAITING;
-    untried += isNew ? change : 0;
-    retried += isNew ? 0 : change;
+    held[message.row().state().ordinal()] += change;
     bytes += change * message.row().effect().heapBytes();
     inFlight.remove(message);
   }
@@ -113,11 +109,11 @@ final class MessageStream {
   }
 
   int untried() {
-    return untried;
+    return held[MessageState.WAITING.ordinal()];
   }
 
   boolean isIdle() {
-    return untried == 0 && retried == 0 && backlog == null;
+    return bytes == 0 && backlog == null;
   }
 
   private boolean isOverdue(long nowNanos) {

@@ -18,8 +18,10 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,8 @@ final class MessageTable implements Waiting {
   private final GroupClock clock;
   private final long inheritedSequence;
   private final long[] byState = new long[MessageState.values().length];
-  private final Int2IntOpenHashMap waitingByTarget = new Int2IntOpenHashMap();
+  private final Map<MessageState, Int2IntOpenHashMap> byTarget = new EnumMap<>(MessageState.class);
+  private final Int2IntOpenHashMap byHop = new Int2IntOpenHashMap();
   private final Long2IntRBTreeMap openByCommand = new Long2IntRBTreeMap();
   private final LongSet unanswered = new LongOpenHashSet();
   private long lastSequence;
@@ -55,13 +58,13 @@ final class MessageTable implements Waiting {
     lastSequence = inheritedSequence;
   }
 
-  /** Counts the inherited rows, and then shows each group for which some wait. */
-  void countInherited(IntConsumer hasBacklog) {
+  /** Counts the inherited rows, and then shows each state and target group that has had some. */
+  void countInherited(ObjIntConsumer<MessageState> hasBacklog) {
     counted = false;
     countFrom(SystemTable.MESSAGES.key().toArray(), hasBacklog);
   }
 
-  private void countFrom(byte[] from, IntConsumer hasBacklog) {
+  private void countFrom(byte[] from, ObjIntConsumer<MessageState> hasBacklog) {
     scan(
         from,
         SystemTable.MESSAGES.endKey(),
@@ -77,7 +80,9 @@ final class MessageTable implements Waiting {
             countFrom(next, hasBacklog);
           } else {
             counted = true;
-            waitingByTarget.keySet().forEach(hasBacklog);
+            for (MessageState state : MessageState.values()) {
+              targetsIn(state).keySet().forEach((int target) -> hasBacklog.accept(state, target));
+            }
           }
         });
   }
@@ -179,8 +184,16 @@ final class MessageTable implements Waiting {
     return byState[state.ordinal()];
   }
 
-  int waitingFor(int targetGroup) {
-    return waitingByTarget.get(targetGroup);
+  int size(MessageState state, int targetGroup) {
+    return targetsIn(state).get(targetGroup);
+  }
+
+  private Int2IntOpenHashMap targetsIn(MessageState state) {
+    return byTarget.computeIfAbsent(state, _ -> new Int2IntOpenHashMap());
+  }
+
+  int ofHop(int hop) {
+    return byHop.get(hop);
   }
 
   long heapBytes() {
@@ -190,11 +203,10 @@ final class MessageTable implements Waiting {
   private void tally(MessageRow row, int change) {
     MessageState state = row.state();
     size += change;
+    byHop.addTo(row.hop(), change);
     byState[state.ordinal()] += change;
     Invariant.check(size(state) >= 0, "a message is deleted only while it is stored");
-    if (state == MessageState.WAITING) {
-      waitingByTarget.addTo(row.id().targetGroup(), change);
-    }
+    targetsIn(state).addTo(row.id().targetGroup(), change);
     long commandId = row.effect().commandId();
     if (state != MessageState.REFUSED && openByCommand.addTo(commandId, change) == -change) {
       openByCommand.remove(commandId);

@@ -33,6 +33,7 @@ public sealed interface Notice {
    *     sent it
    * @param cancelled whether an operator wants it refused, unless it has run
    * @param trace the traceparent of the command that led to it, or empty
+   * @param jarReadsReply whether the sender is a jar's, and has named an outcome handler
    */
   record Message(
       Ticket ticket,
@@ -45,7 +46,8 @@ public sealed interface Notice {
       Handling handling,
       boolean predatesRestart,
       boolean cancelled,
-      String trace)
+      String trace,
+      boolean jarReadsReply)
       implements Notice {}
 
   /** To the sender: the command's reply or refusal, which is final. */

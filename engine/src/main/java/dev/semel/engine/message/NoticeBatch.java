@@ -25,6 +25,9 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
    */
   private static final Ticket OF_TRACE = new Ticket(0, 0, 0);
 
+  /** In the same way, this says that a jar reads the reply to the message after it. */
+  private static final Ticket OF_JAR = new Ticket(0, 0, 1);
+
   /** {@code notices} are what {@link #write} has made. */
   static byte[] encode(long op, long hybrid, ByteWriter notices) {
     ByteWriter out = new ByteWriter(notices.size() + 20).varint(op).int64(hybrid);
@@ -35,12 +38,15 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
     ByteReader in = new ByteReader(batch);
     NoticeBatch decoded = new NoticeBatch(in.varint(), in.int64(), new ArrayList<>(4));
     while (in.hasMore()) {
-      decoded.notices.add(read(in, ""));
+      decoded.notices.add(read(in, "", false));
     }
     return decoded;
   }
 
   static void write(Notice notice, ByteWriter out) {
+    if (notice instanceof Notice.Message message && message.jarReadsReply()) {
+      write(new Notice.Failure(OF_JAR, "", false), out);
+    }
     if (notice instanceof Notice.Message message && !message.trace().isEmpty()) {
       write(new Notice.Failure(OF_TRACE, message.trace(), false), out);
     }
@@ -70,7 +76,7 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
     return ServiceAnswer.ofStatus(in.varint32(), in.bytes(), in.bool());
   }
 
-  private static Notice read(ByteReader in, String trace) {
+  private static Notice read(ByteReader in, String trace, boolean jarReadsReply) {
     Ticket ticket = new Ticket(in.varint32(), in.varint(), in.int64());
     int tag = in.int8();
     return switch (tag) {
@@ -86,11 +92,15 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
               in.oneOf(HANDLINGS),
               in.bool(),
               in.bool(),
-              trace);
+              trace,
+              jarReadsReply);
       case 1 -> new Notice.Answer(ticket, readAnswer(in));
       case 2 -> {
         Notice.Failure failure = new Notice.Failure(ticket, in.text(), in.bool());
-        yield ticket.equals(OF_TRACE) ? read(in, failure.why()) : failure;
+        if (ticket.equals(OF_JAR)) {
+          yield read(in, trace, true);
+        }
+        yield ticket.equals(OF_TRACE) ? read(in, failure.why(), jarReadsReply) : failure;
       }
       case 3 -> new Notice.Closed(ticket);
       case 4 -> new Notice.Reminder(ticket);

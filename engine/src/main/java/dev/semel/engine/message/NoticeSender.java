@@ -42,6 +42,7 @@ final class NoticeSender {
   private long releasedOp;
 
   private long lingeredNanos;
+  private long answerBytes;
 
   NoticeSender(PrimaryPorts ports, DecisionLog log) {
     this.ports = ports;
@@ -55,9 +56,19 @@ final class NoticeSender {
 
   /** Returns the op that the notice waits for. It is dropped if it is no longer wanted by then. */
   long send(int group, Notice notice, BooleanSupplier isWanted) {
+    answerBytes += answerBytesOf(notice);
     held.add(new Held(log.tipOp(), group, notice, isWanted));
     log.requestFlush();
     return log.tipOp();
+  }
+
+  /** The size of the answers that wait here. */
+  long answerBytes() {
+    return answerBytes;
+  }
+
+  private static int answerBytesOf(Notice notice) {
+    return notice instanceof Notice.Answer given ? given.answer().body().length : 0;
   }
 
   void tryAnotherWay(int group) {
@@ -76,6 +87,7 @@ final class NoticeSender {
   void release() {
     while (!held.isEmpty() && !holds(held.element().op())) {
       Held next = held.remove();
+      answerBytes -= answerBytesOf(next.notice());
       // An entry that only logs the clock need not be in the archive.
       releasedOp = Math.min(next.op(), log.decidedOp());
       if (next.isWanted().getAsBoolean()) {

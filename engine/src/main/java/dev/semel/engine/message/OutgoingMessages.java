@@ -26,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,15 +38,10 @@ public final class OutgoingMessages {
   /** At a round trip of 20 ms, this lets one pair of groups exchange 100,000 messages a second. */
   private static final int LARGEST_WINDOW = 2048;
 
-  private static final int ROWS_PER_SWEEP = 128;
-  private static final long SWEEP_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final String FULL = "the command sends messages, and its group keeps too many already";
 
-  /**
-   * Each retry that fails delays the sweep by this much, and all of them by at most the longest.
-   */
-  private static final long FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** A full table counts as draining for this long after a message has closed: a few sweeps. */
+  private static final long DRAINING_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final PrimaryPorts ports;
   private final Counters counters;
@@ -67,10 +63,10 @@ public final class OutgoingMessages {
   private final ArrayDeque<OpenMessage> answered = new ArrayDeque<>();
   private long heapBytes;
 
-  /** Where the sweep goes on, or null while it is reading. */
-  private byte @Nullable [] sweepKey = MessageState.STUCK.key().toArray();
+  private final RetrySweeps sweeps;
+  private long closedNanos;
 
-  private long sweepNanos;
+  private Predicate<String> isJar = _ -> false;
 
   OutgoingMessages(
       PrimaryPorts ports,
@@ -89,7 +85,22 @@ public final class OutgoingMessages {
     window = Math.min(LARGEST_WINDOW, limits.window());
     doubtedSequence = log.groupFields().number(GroupField.DOUBTED_MESSAGES);
     restart = FullRestart.of(log.groupFields());
-    sweepNanos = ports.nanos();
+    closedNanos = ports.nanos();
+    sweeps =
+        new RetrySweeps(
+            ports,
+            table,
+            new RetrySweeps.Windows() {
+              @Override
+              public int room(MessageState state, int target) {
+                return streamTo(target).room(state, window());
+              }
+
+              @Override
+              public boolean tryLoad(MessageRow row) {
+                return OutgoingMessages.this.tryLoad(row, null);
+              }
+            });
   }
 
   /**
@@ -110,6 +121,7 @@ public final class OutgoingMessages {
         || row.effect().intent().hasHandler()
         || row.ruling() == MessageRow.Ruling.CANCELLED) {
       counters.count(Counters.Event.MESSAGE_CLOSED);
+      closedNanos = ports.nanos();
       replace(row, null);
     } else {
       replace(row, row.with(new EffectProgress.Answered(message.answer()), ""));
@@ -141,6 +153,7 @@ public final class OutgoingMessages {
     table.delete(row);
     if (next != null) {
       table.insert(next);
+      sweeps.onStored(next.state(), next.id().targetGroup());
     }
     if (row.state().isUnanswered() && (next == null || !next.state().isUnanswered())) {
       sender.send(row.id().targetGroup(), new Notice.Closed(ticketOf(row, lineageOf(row))));
@@ -148,11 +161,14 @@ public final class OutgoingMessages {
     drop(row);
   }
 
-  /** The table has been counted, and has waiting messages for this group. */
-  void onInherited(int target) {
-    MessageStream stream = streamTo(target);
-    stream.backlog = MessageState.WAITING.key().int32(target).toArray();
-    refill(stream);
+  /** The table has been counted, and may have messages in this state for this group. */
+  void onInherited(MessageState state, int target) {
+    sweeps.onStored(state, target);
+    if (state == MessageState.WAITING) {
+      MessageStream stream = streamTo(target);
+      stream.backlog = state.key().int32(target).toArray();
+      refill(stream);
+    }
   }
 
   void onAnswer(Notice.Answer notice) {
@@ -181,14 +197,7 @@ public final class OutgoingMessages {
       stream.probeIfSilent(nowNanos);
       refill(stream);
     }
-    byte[] from = sweepKey;
-    if (table.size(MessageState.STUCK) + table.size(MessageState.OUTCOME_PENDING) == 0) {
-      sweepNanos = nowNanos + SWEEP_GAP_NANOS;
-    } else if (from != null && table.isCounted() && nowNanos - sweepNanos >= 0) {
-      sweepKey = null;
-      sweepNanos = nowNanos;
-      table.scan(from, MessageState.REFUSED.key().toArray(), ROWS_PER_SWEEP, this::retry);
-    }
+    sweeps.tick(nowNanos);
   }
 
   /** What a waiting message waits for. */
@@ -219,22 +228,16 @@ public final class OutgoingMessages {
   private void fail(MessageRow row, EffectProgress progress, String why) {
     String reason = Notice.shortened(why);
     MessageRow next = row.with(progress, reason);
-    if (row.state() != MessageState.WAITING && sweepNanos - ports.nanos() < LONGEST_REST_NANOS) {
-      sweepNanos += FAILURE_NANOS;
+    if (reason.equals(FULL) && ports.nanos() - closedNanos < DRAINING_NANOS) {
+      sweeps.hurry(next);
+    } else if (row.state() != MessageState.WAITING) {
+      sweeps.onRetryFailed();
     }
-    if (next.state() == row.state() && reason.equals(row.failure())) {
+    // A new reason is not worth a second copy of the input on a full disk.
+    if (next.state() == row.state() && (reason.equals(row.failure()) || ports.shortOfRoom())) {
       drop(row);
     } else {
       replace(row, next);
-    }
-  }
-
-  private void retry(ScanPage<MessageRow> page) {
-    page.rows().forEach(row -> tryLoad(row, null));
-    sweepKey = page.next();
-    if (sweepKey == null) {
-      sweepKey = MessageState.STUCK.key().toArray();
-      sweepNanos += SWEEP_GAP_NANOS;
     }
   }
 
@@ -264,7 +267,7 @@ public final class OutgoingMessages {
         }
       }
     }
-    if (table.isCounted() && stream.untried() == table.waitingFor(stream.target)) {
+    if (table.isCounted() && stream.untried() == table.size(MessageState.WAITING, stream.target)) {
       stream.backlog = null;
     }
     refill(stream);
@@ -316,6 +319,11 @@ public final class OutgoingMessages {
     return streams.computeIfAbsent(target, _ -> new MessageStream(target, sender, this::noticeOf));
   }
 
+  /** Says which applications read a reply as a Java value. */
+  public void tellJarsBy(Predicate<String> isJar) {
+    this.isJar = isJar;
+  }
+
   private Notice noticeOf(MessageRow row) {
     EffectRow effect = row.effect();
     Lineage lineage = lineageOf(row);
@@ -326,11 +334,12 @@ public final class OutgoingMessages {
         effect.intent().body(),
         lineage.rootHigh(),
         lineage.forked(),
-        1 + (int) effect.fields().number(EffectField.HOPS),
+        row.hop(),
         handlingOf(row),
         restart.earliestMillis(effect) != 0,
         row.ruling() == MessageRow.Ruling.CANCELLED,
-        effect.fields().text(EffectField.TRACE));
+        effect.fields().text(EffectField.TRACE),
+        effect.intent().hasHandler() && isJar.test(effect.appKey().app()));
   }
 
   private Notice.Handling handlingOf(MessageRow row) {

@@ -7,7 +7,7 @@ import dev.semel.format.GroupField;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.format.timer.TimerId;
 import dev.semel.format.timer.TimerPause;
-import dev.semel.primary.due.DueQueue;
+import dev.semel.primary.due.DeferringQueue;
 import dev.semel.primary.due.DueRow;
 import dev.semel.primary.due.ScanPage;
 import dev.semel.primary.port.PrimaryPorts;
@@ -107,9 +107,10 @@ public final class TimerOperations {
       AppKey key = request.key();
       if (key != null) {
         table.firstOf(key, cursor, this::onPage);
+      } else if (request.stuckOnly()) {
+        table.scanTroubled(cursor, request.limit() - found.size(), this::onPage);
       } else {
-        DueQueue queue = request.stuckOnly() ? table.stuck() : table.waiting();
-        queue.scan(cursor, request.limit() - found.size(), this::onPage);
+        table.waiting().scan(cursor, request.limit() - found.size(), this::onPage);
       }
     }
 
@@ -118,7 +119,7 @@ public final class TimerOperations {
         return;
       }
       page.rows().stream()
-          .map(TimerOperations::describe)
+          .map(TimerOperations.this::describe)
           .filter(timer -> timer.failures() > 0 || !request.stuckOnly())
           .forEach(found::add);
       if (page.next() != null && found.size() < request.limit()) {
@@ -130,9 +131,12 @@ public final class TimerOperations {
     }
   }
 
-  private static TimerReport describe(DueRow row) {
+  private TimerReport describe(DueRow row) {
     TimerId id = TimerId.decode(row.id());
     StoredTimer timer = StoredTimer.decode(row.value());
+    boolean hasFailed = timer.failures() > 0;
+    DeferringQueue.Wait wait = (hasFailed ? table.retries() : table.firstRuns()).waitOf(row);
+    String failure = hasFailed ? timer.fields().text(StoredTimer.Field.FAILURE) : null;
     return new TimerReport(
         id.appKey().app(),
         id.appKey().key(),
@@ -140,7 +144,7 @@ public final class TimerOperations {
         timer.dueMillis(row.due()),
         timer.command(),
         new String(timer.input(), 0, Math.min(timer.input().length, SHOWN_INPUT_BYTES), UTF_8),
-        timer.failures(),
-        timer.failures() == 0 ? null : timer.fields().text(StoredTimer.Field.FAILURE));
+        timer.failures() + (wait == null ? 0 : wait.times()),
+        wait == null ? failure : wait.why());
   }
 }

@@ -6,6 +6,7 @@ import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.format.timer.TimerId;
+import dev.semel.primary.due.DeferringQueue;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
@@ -13,6 +14,7 @@ import dev.semel.primary.due.OrderedRows;
 import dev.semel.primary.due.ScanPage;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
+import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.nio.ByteBuffer;
@@ -34,13 +36,22 @@ public final class TimerTable {
 
   private final PendingState pending;
   private final OrderedRows names;
-  private final DueQueue[] queues;
+  private final DeferringQueue[] queues;
 
   public TimerTable(PendingState pending, DueIndex index) {
     this.pending = pending;
     names = index.ordered(SystemTable.TIMERS.key().toArray());
     queues =
-        new DueQueue[] {index.queue(DueKind.TIMER, WAITING), index.queue(DueKind.TIMER, STUCK)};
+        new DeferringQueue[] {
+          index.deferring(DueKind.TIMER, WAITING, TimerTable::lineOf),
+          index.deferring(DueKind.TIMER, STUCK, TimerTable::lineOf)
+        };
+  }
+
+  /** Two keys with one hash would only wait for each other. */
+  private static long lineOf(byte[] id) {
+    byte[] key = TimerId.decode(id).appKey().prefix();
+    return KeyHash.of(key, 0, key.length, 0);
   }
 
   /** Whether a store holds any timer. It may wait for a disk. */
@@ -51,11 +62,21 @@ public final class TimerTable {
 
   /** The timers that have not run, by due time. Only this class adds and removes rows. */
   public DueQueue waiting() {
-    return queues[WAITING];
+    return queues[WAITING].rows();
   }
 
   /** The timers whose runs have failed, by the time of their next. */
   public DueQueue stuck() {
+    return queues[STUCK].rows();
+  }
+
+  /** {@link #waiting}, to take timers from. Each key's timers form a line. */
+  public DeferringQueue firstRuns() {
+    return queues[WAITING];
+  }
+
+  /** The same for {@link #stuck}. */
+  public DeferringQueue retries() {
     return queues[STUCK];
   }
 
@@ -83,17 +104,35 @@ public final class TimerTable {
   }
 
   /** Removes a timer that has fired, unless its own command has replaced or unscheduled it. */
-  public void consume(DueQueue queue, DueRow row) {
-    if (queue.isTaken(row)) {
+  public void consume(DeferringQueue queue, DueRow row) {
+    if (queue.rows().isTaken(row)) {
       queue.remove(row.due(), row.id());
       point(row.id(), null);
     }
   }
 
   /** Moves a taken timer to the stuck ones. */
-  public void postpone(DueQueue queue, DueRow row, long retryMillis, StoredTimer failed) {
+  public void postpone(DeferringQueue queue, DueRow row, long retryMillis, StoredTimer failed) {
     queue.remove(row.due(), row.id());
     point(row.id(), add(STUCK, retryMillis, row.id(), failed));
+  }
+
+  /** Lists the waiting timers as far as some are deferred, and then the stuck ones. */
+  void scanTroubled(byte @Nullable [] cursor, int limit, Consumer<ScanPage<DueRow>> then) {
+    byte[] firstStuck = waiting().endKey();
+    if (cursor != null && Arrays.compareUnsigned(cursor, firstStuck) >= 0) {
+      stuck().scan(cursor, limit, then);
+    } else {
+      firstRuns()
+          .scanDeferred(
+              cursor,
+              limit,
+              page ->
+                  then.accept(
+                      page.next() == null && stuck().size() > 0
+                          ? new ScanPage<>(page.rows(), firstStuck)
+                          : page));
+    }
   }
 
   /** Reads the first timer of a key from a row's key on, or from its first if that is null. */
@@ -110,6 +149,7 @@ public final class TimerTable {
           }
           Row name = page.rows().getFirst();
           queueAt(name.value())
+              .rows()
               .get(
                   millisAt(name.value()),
                   TimerId.inRowKey(name.key()),
@@ -129,7 +169,7 @@ public final class TimerTable {
     return ByteBuffer.allocate(1 + Long.BYTES).put((byte) part).putLong(millis).array();
   }
 
-  private DueQueue queueAt(byte[] place) {
+  private DeferringQueue queueAt(byte[] place) {
     return queues[place[0]];
   }
 

@@ -4,6 +4,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.Fields;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
@@ -44,6 +45,11 @@ public record MessageRow(
 
   public @Nullable ServiceAnswer answer() {
     return effect.progress() instanceof EffectProgress.Answered done ? done.answer() : null;
+  }
+
+  /** 1, and 1 more for each message whose command has led to this one. */
+  public int hop() {
+    return 1 + (int) effect.fields().number(EffectField.HOPS);
   }
 
   public MessageRow with(EffectProgress progress, String why) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's {@link DueQueue}s and {@link OrderedRows}. One that is empty costs no read. */
@@ -34,6 +35,7 @@ public final class DueIndex {
   private final LongSupplier mostHeadBytes;
   private final MemoryAccount changesMemory;
   private final MemoryAccount headsMemory;
+  private final MemoryBudget budget;
   private final Map<RowKey, byte[]> inheritedSummaries = new HashMap<>();
   private final Map<RowKey, OrderedRows> ordered = new LinkedHashMap<>();
   private final Map<RowKey, DueQueue> queues = new LinkedHashMap<>();
@@ -57,6 +59,7 @@ public final class DueIndex {
                 LEAST_HEAD_BYTES,
                 MOST_HEAD_BYTES);
     changesMemory = new MemoryAccount(memory);
+    budget = memory;
     headsMemory = new MemoryAccount(memory);
     inherited = applier.records();
     inheritedOp = applier.metadata().op();
@@ -82,6 +85,12 @@ public final class DueIndex {
                 ordered(prefix),
                 log,
                 mostHeadBytes));
+  }
+
+  /** A queue whose rows can be deferred. Call it once for a part, and change that only by it. */
+  public DeferringQueue deferring(DueKind kind, int part, ToLongFunction<byte[]> lineOfId) {
+    return new DeferringQueue(
+        queue(kind, part), lineOfId, log, budget, changesMemory, ports.nanos());
   }
 
   /** The same rows at each call. They must be told of every write under the prefix. */

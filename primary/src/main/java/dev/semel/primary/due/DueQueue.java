@@ -42,8 +42,14 @@ public final class DueQueue {
   private final TreeSet<DueRow> head = new TreeSet<>(DueRow.ORDER);
   private final TreeSet<DueRow> taken = new TreeSet<>(DueRow.ORDER);
 
-  /** The head holds exactly the rows that sort before this one and are not taken. */
+  /** The head holds exactly the rows that sort before this one and are neither taken nor passed. */
   private DueRow bound;
+
+  /** How many rows have been passed over. They sort before the head, and are not in memory. */
+  private long passed;
+
+  /** None of those is due before this. */
+  private long passedFloor;
 
   private long headBytes;
   private long size;
@@ -92,7 +98,7 @@ public final class DueQueue {
     DueRow row = new DueRow(due, id, DueRow.NOTHING);
     if (!taken.remove(row)) {
       Invariant.check(
-          isBeforeBound(row) ? release(row) : unread() > 0,
+          isBeforeBound(row) ? release(row) || --passed >= 0 : unread() > 0,
           "a row of the due index exists when it is removed");
     }
     rows.delete(keyOf(row));
@@ -137,17 +143,70 @@ public final class DueQueue {
     }
   }
 
+  /**
+   * Lets a taken row leave memory, and stay hidden from {@link #peek}. If an earlier row has yet to
+   * be taken, it puts the row back instead, and returns false.
+   */
+  boolean passOver(DueRow row) {
+    if (!isBeforeBound(row) || head.lower(row) != null) {
+      putBack(row);
+      return false;
+    }
+    Invariant.check(taken.remove(row), "only a taken row is passed over");
+    passedFloor = passed++ == 0 ? row.due() : Math.min(passedFloor, row.due());
+    return true;
+  }
+
+  /** Takes a row that a scan has just found before the head, unless it is taken already. */
+  boolean takeAgain(DueRow row) {
+    boolean wasPassed = taken.add(row);
+    Invariant.check(!wasPassed || --passed >= 0, "a row before the head is taken or passed");
+    return wasPassed;
+  }
+
+  long passed() {
+    return passed;
+  }
+
+  /** A scan has just found this row to be the first of all. */
+  void onFirst(DueRow row) {
+    passedFloor = row.due();
+  }
+
+  /** Forgets which rows were passed over, and starts again from the first as a new primary does. */
+  void rewind() {
+    bound = DueRow.firstAt(floor());
+    head.clear();
+    headBytes = 0;
+    passed = 0;
+  }
+
   /** Lists rows as {@link OrderedRows#scan} does. The first page's cursor is null. */
   public void scan(byte @Nullable [] cursor, int limit, Consumer<ScanPage<DueRow>> then) {
+    scan(cursor, endKey(), limit, then);
+  }
+
+  /** The least key above all of this queue's. */
+  public byte[] endKey() {
+    return RowKey.afterAll(prefix);
+  }
+
+  void scanThrough(
+      DueRow last, byte @Nullable [] cursor, int limit, Consumer<ScanPage<DueRow>> then) {
+    scan(cursor, RowKey.after(keyOf(last)), limit, then);
+  }
+
+  private void scan(
+      byte @Nullable [] cursor, byte[] until, int limit, Consumer<ScanPage<DueRow>> then) {
     long floor = floor();
     byte[] first = keyOf(DueRow.firstAt(floor));
     rows.scan(
         cursor == null || Arrays.compareUnsigned(cursor, first) < 0 ? first : cursor,
-        RowKey.afterAll(prefix),
+        until,
         limit,
         page -> {
           if (floor() < floor) { // An earlier row has come meanwhile.
-            scan(cursor, limit, then);
+            scan(cursor, until, limit, then);
           } else {
             then.accept(
                 new ScanPage<>(page.rows().stream().map(this::rowOf).toList(), page.next()));
@@ -227,12 +286,13 @@ public final class DueQueue {
   }
 
   private long unread() {
-    return size - head.size() - taken.size();
+    return size - head.size() - taken.size() - passed;
   }
 
   /** No row is due before this. */
   public long floor() {
     long due = head.isEmpty() ? bound.due() : head.first().due();
+    due = passed == 0 ? due : Math.min(due, passedFloor);
     return taken.isEmpty() ? due : Math.min(due, taken.first().due());
   }
 

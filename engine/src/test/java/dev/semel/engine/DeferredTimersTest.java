@@ -1,0 +1,135 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.primary.report.TimerReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers that cannot run yet. Here they ask for the time while the clocks disagree. */
+class DeferredTimersTest {
+  private final LoneGroup lone = new LoneGroup();
+  private final TestGroup group = lone.group;
+  private final Set<String> needTheTime = new HashSet<>();
+
+  DeferredTimersTest() {
+    group.newView();
+  }
+
+  private void schedule(String key, String name, long dueMillis) {
+    byte[] input =
+        lone.input(
+            tx -> {
+              if (needTheTime.contains(name)) {
+                var _ = tx.now();
+              }
+              tx.put("fired", tx.get("fired", String.class).orElse("") + name + " ");
+            });
+    lone.run(key, tx -> tx.schedule(name, Instant.ofEpochMilli(dueMillis), "run", input));
+  }
+
+  private String fired(String key) {
+    GroupRequest query = lone.app.query(key, (it, _) -> it.get("fired", String.class).orElse(""));
+    return TestGroup.body(group.ask(query)).replace("\"", "").strip();
+  }
+
+  /** Timers go on falling due at the same times. */
+  private void letClocksDisagree() {
+    group.clocksDisagree = true;
+    group.wallMillis += 3_600_000;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneHoldsBackItsOwnKeysLaterTimersAndNoOthers(boolean failsOver) {
+    needTheTime.add("open");
+    int keys = 700;
+    for (int i = 0; i < keys; i++) {
+      schedule("sale" + i, "open", group.wallMillis + 1000);
+      schedule("sale" + i, "close", group.wallMillis + 2000);
+    }
+    schedule("other", "close", group.wallMillis + 3000);
+    letClocksDisagree();
+    lone.runSeconds(2);
+    if (failsOver) {
+      group.newView();
+    }
+    lone.runSeconds(1);
+    assertThat(fired("other")).isEqualTo("close");
+    assertThat(fired("sale0")).isEmpty();
+    assertThat(group.primary.report().timers().stuck()).isEqualTo(2L * keys);
+    var stuck =
+        (GroupReply.TimerList) group.ask(new GroupRequest.ListTimers(null, true, null, 5000));
+    assertThat(stuck.timers())
+        .hasSize(2 * keys)
+        .extracting(TimerReport::failure)
+        .allMatch(it -> it.contains("clocks"));
+
+    group.clocksDisagree = false;
+    lone.runSeconds(3);
+    assertThat(IntStream.range(0, keys).mapToObj(i -> fired("sale" + i)))
+        .containsOnly("open close");
+    assertThat(group.primary.report().timers().pending()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void everyKeysOrderSurvivesUnschedulesSlowReadsFailOversAndClocksThatAreSetBack(int seed) {
+    Random random = new Random(seed);
+    group.limits = seed % 2 == 0 ? group.limits : group.limits.withLittleMemory(4);
+    group.rows.cold = random::nextBoolean;
+    group.newView();
+    letClocksDisagree();
+    group.tick();
+    Map<String, List<String>> expected = new HashMap<>();
+    Map<String, Long> lastDue = new HashMap<>();
+    for (int step = 0; step < 3000; step++) {
+      String key = "key" + (step / 100 + random.nextInt(12));
+      List<String> names = expected.computeIfAbsent(key, _ -> new ArrayList<>());
+      int dice = random.nextInt(200);
+      if (dice < 80) {
+        long soon = group.wallMillis - 3_600_000 + 1 + random.nextInt(100);
+        names.add("t" + step);
+        if (dice < 12) {
+          needTheTime.add(names.getLast());
+        }
+        schedule(key, names.getLast(), lastDue.merge(key, soon, (a, b) -> Math.max(a + 1, b)));
+      } else if (dice < 90) {
+        for (String name : names.stream().filter(needTheTime::contains).limit(1).toList()) {
+          lone.run(key, tx -> tx.unschedule(name));
+          names.remove(name);
+        }
+      } else if (dice < 93) {
+        needTheTime.removeIf(_ -> random.nextBoolean());
+      } else if (dice < 97) {
+        group.checkpoint();
+      } else if (dice == 97) {
+        group.newView();
+      } else if (dice == 98) {
+        group.wallMillis -= 700;
+        group.tick();
+      } else {
+        List<Runnable> reads = new ArrayList<>();
+        group.heldReads = reads;
+        group.run(Duration.ofMillis(10L * random.nextInt(12)));
+        group.heldReads = null;
+        reads.reversed().forEach(Runnable::run);
+      }
+    }
+    group.clocksDisagree = false;
+    lone.runSeconds(5);
+    expected.forEach((key, names) -> assertThat(fired(key)).isEqualTo(String.join(" ", names)));
+  }
+}
