@@ -99,7 +99,8 @@ final class Commands {
     private final Consumer<GroupReply> then;
     private final AppKey appKey;
     private final byte[] body;
-    private final List<String> spellings;
+    private List<String> spellings;
+    private String eventId;
     private final Restarts restarts = new Restarts();
 
     /** The command that last ran under this idempotency key, if only its keys are still in use. */
@@ -113,6 +114,7 @@ final class Commands {
       this.appKey =
           app == null ? AppKey.of(request.app(), request.key()) : app.appKey(request.key());
       this.body = ValueJson.normalize(request.body());
+      this.eventId = request.idempotencyKey();
       this.spellings =
           request.isEvent()
               ? List.of(IdempotencyKeys.nameOfEvent(request.idempotencyKey()))
@@ -127,6 +129,9 @@ final class Commands {
           && (settlements.waiting() >= SETTLEMENTS_PER_WAITING_REQUEST * limits.waitingRequests()
               || !answers.hasRoomToSettle())) {
         answers.refuse("too many clients of this group wait for effects", then);
+        return;
+      }
+      if (!request.eventParts().isEmpty() && !tryChooseEventId()) {
         return;
       }
       List<RowRef> recordRefs = new ArrayList<>(spellings.size());
@@ -172,6 +177,35 @@ final class Commands {
       }
     }
 
+    /**
+     * Of the events whose fields join to one ID, the first keeps it, which is where earlier
+     * releases look. Each other adds its parts. Returns false if it must wait for a row.
+     */
+    private boolean tryChooseEventId() {
+      List<String> ids =
+          List.of(request.idempotencyKey(), request.idempotencyKey() + "#" + request.eventParts());
+      List<RowRef> rows =
+          ids.stream()
+              .map(id -> pending.find(appKey.idempotencyRecord(IdempotencyKeys.nameOfEvent(id))))
+              .toList();
+      for (RowRef row : rows) {
+        if (!row.isLoaded()) {
+          pending.whenLoaded(row, rows, this, then);
+          return false;
+        }
+      }
+      byte[] first = pending.read(rows.getFirst());
+      boolean isLater =
+          pending.read(rows.getLast()) != null
+              || (first != null
+                  && IdempotencyRecord.decode(first, outbox.destinations()::effectId)
+                      .fingerprint()
+                      .isOfAnotherEvent(request.eventParts()));
+      eventId = isLater ? ids.getLast() : ids.getFirst();
+      spellings = List.of(IdempotencyKeys.nameOfEvent(eventId));
+      return true;
+    }
+
     private void repeat(IdempotencyRecord stored) {
       boolean isPurged = stored.kind() == IdempotencyRecord.Kind.PURGED;
       if (isPurged && request.isEvent()) {
@@ -205,7 +239,7 @@ final class Commands {
       run.continuesTrace(request.trace());
       run.answersIn(recordRef);
       if (request.isEvent()) {
-        run.handlesEvent(request.idempotencyKey());
+        run.handlesEvent(eventId);
       }
       switch (run.run("command", request.name(), declared::run, this::failRun)) {
         case HandlerRun.NeedsRow(RowRef ref) ->
@@ -281,7 +315,7 @@ final class Commands {
       long bucket = outlasts ? clock.bucketFor(outbox.keyMemory()) : answerBucket;
       IdempotencyRecord stored =
           new IdempotencyRecord(
-              fingerprint,
+              request.isEvent() ? Fingerprint.ofEvent(request.eventParts()) : fingerprint,
               op,
               commandId,
               status,

@@ -24,6 +24,23 @@ record Fingerprint(long first, OptionalLong second) {
    */
   static final Fingerprint NONE = new Fingerprint(0, OptionalLong.of(0));
 
+  /** See {@link dev.semel.primary.request.GroupRequest.Command#eventParts}. */
+  static Fingerprint ofEvent(String parts) {
+    return parts.isEmpty() ? NONE : new Fingerprint(0, of(parts, new byte[0]).second);
+  }
+
+  /**
+   * Whether it is known to be that of another event with the same ID. Earlier releases did not say.
+   */
+  boolean isOfAnotherEvent(String parts) {
+    return !equals(NONE) && !equals(ofEvent(parts));
+  }
+
+  /** What a purge leaves of it. An event's says nothing of its body. */
+  Fingerprint purged() {
+    return first == 0 ? this : NONE;
+  }
+
   static Fingerprint of(String name, byte[] body) {
     byte[] head = head(name);
     ByteBuffer hash = Digests.sha256(new ByteWriter(head.length).raw(head, 0, head.length), body);

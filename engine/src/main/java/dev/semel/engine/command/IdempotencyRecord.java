@@ -63,9 +63,9 @@ public record IdempotencyRecord(
 
   IdempotencyRecord purged() {
     return kind() == Kind.DROPPED
-        ? dropped(Fingerprint.NONE)
+        ? dropped(fingerprint.purged())
         : new IdempotencyRecord(
-            Fingerprint.NONE, 0, commandId, GONE, List.of(), new byte[0], answerBucket);
+            fingerprint.purged(), 0, commandId, GONE, List.of(), new byte[0], answerBucket);
   }
 
   private static IdempotencyRecord decodeAlone(byte[] value) {
