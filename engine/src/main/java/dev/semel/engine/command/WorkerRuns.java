@@ -34,6 +34,9 @@ final class WorkerRuns {
   private static final int MOST_QUESTIONS = 64;
   private static final int MOST_SHOWN_BYTES = 4 << 20;
 
+  /** A query holds up no command, unless commands keep changing which records it must be shown. */
+  private static final int OVERTAKEN_BEFORE_A_TURN = 2;
+
   // A record that a handler has not asked for is shown only within these limits.
   private static final int MOST_GUESSED_NAMES = 8;
   private static final int MOST_GUESSED_BYTES = 64 << 10;
@@ -51,11 +54,19 @@ final class WorkerRuns {
     private Worker.@Nullable Question question;
     private Worker.@Nullable Reply reply;
     private int questions;
+
+    /** How often a record has changed while the worker was reading it. */
+    private int overtaken;
+
     private @Nullable RowRef signal;
     private long queuedNanos;
+
+    boolean takesTurn(Worker.Task task) {
+      return !(task instanceof Worker.OfQuery) || overtaken >= OVERTAKEN_BEFORE_A_TURN;
+    }
   }
 
-  /** The runs of one key that may write. */
+  /** The runs of one key that take turns. */
   private static final class Line {
     final ArrayDeque<Visit> waiting = new ArrayDeque<>(0);
     Visit first;
@@ -82,9 +93,6 @@ final class WorkerRuns {
   private int unanswered;
   private int queued;
 
-  /** Why the last question failed. Until one is answered, only one is asked at a time. */
-  private @Nullable String failure;
-
   WorkerRuns(
       Worker worker, PrimaryPorts ports, Counters counters, PendingState pending, Outbox outbox) {
     this.worker = worker;
@@ -106,15 +114,17 @@ final class WorkerRuns {
       if (holds(ran, tx, visit)) {
         return take(ran, task, tx);
       }
+      if (ran.read().stream()
+          .anyMatch(name -> visit.names.contains(name) && differs(name, tx, visit))) {
+        visit.overtaken++;
+      }
       visit.names.addAll(ran.read());
       visit.reply = null;
     }
     if (visit.questions == MOST_QUESTIONS) {
       throw new OverLimit("it read other records in each of " + MOST_QUESTIONS + " runs");
-    } else if (failure != null && unanswered > 0) {
-      throw new NotReady(failure);
     }
-    Line line = task instanceof Worker.OfQuery ? null : lines.get(tx.key());
+    Line line = visit.takesTurn(task) ? lines.get(tx.key()) : null;
     if (visit.questions == 0 && !(task instanceof Worker.OfOutcome)) {
       admit(visit, line);
     }
@@ -136,12 +146,13 @@ final class WorkerRuns {
     } else if (asked.task() instanceof Worker.OfQuery && visit.names.containsAll(ran.read())) {
       return true; // It has seen the key as it was at one moment since the request arrived.
     }
-    for (String name : ran.read()) {
-      if (!Arrays.equals(valueOf(tx, name), asked.records().get(name))) {
-        return false;
-      }
-    }
-    return true;
+    return ran.read().stream().noneMatch(name -> differs(name, tx, visit));
+  }
+
+  /** Whether a record is not as the worker saw it. */
+  private static boolean differs(String name, Transaction tx, Visit visit) {
+    return !Arrays.equals(
+        valueOf(tx, name), Objects.requireNonNull(visit.question).records().get(name));
   }
 
   private Object take(Worker.Ran ran, Worker.Task task, Transaction tx) {
@@ -195,7 +206,7 @@ final class WorkerRuns {
     visit.question = question;
     visit.questions++;
     unanswered++;
-    if (!(task instanceof Worker.OfQuery)) {
+    if (visit.takesTurn(task)) {
       lines.computeIfAbsent(tx.key(), _ -> new Line(visit));
     }
   }
@@ -211,10 +222,9 @@ final class WorkerRuns {
 
   private void onReply(Visit visit, Worker.Question question, Worker.Reply reply) {
     unanswered--;
-    failure = reply instanceof Worker.Unavailable(String why) ? why : null;
-    counters.count(failure == null ? Event.WORKER_RUN : Event.WORKER_UNAVAILABLE);
+    counters.count(reply instanceof Worker.Ran ? Event.WORKER_RUN : Event.WORKER_UNAVAILABLE);
     visit.reply = reply;
-    wake(visit, question.task() instanceof Worker.OfQuery ? null : question.key());
+    wake(visit, visit.takesTurn(question.task()) ? question.key() : null);
   }
 
   /**

@@ -57,6 +57,8 @@ public final class RemoteApplication implements Worker {
               runOf(question, "outcome", OutcomeReport.showing(outcome), outcome.context());
         };
     client.post(
+        run.name,
+        run.key,
         ValueJson.writePlain(run),
         line -> then.accept(line == null ? unavailable : WorkerAnswer.parse(line).asRun()));
   }

@@ -18,7 +18,10 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +31,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Posts lines to a worker, which answers each with a line. The lines of one turn of a loop share a
  * request, and so do those that come while the worker is busy. Thread-safe.
+ *
+ * <p>One run can spoil a whole request, or keep it until it times out. So the lines of such a
+ * request are repeated singly, and runs like one that has timed out alone are kept apart from the
+ * others.
  */
 final class WorkerClient {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerClient.class);
 
   // The limits of each loop.
   private static final int MOST_REQUESTS = 8;
+  private static final int MOST_SLOW_REQUESTS = 4;
+  private static final int MOST_REMEMBERED = 1024;
   private static final int MOST_HELD_BYTES = 32 << 20;
 
   // The limits of one request. It takes a larger line by itself.
@@ -41,7 +50,17 @@ final class WorkerClient {
   private static final int MOST_BYTES = 512 << 10;
   private static final int MOST_ANSWER_BYTES = 8 << 20;
 
-  private record Line(byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {}
+  private record Line(
+      String handler, String key, byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {
+    // A client chooses these names, so only their hashes are kept. A clash merely costs speed.
+    int handlerHash() {
+      return handler.hashCode();
+    }
+
+    int runHash() {
+      return Objects.hash(handler, key);
+    }
+  }
 
   private final RemoteSettings settings;
   private final Secrets secrets;
@@ -66,8 +85,8 @@ final class WorkerClient {
   }
 
   /** Later, {@code then} gets the answer on some loop, or null if there is none. */
-  void post(byte[] json, Consumer<byte @Nullable []> then) {
-    Line line = new Line(json, System.nanoTime(), then);
+  void post(String handler, String key, byte[] json, Consumer<byte @Nullable []> then) {
+    Line line = new Line(handler, key, json, System.nanoTime(), then);
     for (OnLoop each : loops) {
       if (each.loop.inEventLoop()) {
         each.add(line);
@@ -106,8 +125,14 @@ final class WorkerClient {
     final EventLoop loop;
     private final HttpClient client;
     private final LogLimiter warnings = LogLimiter.perPeriod(1, Duration.ofSeconds(10));
-    private final ArrayDeque<Line> queue = new ArrayDeque<>();
-    private int requests;
+    private final Lane usual = new Lane(MOST_REQUESTS, MOST_LINES);
+    private final Lane repeats = new Lane(MOST_REQUESTS, 1);
+    private final Lane ofSlowHandlers = new Lane(MOST_SLOW_REQUESTS, MOST_LINES);
+    private final Lane ofSlowRuns = new Lane(MOST_SLOW_REQUESTS, 1);
+
+    /** The handlers, and the runs of one on a key, that have timed out and had no answer since. */
+    private final SequencedSet<Integer> slow = new LinkedHashSet<>();
+
     private long heldBytes;
 
     OnLoop(EventLoop loop, HttpClient client) {
@@ -119,28 +144,20 @@ final class WorkerClient {
       if (heldBytes > MOST_HELD_BYTES) {
         loop.execute(() -> line.then.accept(null));
         return;
-      } else if (queue.isEmpty()) {
-        loop.execute(this::flush);
       }
       heldBytes += line.json.length;
-      queue.add(line);
+      if (slow.contains(line.runHash())) {
+        ofSlowRuns.add(line);
+      } else {
+        (slow.contains(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
+      }
     }
 
-    private void flush() {
-      long oldestNanos = System.nanoTime() - settings.timeout().toNanos();
-      while (!queue.isEmpty() && queue.element().sinceNanos - oldestNanos < 0) {
-        fail(List.of(queue.remove()), "it does not keep up");
-      }
-      while (!queue.isEmpty() && requests < MOST_REQUESTS) {
-        List<Line> lines = new ArrayList<>();
-        int bytes = 0;
-        do {
-          lines.add(queue.remove());
-          bytes += lines.getLast().json.length;
-        } while (!queue.isEmpty()
-            && lines.size() < MOST_LINES
-            && bytes + queue.element().json.length <= MOST_BYTES);
-        new Batch(lines, false).send();
+    private void onTimedOut(Line line) {
+      slow.addLast(line.runHash());
+      slow.addLast(line.handlerHash());
+      while (slow.size() > MOST_REMEMBERED) {
+        slow.removeFirst();
       }
     }
 
@@ -153,17 +170,68 @@ final class WorkerClient {
 
     private void end(Line line, byte @Nullable [] answer) {
       heldBytes -= line.json.length;
+      if (answer != null) {
+        slow.remove(line.runHash());
+        slow.remove(line.handlerHash());
+      }
       line.then.accept(answer);
+    }
+
+    /** Lines that wait only for each other. */
+    private final class Lane {
+      private final ArrayDeque<Line> queue = new ArrayDeque<>();
+      private final int mostRequests;
+      private final int mostLines;
+      private int requests;
+
+      Lane(int mostRequests, int mostLines) {
+        this.mostRequests = mostRequests;
+        this.mostLines = mostLines;
+      }
+
+      void add(Line line) {
+        if (queue.isEmpty()) {
+          loop.execute(this::flush);
+        }
+        queue.add(line);
+      }
+
+      void flush() {
+        // A repeat may have spent one timeout in its first request.
+        long oldestNanos =
+            System.nanoTime() - settings.timeout().toNanos() * (equals(repeats) ? 2 : 1);
+        while (!queue.isEmpty()) {
+          if (queue.element().sinceNanos - oldestNanos < 0) {
+            fail(List.of(queue.remove()), "it does not keep up");
+          } else if (requests < mostRequests) {
+            new Batch(takeLines(), this).send();
+          } else {
+            return;
+          }
+        }
+      }
+
+      private List<Line> takeLines() {
+        List<Line> lines = new ArrayList<>();
+        int bytes = 0;
+        do {
+          lines.add(queue.remove());
+          bytes += lines.getLast().json.length;
+        } while (!queue.isEmpty()
+            && lines.size() < mostLines
+            && bytes + queue.element().json.length <= MOST_BYTES);
+        return lines;
+      }
     }
 
     /** One request. */
     private final class Batch implements ResponseHandler {
       private final List<Line> lines;
-      private final boolean isRepeat;
+      private final Lane lane;
 
-      Batch(List<Line> lines, boolean isRepeat) {
+      Batch(List<Line> lines, Lane lane) {
         this.lines = lines;
-        this.isRepeat = isRepeat;
+        this.lane = lane;
       }
 
       void send() {
@@ -173,7 +241,7 @@ final class WorkerClient {
           body.write('\n');
         }
         String path = settings.url().getRawPath().isEmpty() ? "/" : settings.url().getRawPath();
-        requests++;
+        lane.requests++;
         client.send(
             HttpRequest.post(path, headers, body.toByteArray()),
             settings.timeout().toMillis(),
@@ -182,7 +250,7 @@ final class WorkerClient {
 
       @Override
       public void onResponse(HttpResponse response) {
-        requests--;
+        lane.requests--;
         // This charset keeps every byte as it is.
         List<String> answers = new String(response.body(), ISO_8859_1).lines().toList();
         if (response.status() == 401) {
@@ -201,28 +269,36 @@ final class WorkerClient {
             end(lines.get(i), answers.get(i).getBytes(ISO_8859_1));
           }
         }
-        flush();
+        lane.flush();
       }
 
       @Override
       public void onFailure(HttpFailure failure) {
-        requests--;
+        lane.requests--;
         String why = String.valueOf(failure.getMessage());
         switch (failure.kind()) {
           case BROKEN, INVALID -> repeatSingly(why);
+          case TIMEOUT -> {
+            if (lines.size() > 1) {
+              repeatSingly(why);
+            } else {
+              onTimedOut(lines.getFirst());
+              fail(lines, why);
+            }
+          }
           default -> fail(lines, why);
         }
-        flush();
+        lane.flush();
       }
 
       /**
        * One run may have spoilt the others' request. A run has no effects, so repeating is safe.
        */
       private void repeatSingly(String why) {
-        if (isRepeat) {
+        if (lane.equals(repeats)) {
           fail(lines, why);
         } else {
-          lines.forEach(line -> new Batch(List.of(line), true).send());
+          lines.forEach(repeats::add);
         }
       }
     }

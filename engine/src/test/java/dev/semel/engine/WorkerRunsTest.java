@@ -1,0 +1,68 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.app.Worker;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WorkerRunsTest {
+  private final TestGroup group = new TestGroup(1);
+  private final HeldWorker worker = new HeldWorker("shop");
+
+  @BeforeEach
+  void start() {
+    group.applications = List.of(worker);
+    group.newView();
+  }
+
+  @Test
+  void aRunThatTimesOutRefusesNoOther() {
+    List.of("slow", "slower").forEach(this::submitOn);
+    worker.asked.remove().then().accept(new Worker.Unavailable("too slow"));
+    group.drain();
+    submitOn("quick");
+    assertThat(worker.asked).map(it -> it.question().key()).containsExactly("slower", "quick");
+  }
+
+  @Test
+  void aQueryThatCommandsKeepOvertakingTakesATurn() {
+    var latest = group.submit(TestGroup.get("latest"));
+    for (int round = 0; round < 200 && !latest.isDone(); round++) {
+      var _ = group.submit(group.command("add", "1"));
+      group.drain();
+      List<HeldWorker.Asked> open = new ArrayList<>(worker.asked);
+      worker.asked.clear();
+      open.sort(Comparator.comparing(it -> it.question().task() instanceof Worker.OfQuery));
+      open.forEach(this::answer);
+    }
+    assertThat(latest.getNow(null)).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private void answer(HeldWorker.Asked run) {
+    byte[] shown = run.question().records().get("count");
+    int count = shown == null ? 0 : Integer.parseInt(new String(shown, UTF_8));
+    if (run.question().task() instanceof Worker.OfQuery) {
+      run.ran(List.of("count", "entry" + count), _ -> count);
+    } else {
+      run.ran(
+          List.of("count"),
+          tx -> {
+            tx.put("count", count + 1);
+            tx.put("entry" + (count + 1), 1);
+            return count;
+          });
+    }
+    group.drain();
+  }
+
+  private void submitOn(String key) {
+    group.ask(new GroupRequest.Command("shop", key, "report", "1", new byte[0], 0));
+  }
+}
