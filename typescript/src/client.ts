@@ -102,6 +102,7 @@ export class Client {
   }
 
   async #deliver(key: string, millis: number, idempotencyKey: string | undefined, request: () => Request) {
+    if (Number.isNaN(millis)) throw new RangeError("deadlineMillis and settleMillis must be numbers");
     const end = performance.now() + millis;
     const headers = { "semel-direct": "true", "idempotency-key": idempotencyKey };
     let failure = new SemelError("timeout", "the deadline passed before any attempt");

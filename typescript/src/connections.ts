@@ -51,7 +51,8 @@ export class Connections {
       stream.close(http2.constants.NGHTTP2_CANCEL);
       this.#probe(session);
     };
-    const timer = setTimeout(abandon, timeoutMillis, `${origin} did not answer in time`);
+    // Node takes any longer delay for 1 ms.
+    const timer = setTimeout(abandon, Math.min(timeoutMillis, 2 ** 31 - 1), `${origin} did not answer in time`);
     stream.on("response", (headers) => {
       const chunks: Buffer[] = [];
       stream.on("data", (chunk: Buffer) => chunks.push(chunk));

@@ -65,7 +65,7 @@ function lossOf(value: unknown, inArray: boolean): string | undefined {
   switch (typeof value) {
     case "number":
       if (!Number.isFinite(value)) return `is ${value}, which JSON cannot hold`;
-      return Math.abs(value) > Number.MAX_SAFE_INTEGER && isInteger(String(value))
+      return Math.abs(value) > Number.MAX_SAFE_INTEGER
         ? "is beyond 2^53, and may have been rounded; use a bigint"
         : undefined;
     case "object": {
@@ -90,9 +90,7 @@ function isInteger(token: string): boolean {
 
 function fitsNumber(token: string): boolean {
   const value = Number(token);
-  if (isInteger(token) || isInteger(String(value))) {
-    if (!Number.isSafeInteger(value)) return false;
-  }
+  if (Math.abs(value) > Number.MAX_SAFE_INTEGER) return false;
   return significantDigits(String(value)) === significantDigits(token);
 }
 

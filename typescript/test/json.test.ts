@@ -3,14 +3,15 @@ import { test } from "node:test";
 import { ExactNumber, parseJson, writeJson } from "../src/index.js";
 
 test("numbers that a double would round keep their digits", () => {
-  const text = "[9007199254740993,-9223372036854775808,0.1234567890123456789,1e400,1e-400,9007199254740992.0,1e18]";
+  const text =
+    "[9007199254740993,-9223372036854775808,0.1234567890123456789,1e400,1e-400,9007199254740992.0,1e18,1e21]";
   const [big, least, fraction] = parseJson(text) as unknown[];
   assert.deepEqual([big, least, fraction], [2n ** 53n + 1n, -(2n ** 63n), new ExactNumber("0.1234567890123456789")]);
   assert.equal(writeJson(parseJson(text)), text);
 });
 
 test("other numbers are plain", () => {
-  const numbers = [0.1 + 0.2, 1.5e300, 5e-324, Number.MAX_SAFE_INTEGER, 0, 4.5];
+  const numbers = [0.1 + 0.2, 1.5e15, 5e-324, Number.MAX_SAFE_INTEGER, 0, 4.5];
   assert.deepEqual(parseJson(writeJson(numbers)), numbers);
 });
 
@@ -20,7 +21,16 @@ test("text stays text beside a large number", () => {
 });
 
 test("what JSON would lose is refused by name", () => {
-  for (const lossy of [new Map([[1, 2]]), new Set([1]), Number.NaN, 2 ** 60, () => 1, Symbol(), new Date(Number.NaN)]) {
+  for (const lossy of [
+    new Map([[1, 2]]),
+    new Set([1]),
+    Number.NaN,
+    2 ** 60,
+    1e21,
+    () => 1,
+    Symbol(),
+    new Date(Number.NaN),
+  ]) {
     assert.throws(() => writeJson({ order: { total: lossy } }), /the field total/);
   }
   assert.throws(() => writeJson([undefined]), /use null/);
