@@ -67,7 +67,7 @@ public final class Shop implements Application {
 
   private void charged(Transaction tx, Outcome charge) {
     ORDER.enter(tx, charge.succeeded() ? "paid" : "held");
-    tx.schedule("wait", patience, "cancel", charge.succeeded() ? "refunded" : "unpaid");
+    tx.schedule("wait", patience, "cancel", charge.succeeded() ? "undelivered" : "unpaid");
     if (charge.succeeded()) {
       tx.emit(Effect.call("courier", "/deliveries", Map.of("order", tx.key())).named("book"));
     }
@@ -81,14 +81,15 @@ public final class Shop implements Application {
   }
 
   private String cancel(Transaction tx, String why) {
-    ORDER.expect(tx, "held", "paid");
+    boolean wasPaid = ORDER.expect(tx, "held", "paid").equals("paid");
+    tx.put("reason", why);
     Basket basket = tx.get("basket", Basket.class).orElseThrow();
     tx.emit(Effect.send("shop", basket.item(), "take", -basket.count()));
-    if (ORDER.of(tx).equals("paid")) {
+    if (wasPaid) {
       tx.cancel("book");
       tx.emit(Effect.call("payments", "/refunds", Map.of("order", tx.key())));
     }
-    return ORDER.enter(tx, why);
+    return ORDER.enter(tx, wasPaid ? "refunded" : "unpaid");
   }
 
   private static int stock(Records records) {

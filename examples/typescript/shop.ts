@@ -36,7 +36,7 @@ shop.command("pay", { input: (payment) => text(field(payment, "card")), destinat
 shop.outcome("charged", (tx, charge) => {
   const paid = charge.state === "succeeded";
   enter(tx, paid ? "paid" : "held");
-  tx.schedule("wait", patience, "cancel", paid ? "refunded" : "unpaid");
+  tx.schedule("wait", patience, "cancel", paid ? "undelivered" : "unpaid");
   if (paid) tx.call({ destination: "courier", path: "/deliveries", body: { order: tx.key }, name: "book" });
 });
 
@@ -49,13 +49,14 @@ shop.command("delivered", { input: (event) => text(field(event, "signedBy")) }, 
 
 shop.command("cancel", { input: text, destinations }, (tx, why) => {
   expect(tx, "held", "paid");
+  tx.put("reason", why);
   const { item, count } = basket(tx.get("basket"));
   tx.send({ key: item, command: "take", input: -count });
   if (state(tx) === "paid") {
     tx.cancel("book");
     tx.call({ destination: "payments", path: "/refunds", body: { order: tx.key } });
   }
-  return enter(tx, why);
+  return enter(tx, state(tx) === "paid" ? "refunded" : "unpaid");
 });
 
 shop.query("state", state).query("stock", stock);

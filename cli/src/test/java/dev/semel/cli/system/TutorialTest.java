@@ -68,6 +68,7 @@ class TutorialTest {
       assertThat(shell(lines.get(4) + " || true")).contains("HTTP 503", "the order is new");
       assertThat(shell(String.join("\n", lines)).replace("\"", ""))
           .containsSubsequence("result:taken", "result:delivered", "result:held", "result:5");
+      assertThat(shell(cancelledAndThenDelivered(lines))).contains("delivered late");
 
       Files.writeString(cluster.config(), file.replace("\"2m\"", "\"1ms\""));
       cluster.startAll();
@@ -85,6 +86,15 @@ class TutorialTest {
                   assertThat(shell(read).replace("\"", ""))
                       .containsSubsequence("result:unpaid", "result:refunded", "result:8"));
     }
+  }
+
+  /** The tutorial's lines for one order, which its client cancels before the courier reports. */
+  private static String cancelledAndThenDelivered(List<String> lines) {
+    String cancel =
+        "curl -s \"$shop/order-1/cancel?wait=settled\" -H 'Idempotency-Key: c' -d '\"too slow\"'";
+    return String.join(
+            "\n", lines.get(0), lines.get(1), lines.get(3), cancel, lines.get(4), lines.getLast())
+        .replace("order-1", "order-4");
   }
 
   private String shell(String commands) throws Exception {
