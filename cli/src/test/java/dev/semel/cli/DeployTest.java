@@ -91,8 +91,8 @@ class DeployTest {
 
     deploy(jar("second")).succeeded();
     assertEveryGroupRuns("second");
-    assertThat(deploy(folder.resolve("second.jar")).succeeded().out()).contains("deployment 2");
-    assertThat(Run.on(cluster, "status").out()).contains("deployment 2: second.jar");
+    assertThat(deploy(folder.resolve("second.jar")).succeeded().out()).contains("deployment 3");
+    assertThat(Run.on(cluster, "status").out()).contains("deployment 3: second.jar");
     deploy("--rollback").succeeded();
     assertEveryGroupRuns("first");
     Run.on(cluster, "deploy", "--drop", folder.resolve("smaller.jar").toString()).succeeded();
@@ -104,6 +104,11 @@ class DeployTest {
     Files.writeString(cluster.config(), file);
     deploy(folder.resolve("set.jar")).succeeded();
     assertEveryGroupRuns("hi");
+
+    Files.writeString(folder.resolve("word"), "sesame\n");
+    Files.writeString(cluster.config(), file.replace("'hi'", "'${file:word}, ${name}'"));
+    deploy(folder.resolve("set.jar")).succeeded();
+    assertEveryGroupRuns("sesame, ${name}");
   }
 
   @Test

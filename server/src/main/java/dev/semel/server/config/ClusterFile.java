@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes where nodes listen and find each other. The cluster map decides which nodes are
  *     members.
  * @param hostNames other names under which a node without tokens answers
- * @param settings each application's own
+ * @param writtenSettings each application's own, with its references to secrets
  * @param credentials null for a cluster without TLS and tokens
  * @param backup null for a cluster without an archive
  * @param detached names the last detachment that the archive could not record, if there was one
@@ -56,7 +56,7 @@ public record ClusterFile(
     List<NodeEntry> nodes,
     List<String> hostNames,
     List<Path> applications,
-    Map<String, Map<String, String>> settings,
+    Map<String, Map<String, String>> writtenSettings,
     List<DestinationSettings> destinations,
     List<RemoteSettings> remotes,
     Webhooks webhooks,
@@ -89,8 +89,14 @@ public record ClusterFile(
 
   /** Reads only the applications' settings, which a deployment takes with no restart. */
   public static Map<String, Map<String, String>> settingsIn(Path file) throws IOException {
-    return settings(
-        new SettingsTable(parse(file), file.toAbsolutePath().resolveSibling("")).table("settings"));
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    return ApplicationSecrets.fill(
+        settings(new SettingsTable(parse(file), folder).table("settings")), folder);
+  }
+
+  /** Each application's settings, with their secrets. */
+  public Map<String, Map<String, String>> settings() {
+    return ApplicationSecrets.fill(writtenSettings, folder);
   }
 
   /** The node with this number, which must be listed. */

@@ -65,7 +65,7 @@ public final class Deployer {
   }
 
   /**
-   * Commits a deployment of these files, unless they are deployed already.
+   * Commits a deployment of these files. If they run already, nodes only read their settings again.
    *
    * @param mayDrop whether they may lack an application or an outcome handler that runs now
    */
@@ -84,7 +84,7 @@ public final class Deployer {
       upload(each.getKey(), each.getValue());
     }
     List<Jar> jars = List.copyOf(contents.keySet());
-    return Deployment.same(jars, current.jars()) ? current : commit(jars, mayDrop);
+    return commit(jars, mayDrop);
   }
 
   /** Commits a deployment of the jars that ran before the present ones. */
@@ -160,7 +160,10 @@ public final class Deployer {
                 .formatted(String.join(", ", dropped)));
       }
     }
-    Deployment next = current.next(jars);
+    Deployment next =
+        Deployment.same(jars, current.jars())
+            ? new Deployment(current.number() + 1, jars, current.previous(), current.first())
+            : current.next(jars);
     progress.accept("Every node that answers can run it. Switching the groups.");
     propose(() -> send(next));
     return next;
