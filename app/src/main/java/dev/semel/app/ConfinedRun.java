@@ -24,6 +24,7 @@ public abstract class ConfinedRun {
   private final AtomicInteger place = new AtomicInteger(IN_HANDLER);
 
   private long decidedBytes;
+  private int mostBytes = HandlerLimits.DECISION_BYTES;
   private boolean ended;
   private volatile boolean stopped;
   private BooleanSupplier isOnOwnThread = () -> true;
@@ -97,15 +98,22 @@ public abstract class ConfinedRun {
     return length;
   }
 
+  /**
+   * For a built-in handler that goes on with what a client was promised. Nobody could mend its
+   * failure.
+   */
+  public final void finishesAcceptedWork() {
+    mostBytes = HandlerLimits.ACCEPTED_DECISION_BYTES;
+  }
+
   final void spend(long bytes) {
     decidedBytes += bytes;
     checkWithinLimit(decidedBytes);
   }
 
   final void checkWithinLimit(long bytes) {
-    int most = HandlerLimits.DECISION_BYTES;
-    if (bytes > most) {
-      throw new OverLimit("a handler may write, emit and reply at most " + most + " bytes");
+    if (bytes > mostBytes) {
+      throw new OverLimit("a handler may write, emit and reply at most " + mostBytes + " bytes");
     }
   }
 

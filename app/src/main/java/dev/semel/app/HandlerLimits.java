@@ -10,6 +10,12 @@ public final class HandlerLimits {
   /** The most that one run of a handler may write, emit and reply, in all. */
   public static final int DECISION_BYTES = 1 << 20;
 
+  /**
+   * The same for the built-in outbox, once it has accepted the work. Following 64 effects pays for
+   * the longest key six times each, beside their bodies and fills, which encoding can triple.
+   */
+  static final int ACCEPTED_DECISION_BYTES = 4 << 20;
+
   /** The most effects that one run of a handler may emit. */
   public static final int EFFECTS_PER_HANDLER = 64;
 

@@ -140,7 +140,7 @@ public final class Handlers {
   }
 
   private static boolean isCarried(Transaction transaction) {
-    return transaction instanceof WriteSet<?> run && run.isInputCarried();
+    return transaction instanceof InputOrigin run && run.isInputCarried();
   }
 
   /**

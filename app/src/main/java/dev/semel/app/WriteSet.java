@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <R> how the owner finds a record again, when it applies the writes
  */
-public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
+public abstract class WriteSet<R> extends ConfinedRun implements Transaction, InputOrigin {
   public static final byte[] NO_INPUT = new byte[0];
 
   /**
@@ -50,7 +50,6 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
   private @Nullable Instant now;
   private @Nullable String eventId;
 
-  /** Whether a handler wrote the input: that of a timer or a message. */
   private boolean isInputCarried;
 
   /** Whether a jar's outcome handler will read the reply. */
@@ -335,7 +334,8 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction {
     isReplyCarried = jarReadsReply;
   }
 
-  final boolean isInputCarried() {
+  @Override
+  public final boolean isInputCarried() {
     return isInputCarried;
   }
 

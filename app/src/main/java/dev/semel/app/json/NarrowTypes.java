@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.KeyDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.type.ArrayType;
@@ -63,8 +64,9 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       new ClassValue<>() {
         @Override
         protected Map<Object, Set<String>> computeValue(Class<?> type) {
+          ObjectMapper mapper = new ObjectMapper();
           return Stream.of((Enum<?>[]) type.getEnumConstants())
-              .collect(Collectors.toMap(it -> it, NarrowTypes::spellingsOf));
+              .collect(Collectors.toMap(it -> it, it -> spellingsOf(it, mapper)));
         }
       };
 
@@ -178,9 +180,9 @@ public final class NarrowTypes extends BeanDeserializerModifier {
     };
   }
 
-  private static Set<String> spellingsOf(Enum<?> constant) {
+  private static Set<String> spellingsOf(Enum<?> constant, ObjectMapper mapper) {
     List<String> texts = new ArrayList<>(List.of(constant.name()));
-    texts.add(String.valueOf(ValueJson.read(ValueJson.writePlain(constant), Object.class)));
+    texts.add(String.valueOf(mapper.convertValue(constant, Object.class)));
     for (Field field : constant.getDeclaringClass().getFields()) {
       if (field.getName().equals(constant.name()) && field.isAnnotationPresent(JsonAlias.class)) {
         Collections.addAll(texts, field.getAnnotation(JsonAlias.class).value());

@@ -34,7 +34,7 @@ public final class StoredNames extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
 
   /** Begins a field such as {@code "@was:limit":"creditLimit"}. */
-  public static final String FORMER = "@was:";
+  public static final String FORMER = UndeclaredFields.FORMER_NAME;
 
   /**
    * The names of one class.

@@ -1,5 +1,7 @@
 package dev.semel.server.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.semel.api.Settings;
 import dev.semel.client.Keys;
 import dev.semel.client.routing.ApiNames;
@@ -51,7 +53,10 @@ final class AppRoutes {
             request.body(),
             settleMillis,
             isEvent,
-            "");
+            "",
+            isEvent
+                ? requireNonNullElse(request.http().headers().get(ApiNames.EVENT_PARTS), "")
+                : "");
     gateway.ask(Keys.groupOf(key, gateway.groups()), command, request.http(), responder);
   }
 

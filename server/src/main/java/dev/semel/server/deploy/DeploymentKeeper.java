@@ -305,7 +305,10 @@ public final class DeploymentKeeper {
     if (checked != null && Deployment.same(checked.jars, jars)) {
       return checked.apps;
     }
-    return Deployment.same(now.deployment().jars(), jars) ? now.apps() : null;
+    // A later deployment of the jars that run must read their settings again.
+    return now.standing() != Standing.COMMITTED && Deployment.same(now.deployment().jars(), jars)
+        ? now.apps()
+        : null;
   }
 
   private void install(Deployment deployment, Map<String, Handlers> apps) {

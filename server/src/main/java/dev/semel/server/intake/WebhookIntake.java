@@ -113,6 +113,9 @@ final class WebhookIntake {
 
   private HttpRequest asRequest(GroupRequest.Command command) {
     Headers headers = Headers.of(ApiNames.EVENT, command.idempotencyKey());
+    if (!command.eventParts().isEmpty()) {
+      headers = headers.add(ApiNames.EVENT_PARTS, command.eventParts());
+    }
     String bearer = token.get();
     return HttpRequest.post(
         ApiNames.APPS_PATH

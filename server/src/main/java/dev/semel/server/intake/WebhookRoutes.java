@@ -69,7 +69,9 @@ public final class WebhookRoutes {
         intake.verifier.reload();
       } catch (BadSetting e) {
         if (warnings.allows("", System.nanoTime())) {
-          LOG.warn("{}; the old secret stays in use", e.getMessage());
+          LOG.warn(
+              "{}; its other secrets are in use, or the old ones if it has no other",
+              e.getMessage());
         }
       }
     }

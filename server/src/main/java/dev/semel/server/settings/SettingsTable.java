@@ -45,6 +45,10 @@ public final class SettingsTable {
     return settings.has(name);
   }
 
+  public boolean isList(String name) {
+    return settings.path(name).isArray();
+  }
+
   /** The names of all settings here, in the file's order. */
   public List<String> names() {
     return settings.properties().stream().map(Map.Entry::getKey).toList();

@@ -64,6 +64,11 @@ public final class JsonDocument {
     return value.isValueNode() && !value.isNull() && !"".equals(value.textValue());
   }
 
+  /** Whether the field holds anything but null or an empty string. */
+  public boolean has(String field) {
+    return hasText(field) || root.at(pointer(field)).isContainerNode();
+  }
+
   public String text(String field) {
     JsonNode value = value(field);
     if (!hasText(field)) {

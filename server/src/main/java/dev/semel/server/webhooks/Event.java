@@ -10,7 +10,7 @@ record Event(HttpRequest request, JsonDocument json) {
   private static final String HEADER = "header:";
 
   boolean has(String field) {
-    return field.startsWith(HEADER) ? !header(field).isEmpty() : json.hasText(field);
+    return field.startsWith(HEADER) ? !header(field).isEmpty() : json.has(field);
   }
 
   String text(String field) {

@@ -3,11 +3,15 @@ package dev.semel.server.webhooks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.semel.server.apps.outbox.TransactFields;
 import dev.semel.server.settings.SettingsTable;
 import dev.semel.server.template.JsonDocument;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Which of a webhook's events run which command.
@@ -26,6 +30,12 @@ record EventRoute(
     String key,
     String input,
     Map<String, String> fill) {
+  /**
+   * Spellings of other languages for paths, and empty or padded steps, which would match no event.
+   */
+  private static final Pattern NO_FIELD =
+      Pattern.compile("^(header:)?$|^\\$\\.|^[.\\s/].|.[.\\s]$|\\.\\.|[{}*]|\\[.*]");
+
   static EventRoute read(SettingsTable table) {
     SettingsTable fills = table.table("fill");
     Map<String, String> fill = new LinkedHashMap<>();
@@ -33,28 +43,77 @@ record EventRoute(
       fill.put(place, fills.text(place));
     }
     String input = table.text("input", fill.isEmpty() ? "" : "{}");
+    String app = table.text("app");
     if (!input.isEmpty()) {
       try {
         JsonDocument sample = new JsonDocument(input.getBytes(UTF_8));
         var _ = sample.value(".");
         fill.keySet().forEach(place -> sample.set(place, JsonNodeFactory.instance.objectNode()));
+        if (app.equals("outbox")) {
+          TransactFields.check(sample.value("."));
+        }
       } catch (IllegalArgumentException e) {
-        throw table.bad("input", "is not valid: " + e.getMessage());
+        throw table.bad(
+            "input", (fill.isEmpty() ? "" : "or fill ") + "is not valid: " + e.getMessage());
       }
     }
-    String app = table.text("app");
     if (app.equals("outbox") && input.isEmpty()) {
       throw table.bad(
           "input", "is missing; the outbox needs a transact, which fill adds the event to");
     }
     return new EventRoute(
-        table.has("is") ? table.text("field") : table.text("field", ""),
-        table.someScalars("is"),
+        fieldIn(table),
+        valuesIn(table),
         app,
         app.equals("outbox") ? table.text("command", "transact") : table.text("command"),
         table.text("key"),
         input,
         fill);
+  }
+
+  private static String fieldIn(SettingsTable table) {
+    if (!table.has("is") && !table.has("field")) {
+      return "";
+    }
+    String field = table.text("field");
+    if (NO_FIELD.matcher(field).find()) {
+      throw table.bad(
+          "field",
+          "must name a field as in \"data.items.0.id\", or a header as in \"header:NAME\"");
+    }
+    return field;
+  }
+
+  private static List<String> valuesIn(SettingsTable table) {
+    List<String> values = table.someScalars("is");
+
+    for (String value : values) {
+      if (value.isEmpty()
+          || !value.equals(value.strip())
+          || value.startsWith("*")
+          || value.endsWith("*")
+          || (value.matches(".*[,|].*") && !table.isList("is"))) {
+        throw table.bad(
+            "is",
+            "must list each whole value, as in [\"charge.failed\", \"charge.refunded\"], and has \""
+                + value
+                + "\"");
+      }
+    }
+    return values;
+  }
+
+  /** Whether each event that it would take is taken by one of these routes. */
+  boolean isHiddenBy(List<EventRoute> earlier) {
+    Set<String> taken = new HashSet<>();
+    for (EventRoute route : earlier) {
+      if (route.field.isEmpty() || (route.field.equals(field) && route.values.isEmpty())) {
+        return true;
+      } else if (route.field.equals(field)) {
+        taken.addAll(route.values);
+      }
+    }
+    return !values.isEmpty() && taken.containsAll(values);
   }
 
   boolean takes(Event event) {

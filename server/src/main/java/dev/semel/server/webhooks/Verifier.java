@@ -7,6 +7,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.server.destinations.Secrets;
 import dev.semel.server.settings.BadSetting;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,26 @@ public final class Verifier {
     reload();
   }
 
-  /** Reads the secrets again. If that throws a {@link BadSetting}, the old ones stay in use. */
+  /**
+   * Reads the secrets again, and throws a {@link BadSetting} if one cannot be read. That one is
+   * then no longer accepted, since it may have been withdrawn. Only if none is left do the old ones
+   * stay.
+   */
   public void reload() {
-    try {
-      keys = settings.secrets.stream().map(secrets::expand).map(this::keyOf).toList();
-    } catch (IllegalArgumentException e) {
-      throw new BadSetting(
-          "webhooks." + settings.name() + ".secret is not valid: " + e.getMessage());
+    List<SecretKeySpec> read = new ArrayList<>();
+    String fault = null;
+    for (String secret : settings.secrets) {
+      try {
+        read.add(keyOf(secrets.expand(secret)));
+      } catch (IllegalArgumentException e) {
+        fault = "webhooks." + settings.name() + ".secret is not valid: " + e.getMessage();
+      }
+    }
+    if (!read.isEmpty()) {
+      keys = List.copyOf(read);
+    }
+    if (fault != null) {
+      throw new BadSetting(fault);
     }
   }
 

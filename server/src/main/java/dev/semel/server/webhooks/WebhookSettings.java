@@ -13,12 +13,17 @@ import java.net.URLEncoder;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code [webhooks.NAME]} table of the cluster file. A {@link Verifier} reads its secrets. */
 public final class WebhookSettings {
   /** With a webhook's name, an ID of this length still fits in an idempotency key. */
   private static final int LONGEST_ID = 190;
+
+  /** Two fields with nothing between them that their own text, once encoded, could not hold. */
+  private static final Pattern RUN_TOGETHER = Pattern.compile("}[-\\w.*+%]*\\{");
 
   private final String name;
   private final String id;
@@ -50,6 +55,8 @@ public final class WebhookSettings {
     secrets = table.someScalars("secret");
     if (secrets.isEmpty() || secrets.stream().anyMatch(String::isBlank)) {
       throw table.bad("secret", "is missing; without one, anybody could send events");
+    } else if (secrets.stream().anyMatch(it -> it.matches("\\$[A-Z_][A-Z0-9_]*"))) {
+      throw table.bad("secret", "would be that very text; name a variable as in \"${env:NAME}\"");
     }
     String usualId =
         switch (kind) {
@@ -68,6 +75,15 @@ public final class WebhookSettings {
     }
     List<SettingsTable> listed = table.tables("events");
     routes = (listed.isEmpty() ? List.of(table) : listed).stream().map(EventRoute::read).toList();
+    for (int i = 1; i < routes.size(); i++) {
+      if (routes.get(i).isHiddenBy(routes.subList(0, i))) {
+        throw table.bad(
+            "events",
+            "has a route, number "
+                + (i + 1)
+                + ", whose events are all taken by those before it; only the first that matches runs");
+      }
+    }
   }
 
   public String name() {
@@ -86,7 +102,8 @@ public final class WebhookSettings {
         String key = Placeholders.fill(route.key(), event::text);
         return new GroupRequest.Command(
                 route.app(), key, route.command(), idOf(event), route.inputFor(event), 0)
-            .asEvent();
+            .asEvent()
+            .withEventParts(partsOf(event));
       }
     }
     // An event that cannot be read may be one that a route would take.
@@ -94,8 +111,23 @@ public final class WebhookSettings {
     return null;
   }
 
+  /**
+   * Under "{a}-{b}", the fields (A-1, 2) and (A, 1-2) give one ID, and only their lengths differ.
+   */
+  private String partsOf(Event event) {
+    return RUN_TOGETHER.matcher(id).find()
+        ? Placeholders.in(id).stream()
+            .map(field -> Integer.toString(encoded(event, field).length()))
+            .collect(Collectors.joining("."))
+        : "";
+  }
+
+  private static String encoded(Event event, String field) {
+    return URLEncoder.encode(event.text(field), UTF_8);
+  }
+
   private String idOf(Event event) {
-    String own = Placeholders.fill(id, field -> URLEncoder.encode(event.text(field), UTF_8));
+    String own = Placeholders.fill(id, field -> encoded(event, field));
     boolean fits = own.length() <= LONGEST_ID && own.chars().allMatch(it -> it > ' ' && it <= '~');
     return name
         + ":"

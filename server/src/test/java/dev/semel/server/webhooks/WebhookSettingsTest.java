@@ -11,9 +11,15 @@ import dev.semel.http.HttpRequest;
 import dev.semel.server.destinations.Secrets;
 import dev.semel.server.settings.SettingsTable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +84,14 @@ class WebhookSettingsTest {
       scheme = 'paypal', secret = 'a' | scheme must be
       scheme = 'token', secret = 'a', id = 'id' | id must name
       scheme = 'stripe', secret = 'a', input = '{' | not JSON
+      scheme = 'stripe', secret = '$STRIPE_SECRET' | would be that very text
+      scheme = 'stripe', secret = 'a', field = '{type}' | field must name
+      scheme = 'stripe', secret = 'a', field = '$.type' | field must name
+      scheme = 'stripe', secret = 'a', field = 'items[0].id' | field must name
+      scheme = 'stripe', secret = 'a', field = '', is = 'paid' | field must name
+      scheme = 'stripe', secret = 'a', field = 'type', is = 'paid, sent' | each whole value
+      scheme = 'stripe', secret = 'a', field = 'type', is = ['charge.*'] | each whole value
+      scheme = 'stripe', secret = 'a', field = 'type', is = [] | at least one
       """)
   void aBadSettingIsNamed(String settings, String words) {
     assertThatThrownBy(() -> read(ROUTE + settings)).hasMessageContaining(words);
@@ -91,6 +105,97 @@ class WebhookSettingsTest {
     byte[] body = ("{\"id\":\"" + id + "\"}").getBytes(ISO_8859_1);
     assertThatThrownBy(() -> webhook.commandFor(HttpRequest.post("/p", new Headers(), body)))
         .hasMessageContaining("id is not valid Unicode");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      { app = 'outbox', key = 'k', input = '{"unshedule": ["late"]}' } | unshedule is no field
+      { app = 'outbox', key = 'k', fill = { 'puts.delivery' = '.' } } | puts is no field
+      { app = 'outbox', key = 'k', fill = { 'schedule.a.transact.putt.b' = '.' } } | putt is no field
+      { app = 'outbox', key = 'k', input = '{"effects": [{"notafter": 1}]}' } | notafter is no field
+      { app = 'a', command = 'c', key = 'k' }, { field = 'f', app = 'a', command = 'd', key = 'k' } | number 2
+      """)
+  void aRouteThatWouldNotDoWhatItSaysIsRefused(String routes, String words) {
+    assertThatThrownBy(() -> read("scheme = 'stripe', secret = 's', events = [" + routes + "]"))
+        .hasMessageContaining(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "[1]", "450"})
+  void aFieldWithNoValuesMayHoldAnything(String value) throws IOException {
+    WebhookSettings webhook = read(ROUTE + "scheme = 'stripe', secret = 's', field = 'refund'");
+    assertThat(webhook.commandFor(request("{\"id\":1,\"refund\":" + value + "}"))).isNotNull();
+    assertThat(webhook.commandFor(request("{\"id\":1,\"refund\":null}"))).isNull();
+  }
+
+  @Test
+  void fieldsThatJoinToOneIdDifferInTheirParts() throws IOException {
+    WebhookSettings webhook = read(ROUTE + "scheme = 'token', secret = 's', id = '{a}-{b}'");
+    var one = webhook.commandFor(request("{\"a\":\"A-1\",\"b\":2}"));
+    var other = webhook.commandFor(request("{\"a\":\"A\",\"b\":\"1-2\"}"));
+    assertThat(List.of(one.idempotencyKey(), other.idempotencyKey())).containsOnly("w:A-1-2");
+    assertThat(one.eventParts()).isNotEqualTo(other.eventParts());
+  }
+
+  @Test
+  void aSecretWhoseFileIsGoneIsNoLongerBelieved(@TempDir Path folder) throws IOException {
+    Path old = Files.writeString(folder.resolve("old"), "leaked");
+    Files.writeString(folder.resolve("new"), "fresh");
+    Verifier verifier =
+        new Verifier(
+            read(ROUTE + "scheme = 'token', id = '{id}', secret = ['${file:old}', '${file:new}']"),
+            new Secrets(folder, Map.of()));
+    Files.delete(old);
+    assertThatThrownBy(verifier::reload).hasMessageContaining("no such file");
+    assertThat(verifier.whyNot(request("{}", "authorization", "leaked"), TIME)).isNotNull();
+    assertThat(verifier.whyNot(request("{}", "authorization", "fresh"), TIME)).isNull();
+  }
+
+  @Test
+  void theManualsIdForAdyenTellsAFailedCaptureFromItsCapture() throws IOException {
+    String id = inManual("settings.md", "\"(\\{notificationItems[^\"]*)\"").group(1);
+    WebhookSettings webhook = read(ROUTE + "scheme = 'token', secret = 's', id = '" + id + "'");
+    assertThat(
+            Stream.of(
+                    "CAPTURE true 1", "CAPTURE true 2", "CAPTURE false 1", "CAPTURE_FAILED true 1")
+                .map(it -> webhook.commandFor(request(adyensEvent(it))).idempotencyKey())
+                .distinct())
+        .hasSize(3);
+  }
+
+  /** Stripe copies a payment's metadata to its charge, and not to a dispute or a refund. */
+  @Test
+  void theManualsRouteForStripeFindsItsOrder() throws IOException {
+    MatchResult route = inManual("webhooks.md", "(?s)is = \\[\"([^\"]+)\".*?(key = \"[^\"]+\")");
+    WebhookSettings webhook =
+        read("scheme = 'stripe', secret = 's', app = 'shop', command = 'c', " + route.group(2));
+    String metadata = route.group(1).matches("charge\\.\\w+") ? "{\"order\":\"81\"}" : "{}";
+    assertThat(
+            webhook
+                .commandFor(
+                    request(
+                        "{\"id\":\"evt_1\",\"data\":{\"object\":{\"metadata\":" + metadata + "}}}"))
+                .key())
+        .isEqualTo("order-81");
+  }
+
+  private static String adyensEvent(String words) {
+    return """
+        {"live": "false", "notificationItems": [{"NotificationRequestItem": {"eventCode": "%s",
+          "success": "%s", "eventDate": "%s", "pspReference": "LARK0001", "merchantReference": "81"}}]}"""
+        .formatted((Object[]) words.split(" "));
+  }
+
+  private static MatchResult inManual(String page, String pattern) throws IOException {
+    return Pattern.compile(pattern)
+        .matcher(Files.readString(Path.of("../docs", page)))
+        .results()
+        .findFirst()
+        .orElseThrow();
   }
 
   private static HttpRequest request(String body, String... headers) {

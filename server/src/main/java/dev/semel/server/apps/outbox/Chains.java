@@ -5,6 +5,7 @@ import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.ShapeRules;
+import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,9 @@ final class Chains {
   }
 
   void answered(Transaction tx, Outcome outcome) {
+    if (tx instanceof WriteSet<?> run) {
+      run.finishesAcceptedWork();
+    }
     String record = FOLLOWERS_PREFIX + outcome.context();
     Followers followers = tx.get(record, Followers.class).orElseThrow();
     tx.delete(record);

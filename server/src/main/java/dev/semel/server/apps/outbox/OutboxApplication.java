@@ -1,13 +1,18 @@
 package dev.semel.server.apps.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.api.Application;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.HandlerLimits;
+import dev.semel.app.OverLimit;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.json.Verbatim;
 import java.nio.charset.StandardCharsets;
@@ -69,7 +74,13 @@ public final class OutboxApplication implements Application {
 
   private static Version transact(
       Transaction tx, Transact input, AllowedCalls allowed, Chains chains) {
-    check(tx, input, allowed);
+    if (tx.eventId().isPresent()) {
+      // The fields of a transact are the operator's, so one that is unknown is a mistake.
+      var _ = ValueJson.readCarried(tx.rawInput(), Transact.class);
+    } else if (tx instanceof WriteSet<?> run && run.isInputCarried()) {
+      run.finishesAcceptedWork();
+    }
+    check(tx, tx.key(), input, allowed);
     long version = version(tx);
     if (input.expectedVersion() != null && input.expectedVersion() != version) {
       throw Refusal.conflict("the version is " + version + ", not " + input.expectedVersion());
@@ -92,7 +103,7 @@ public final class OutboxApplication implements Application {
   }
 
   /** A mistake in what is to run later must fail this command, while its client can mend it. */
-  private static void check(Transaction tx, Transact input, AllowedCalls allowed) {
+  private static void check(Transaction tx, String key, Transact input, AllowedCalls allowed) {
     if (input.purges() && tx instanceof WriteSet<?> run) {
       run.requireCallShapes();
     }
@@ -105,7 +116,7 @@ public final class OutboxApplication implements Application {
       if (sent == null) {
         allowed.check(call);
       } else {
-        checkNested(tx, "a message's transact", sent, allowed);
+        checkNested(tx, requireNonNull(call.key()), "a message's transact", sent, allowed);
       }
       tx.check(call.effect());
     }
@@ -113,13 +124,19 @@ public final class OutboxApplication implements Application {
         .scheduled()
         .forEach(
             (name, later) ->
-                checkNested(tx, "schedule." + name + ".transact", later.transact(), allowed));
+                checkNested(tx, key, "schedule." + name + ".transact", later.transact(), allowed));
   }
 
   private static void checkNested(
-      Transaction tx, String place, Verbatim json, AllowedCalls allowed) {
+      Transaction tx, String key, String place, Verbatim json, AllowedCalls allowed) {
     try {
-      check(tx, ValueJson.readInput(json.bytes(), Transact.class), allowed);
+      byte[] input = json.bytes();
+      Transact later = ValueJson.readInput(input, Transact.class);
+      if (input.length > HandlerLimits.BODY_BYTES
+          || (long) later.names() * Unicode.utf8Length(key) > HandlerLimits.DECISION_BYTES) {
+        throw new OverLimit(place + " would be too large to run; split it");
+      }
+      check(tx, key, later, allowed);
     } catch (MalformedInput wrong) {
       throw new MalformedInput(place + ": " + wrong.getMessage());
     }

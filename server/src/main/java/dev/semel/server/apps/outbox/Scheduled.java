@@ -27,7 +27,7 @@ public record Scheduled(@Nullable String after, @Nullable OffsetDateTime at, Ver
       throw new IllegalArgumentException("a timer has either an after, such as \"15m\", or an at");
     } else if (at != null
         ? at.toInstant().isAfter(HandlerLimits.LATEST_TIME)
-        : delay(requireNonNull(after)).abs().compareTo(LONGEST_DELAY) > 0) {
+        : isTooLong(delay(requireNonNull(after)))) {
       throw new IllegalArgumentException(
           "a timer must be due before the year 10000, and within 7,000 years");
     }
@@ -35,6 +35,10 @@ public record Scheduled(@Nullable String after, @Nullable OffsetDateTime at, Ver
 
   public Instant due(Transaction tx) {
     return at != null ? at.toInstant() : tx.now().plus(delay(requireNonNull(after)));
+  }
+
+  private static boolean isTooLong(Duration delay) {
+    return delay.compareTo(LONGEST_DELAY) > 0 || delay.compareTo(LONGEST_DELAY.negated()) < 0;
   }
 
   /** Libraries write durations in ISO 8601, and people as the cluster file does. */

@@ -103,6 +103,16 @@ public record Transact(
     return orNone(effects);
   }
 
+  /** How many records, timers and effects it names. A run pays for its key with each. */
+  int names() {
+    return puts().size()
+        + Set.copyOf(deletes()).size()
+        + scheduled().size()
+        + unscheduled().size()
+        + Set.copyOf(cancelled()).size()
+        + (int) ChainedCall.withFollowers(calls()).stream().filter(it -> it.name() != null).count();
+  }
+
   public static <T> List<T> orNone(@Nullable List<T> list) {
     return list == null ? List.of() : list;
   }

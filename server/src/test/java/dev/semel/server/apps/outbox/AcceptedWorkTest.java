@@ -1,0 +1,93 @@
+package dev.semel.server.apps.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.api.Refusal;
+import dev.semel.app.OverLimit;
+import dev.semel.testkit.Call;
+import dev.semel.testkit.Sandbox;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The outbox finishes what it has accepted, and refuses at once what it could not finish. */
+class AcceptedWorkTest {
+  private static final String WIDE = Character.toString(0x20000);
+  private static final String KEY = WIDE.repeat(1024);
+
+  private final Sandbox semel =
+      new Sandbox(new OutboxApplication(), Map.of("destinations", "shop"), "shop");
+
+  @Test
+  void theLargestChainOnTheLongestKeyIsFollowed() {
+    List<String> names = IntStream.range(0, 63).mapToObj(i -> "letter-" + i).toList();
+    var letters =
+        names.stream()
+            .map(
+                name ->
+                    Map.of(
+                        "name",
+                        name,
+                        "destination",
+                        "shop",
+                        "text",
+                        "y".repeat(3900),
+                        "fill",
+                        Map.of("form.receipt", "receipt")))
+            .toList();
+    transact(
+        Map.of(
+            "effects", List.of(Map.of("name", "charge", "destination", "shop", "then", letters))));
+    transact(Map.of("cancel", names));
+    semel
+        .call("shop", "")
+        .succeed(200, Map.of("receipt", "/".repeat(4000), "more", "r".repeat(60_000)));
+    assertThat(semel.settle(Call::succeed)).hasSize(63);
+  }
+
+  @Test
+  void aLaterTransactIsRefusedOrElseRuns() {
+    assertThatThrownBy(() -> scheduleWrites(300)).isInstanceOf(OverLimit.class);
+    scheduleWrites(256);
+    semel.advance(Duration.ofSeconds(2));
+    assertThat(semel.query(KEY, "version").json()).isEqualTo("{\"version\":2}");
+  }
+
+  @Test
+  void aMessageThatItsEscapesMakeTooLargeIsRefusedBeforeTheCall() {
+    String message =
+        "{\"key\":\"b\",\"transact\":{\"put\":{\"a\":\"" + WIDE.repeat(30_000) + "\"}}}";
+    assertThatThrownBy(
+            () -> transact("{\"effects\":[{\"destination\":\"shop\",\"then\":[" + message + "]}]}"))
+        .isInstanceOf(OverLimit.class);
+  }
+
+  @Test
+  void anEventsTransactHasNoUnknownField() {
+    assertThatThrownBy(
+            () -> semel.event("a", "transact", "1", Map.of("unshedule", List.of("late"))))
+        .hasMessageContaining("unshedule is not a known field");
+  }
+
+  @Test
+  void theLeastDelayIsRefusedAsAnyThatIsTooLong() {
+    var timer = Map.of("after", "PT-9223372036854775808S", "transact", Map.of());
+    assertThatThrownBy(() -> transact(Map.of("schedule", Map.of("a", timer))))
+        .isInstanceOf(Refusal.class);
+  }
+
+  private void scheduleWrites(int count) {
+    var puts = IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> "r" + i, i -> i));
+    transact(
+        Map.of(
+            "schedule", Map.of("later", Map.of("after", "1s", "transact", Map.of("put", puts)))));
+  }
+
+  private void transact(Object input) {
+    semel.command(KEY, "transact", input);
+  }
+}
