@@ -1,12 +1,11 @@
-# The checker of cancellations dated a lent call too late
+# A lent call left after its cancellation
 
 Status: fixed.
 
-**Found by** simulator seeds 363703615299 and 363703617072, which failed with "no call starts after its cancellation". The product kept its promise.
+**Found by** simulator seeds 363703615299 and 363703617072, which failed with "no call starts after its cancellation". A primary had lent a fenced call to a helper loop, which sent it 434 ms and 72 ms later. The cancellation committed in between.
 
-A primary starts a fenced call, counts it as in flight, and may lend it to a helper loop. `TrueWithdrawals` dated the call by when that loop sent it, which was 434 ms and 72 ms later in these seeds.
-The cancellation committed in between. A call in flight is not withdrawn: its answer decides, as for one that waits for a connection.
+**Cause.** Nothing was asked before a fenced call's first byte. The first response was wrong: it made the checker date the call by its loan.
 
-`GroupCalls` now tells its own loop's sender of each loan, which only the simulator's heeds. The checker applies the same rule at the loan, and still at the send of a call that was not lent. Both seeds run clean to their ends.
+**Fix.** [One test says whether a call may start](../../decisions/effects/one-test-before-a-call.md), on whichever loop writes it. The checker now dates every call by its first byte.
 
-**Test.** `TrueWithdrawalsTest`.
+**Test.** `TrueWithdrawalsTest`, and `CancellingTest.aCallThatWaitsForAConnectionIsStopped`.

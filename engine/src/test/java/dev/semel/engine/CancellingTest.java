@@ -14,6 +14,7 @@ import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -310,6 +311,84 @@ class CancellingTest {
     pause(false);
     group.runSeconds(2);
 
+    assertThat(heard).containsEntry("b", "200");
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aCallThatWaitsForAConnectionIsStopped(DestinationKind kind) {
+    start(kind);
+    pay.connectMillis = 3_000;
+    pay.ignoresClocks = true; // A renewal covers the calls that wait.
+    app.run(
+        tx ->
+            List.of(
+                    booking("cancelled"),
+                    booking("overdue").notAfter(inSeconds(2)),
+                    booking("wanted"))
+                .forEach(tx::emit));
+    group.runSeconds(1);
+    app.run(tx -> tx.cancel("cancelled"));
+    group.runSeconds(3);
+    assertThat(heard)
+        .isEqualTo(Map.of("cancelled", "withdrawn", "overdue", "withdrawn", "wanted", "200"));
+
+    app.run(tx -> tx.emit(booking("paused")));
+    group.runSeconds(1);
+    pause(true);
+    group.runSeconds(5);
+    assertThat(pay.calls).hasSize(1);
+    pause(false);
+    group.runSeconds(5);
+    assertThat(heard).containsEntry("paused", "200");
+
+    app.run(tx -> tx.emit(Effect.call("pay", "", "purged")));
+    group.runSeconds(1);
+    app.run(tx -> tx.purge());
+    group.runSeconds(5);
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IDEMPOTENCY_KEY", "AT_MOST_ONCE"})
+  void theNextPrimaryFindsNoMarkOfACallThatWasNeverWanted(DestinationKind kind) {
+    start(kind);
+    app.run(tx -> tx.emit(booking("warm-up")));
+    group.run(Duration.ofMillis(100));
+    group.backupsAnswer = false;
+    app.run(tx -> tx.emit(booking("cancelled")));
+    app.run(tx -> tx.cancel("cancelled"));
+    app.run(tx -> tx.emit(booking("overdue").notAfter(inSeconds(-1))));
+    group.newView(Integer.MAX_VALUE / 2);
+    group.runSeconds(5);
+    assertThat(heard).containsEntry("cancelled", "withdrawn").containsEntry("overdue", "withdrawn");
+    assertThat(pay.calls).hasSize(1);
+  }
+
+  @Test
+  void aReservedCallIsWithdrawnAtItsDeadline() {
+    start(DestinationKind.FENCED);
+    pay.reserves = true;
+    pay.delayMillis = _ -> 1_000;
+    app.run(tx -> tx.emit(booking("b").notAfter(inSeconds(3))));
+    group.run(Duration.ofMillis(500));
+    pause(true);
+    group.runSeconds(5);
+    assertThat(pay.reservedAt).hasSize(1);
+    assertThat(heard).containsEntry("b", "withdrawn");
+    pause(false);
+    assertNothingIsLeft();
+    assertThat(pay.actions).isEmpty();
+  }
+
+  /** A proxy may have passed a copy of the call to another of the receiver's processes. */
+  @Test
+  void aCallThatMetAnExpiredLeaseIsNotWithdrawn() {
+    start(DestinationKind.FENCED);
+    pay.instead = _ -> pay.calls.size() == 1 ? new Result.LeaseExpired() : null;
+    pay.delayMillis = _ -> 2_000;
+    app.run(tx -> tx.emit(booking("b").notAfter(inSeconds(1))));
+    group.runSeconds(6);
     assertThat(heard).containsEntry("b", "200");
   }
 

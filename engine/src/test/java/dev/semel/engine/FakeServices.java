@@ -6,6 +6,7 @@ import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
@@ -57,6 +58,10 @@ final class FakeServices implements Sender {
     int closedReports;
     int pageLimit = Integer.MAX_VALUE;
     long controlDelayMillis;
+
+    /** How long a call waits before its first byte. */
+    long connectMillis;
+
     boolean down;
     Result.Failed whileDown = REFUSED;
 
@@ -144,8 +149,13 @@ final class FakeServices implements Sender {
     Service service = get(channel.destination().name());
     String text = new String(call.body(), UTF_8);
     service.sent.add(call);
-    later.accept(
+    after(
+        service.connectMillis,
         () -> {
+          if (call.stop().stops(call.sequence())) {
+            later.accept(() -> then.accept(CallStop.STOPPED));
+            return;
+          }
           service.calls.add(text);
           Result.OfSend failure = admit(service, channel, true);
           Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;

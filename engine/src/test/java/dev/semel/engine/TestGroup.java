@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.api.Application;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.Terms;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
@@ -116,6 +117,9 @@ final class TestGroup {
 
   /** Whether only a bare majority is up, and one of its clocks is an hour slow. */
   boolean clocksDisagree;
+
+  /** How far the primary's own clock is ahead of the others. */
+  long ownClockErrorMillis;
 
   long view;
   int commit;
@@ -474,7 +478,12 @@ final class TestGroup {
 
     @Override
     public long wallMillis() {
-      return wallMillis;
+      return wallMillis + ownClockErrorMillis;
+    }
+
+    @Override
+    public boolean isOverdue(Terms terms) {
+      return terms.isOverdue(wallMillis);
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application hears "succeeded" or "refused" only if that is the third party's own verdict. */
 class TrueOutcomeTest {
@@ -253,10 +254,12 @@ class TrueOutcomeTest {
     assertThat(group.read("o29")).isEqualTo(DECLINED);
   }
 
-  @Test
-  void anEffectInDoubtKeepsItsPathWhenTheUrlGainsALastSlash() {
+  /** A mark of release 1.0.0 has an empty address. */
+  @ParameterizedTest
+  @ValueSource(strings = {"hooks", ""})
+  void anEffectInDoubtKeepsItsPathWhenTheUrlGainsALastSlash(String first) {
     Scripted app = new Scripted(group);
-    start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("hooks")));
+    start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of(first)));
     pay.instead = _ -> FakeServices.TIMED_OUT;
     app.run(tx -> tx.emit(Effect.call("pay", "", "old")));
     start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("hooks/")));

@@ -77,7 +77,6 @@ final class GroupCalls implements Sender {
       executor.execute(() -> passOn(helper));
     }
     lent.add(new Lent(channel, call, relay));
-    executor.sender().onLent(channel, call);
   }
 
   /**

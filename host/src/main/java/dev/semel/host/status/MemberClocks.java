@@ -3,9 +3,12 @@ package dev.semel.host.status;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -50,6 +53,9 @@ public final class MemberClocks {
       return now + Math.max(offset, earlierOffset);
     }
   }
+
+  /** The clock of a member that is heard, and the last reading that it has really shown. */
+  private record Heard(long clock, long shown, boolean isOwn) {}
 
   private final int self;
   private final LongSupplier wallMillis;
@@ -117,22 +123,26 @@ public final class MemberClocks {
     Arrays.sort(shown, 0, heard);
     long reached = shown[heard - members.majority()];
     boolean ownIsRight = Math.abs(own - earliest) <= TOLERANCE_MILLIS;
-    return new AgreedTime(
-        reached,
-        latest - earliest > TOLERANCE_MILLIS
-            ? AgreedTime.UNKNOWN
-            : ownIsRight ? Math.max(own, latest) : latest);
+    if (latest - earliest <= TOLERANCE_MILLIS) {
+      return new AgreedTime(reached, ownIsRight ? Math.max(own, latest) : latest);
+    }
+    // The absent members may be behind those that they agree with.
+    long vouched =
+        vouchedFor(members, now, own).stream()
+            .mapToLong(it -> it.shown - TOLERANCE_MILLIS)
+            .min()
+            .orElse(AgreedTime.UNKNOWN);
+    return new AgreedTime(reached, AgreedTime.UNKNOWN, vouched);
   }
 
   /**
    * Whether the true time may be past this one. It is not while a majority's clocks say so, since
-   * any majority holds a right clock. This node's clock decides if no majority has been heard, and
-   * can object if it is close to theirs, which look slow by a heartbeat's delay.
+   * any majority holds a right clock. This node's clock alone proves nothing, but can object if it
+   * is close to theirs, which look slow by a heartbeat's delay.
    */
   public boolean mayHavePassed(Members members, long millis) {
     long now = monotonicMillis();
     long own = ownMillis();
-    int heard = 0;
     int notPast = 0;
     int notFarBehind = 0;
     for (int slot = 0; slot < members.size(); slot++) {
@@ -140,15 +150,48 @@ public final class MemberClocks {
       Samples peer = node == self ? null : peers.get(node);
       if (peer == null ? node == self : peer.countsAt(now, own)) {
         long clock = peer == null ? own : peer.clockAt(now);
-        heard++;
         notPast += clock <= millis ? 1 : 0;
         notFarBehind += own - clock <= TOLERANCE_MILLIS ? 1 : 0;
       }
     }
     int majority = members.majority();
-    return heard < majority
-        ? own > millis
-        : notPast < majority || (own > millis && notFarBehind >= majority);
+    if (notPast >= majority) {
+      return own > millis && notFarBehind >= majority;
+    }
+    List<Heard> vouched = vouchedFor(members, now, own);
+    return vouched.isEmpty() || vouched.stream().anyMatch(it -> it.clock > millis);
+  }
+
+  /**
+   * The clocks to go by when a majority is heard and disagrees, or none. They agree with each
+   * other, and with enough absent members to make a majority, whose clocks are run on from their
+   * last heartbeats.
+   */
+  private List<Heard> vouchedFor(Members members, long now, long own) {
+    List<Heard> heard = new ArrayList<>();
+    List<Long> absent = new ArrayList<>();
+    for (Member member : members.slots()) {
+      Samples peer = peers.get(member.node());
+      if (member.node() == self) {
+        heard.add(new Heard(own, own, true));
+      } else if (peer != null && peer.countsAt(now, own)) {
+        heard.add(new Heard(peer.clockAt(now), peer.shown - 1, false));
+      } else if (peer != null) {
+        absent.add(peer.clockAt(now));
+      }
+    }
+    for (Heard candidate : heard.size() < members.majority() ? List.<Heard>of() : heard) {
+      LongPredicate agrees = clock -> Math.abs(clock - candidate.clock) <= TOLERANCE_MILLIS;
+      List<Heard> agreeing = heard.stream().filter(it -> agrees.test(it.clock)).toList();
+      // If both of this machine's clocks have stood still, the absent ones look as slow as its own.
+      boolean mayHaveStood =
+          agreeing.stream().allMatch(Heard::isOwn) && heard.stream().anyMatch(it -> it.clock > own);
+      if (!mayHaveStood
+          && agreeing.size() + absent.stream().filter(agrees::test).count() >= members.majority()) {
+        return agreeing;
+      }
+    }
+    return List.of();
   }
 
   private long monotonicMillis() {

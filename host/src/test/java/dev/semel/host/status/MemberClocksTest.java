@@ -7,6 +7,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Node 1's view of the time. Each test gives the five clocks' errors, or null for a silent node.
@@ -41,7 +42,8 @@ class MemberClocksTest {
   void aBareMajorityThatDisagreesFiresByItsSlowestAndCountsNoDelay() {
     run(0, 0L, 0L, 0L, 0L);
     run(DAY, DAY, 0L, null, null);
-    assertThat(time()).isEqualTo(new AgreedTime(trueMillis - 1, AgreedTime.UNKNOWN));
+    assertThat(time())
+        .isEqualTo(new AgreedTime(trueMillis - 1, AgreedTime.UNKNOWN, trueMillis - 5_001));
     run(0, 0L, null, null, null);
     assertThat(time().reachedMillis()).isEqualTo(AgreedTime.UNKNOWN);
   }
@@ -52,6 +54,42 @@ class MemberClocksTest {
     assertDeadlinesOnTime();
     run(-DAY, 0L, 0L, null, null);
     assertDeadlinesOnTime();
+  }
+
+  @Test
+  void aPrimaryWhoseClockWasJustSetBackStartsNoOverdueCall() {
+    run(0, 0L, 0L, 0L, 300_000L);
+    ownError = -1_800_000;
+    pass(500);
+    hear(0L, 0L, 0L, 300_000L);
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 1_800)).isTrue();
+  }
+
+  @Test
+  void absentMembersVouchForTheRightClocksOfABareMajority() {
+    run(0, 0L, 0L, 0L, 0L);
+    for (long error : new long[] {DAY, -DAY}) {
+      for (long own : new long[] {0, error}) {
+        run(own, error - own, 0L, null, null);
+        assertDeadlinesOnTime();
+        assertThat(time().deadlinesMillis()).isBetween(trueMillis - 5_001, trueMillis);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: deadline-waits-for-the-clocks")
+  void aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard() {
+    run(0, DAY, 0L, null, null);
+    assertDeadlinesOnTime();
+  }
+
+  @Test
+  void theyDoNotVouchForAMachineWhoseClocksHaveBothStoodStill() {
+    run(0, 0L, 0L, 0L, 0L);
+    trueMillis += DAY;
+    run(-DAY, 0L, 0L, null, null);
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
   }
 
   @Test

@@ -85,6 +85,14 @@ public abstract class Exchange implements ResponseHandler {
   /** Writes the request's header fields. It is called at most once, on the client's loop. */
   protected abstract void writeFields(FieldWriter out);
 
+  /**
+   * Whether it is no longer wanted, and must fail as certainly not sent. It is asked when a
+   * connection is ready to write it.
+   */
+  protected boolean isCalledOff() {
+    return false;
+  }
+
   /** Where the response's body goes. It is called at most once, when the head has come. */
   protected Body newBody() {
     return new Body();
@@ -179,6 +187,15 @@ public abstract class Exchange implements ResponseHandler {
   /** The body may lack its end. */
   final void onCut() {
     truncated = true;
+  }
+
+  /** Ends it if it {@link #isCalledOff}, and returns whether it did. */
+  final boolean endIfCalledOff() {
+    boolean calledOff = isCalledOff();
+    if (calledOff) {
+      endUnwritten(Kind.LATE, "it was called off before it could be sent");
+    }
+    return calledOff;
   }
 
   final void endLate() {

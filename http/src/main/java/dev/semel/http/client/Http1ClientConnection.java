@@ -175,7 +175,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       exchange.endUnwritten(Kind.INVALID, "the target or a header has a forbidden character");
       return;
     }
-    if (exchange.isLate()) {
+    if (exchange.endIfCalledOff()) {
+      return;
+    } else if (exchange.isLate()) {
       exchange.endLate();
       return;
     }

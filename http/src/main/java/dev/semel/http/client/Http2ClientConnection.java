@@ -165,7 +165,10 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
       sendInTime(queue);
     } else {
       while (hasRoom() && !queue.isEmpty() && !queue.element().hasDeadline()) {
-        write(queue.remove());
+        Exchange next = queue.remove();
+        if (!next.endIfCalledOff()) {
+          write(next);
+        }
       }
       writer.flushNow();
     }
@@ -186,7 +189,9 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
    */
   private void sendInTime(Queue<Exchange> queue) {
     Exchange first = queue.remove();
-    if (first.isLate()) {
+    if (first.endIfCalledOff()) {
+      return;
+    } else if (first.isLate()) {
       first.endLate();
       return;
     }
@@ -216,7 +221,10 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   private static boolean isInTime(@Nullable Exchange exchange) {
-    return exchange != null && exchange.hasDeadline() && !exchange.isLate();
+    return exchange != null
+        && exchange.hasDeadline()
+        && !exchange.isCalledOff()
+        && !exchange.isLate();
   }
 
   private void write(Exchange exchange) {

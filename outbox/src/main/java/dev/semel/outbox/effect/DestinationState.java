@@ -17,6 +17,7 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One destination's latest record, which may not have committed, and its last error. */
 public final class DestinationState {
@@ -35,6 +36,8 @@ public final class DestinationState {
   private final DecisionLog log;
   private final AddressState address;
   private final LastReplies lastReplies = new LastReplies();
+  private final StoppedCalls stoppedCalls = new StoppedCalls();
+  private final OutsideTime time;
   private DestinationRecord record;
   private long recordOp;
   private long stuckOp;
@@ -46,6 +49,7 @@ public final class DestinationState {
 
   private String lastError = "";
   private Runnable onRollbackProved = () -> {};
+  private Consumer<OpenEffect> onCalledOff = _ -> {};
 
   // What keyScope last made, and of which account.
   private String keyScope;
@@ -66,6 +70,15 @@ public final class DestinationState {
     this.record = record;
     this.channel = channel;
     this.keyScope = channel.address();
+    this.time = new OutsideTime(ports);
+  }
+
+  public StoppedCalls stoppedCalls() {
+    return stoppedCalls;
+  }
+
+  public OutsideTime time() {
+    return time;
   }
 
   public DestinationRecord record() {
@@ -104,11 +117,12 @@ public final class DestinationState {
 
   /**
    * Binds an address of older data, which may be empty or lack the account, to the present ones.
+   * The release that stored no address sent no last slash.
    */
   public String bind(String address) {
     String present = keyScope();
     return address.isEmpty()
-        ? present
+        ? present.replaceFirst("/$", "")
         : account == 0 || address.contains(ACCOUNT) ? address : withAccount(address);
   }
 
@@ -128,6 +142,7 @@ public final class DestinationState {
     log.entry().destination(channel.number(), next);
     recordOp = log.tipOp();
     record = next;
+    stoppedCalls.setAll(holds().stop(Hold.Scope.EFFECTS));
     if (!next.receiver().store().equals(channel.store())) {
       channel = channel.with(channel.view(), next.receiver().store());
     }
@@ -178,6 +193,14 @@ public final class DestinationState {
    */
   public void halt(String why) {
     hold(Hold.ALARM, why);
+  }
+
+  public void whenCalledOff(Consumer<OpenEffect> action) {
+    onCalledOff = action;
+  }
+
+  void onCalledOff(OpenEffect effect) {
+    onCalledOff.accept(effect);
   }
 
   public void whenRollbackIsProved(Runnable action) {

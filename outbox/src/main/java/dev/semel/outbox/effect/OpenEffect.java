@@ -115,7 +115,7 @@ public final class OpenEffect {
   private @Nullable Permit permit;
   private boolean reloaded;
   private boolean waitedInLine;
-  private boolean reserved;
+
   private boolean recovered;
   private boolean retriesHandler;
   private @Nullable ServiceAnswer answer;
@@ -226,13 +226,12 @@ public final class OpenEffect {
 
   /**
    * The receiver has reserved it. The next call is the second half of the same attempt, and waits
-   * for {@code countOp}.
+   * for {@code countOp}. This adds no doubt, since no copy of the first call has that count.
    */
   public void onReserved(long countOp) {
     expect(Stage.IN_FLIGHT);
     op = Math.max(op, countOp);
     attempts--;
-    reserved = true;
   }
 
   /** Notes a refusal that followed an attempt in doubt, at this group time. */
@@ -300,7 +299,7 @@ public final class OpenEffect {
 
   /** Whether no attempt that has ended can have acted, and it has no outcome yet. */
   public boolean isCertainlyUndone() {
-    return !isInDoubt() && !reserved && !answered && answer == null && row.repeats() == 0;
+    return !isInDoubt() && !answered && answer == null && row.repeats() == 0;
   }
 
   public boolean awaitsWithdrawal() {
@@ -460,6 +459,13 @@ public final class OpenEffect {
   private void expect(Stage expected) {
     if (stage != expected) {
       Invariant.check(false, "effect " + this + " is " + expected + ", and not " + stage);
+    }
+  }
+
+  /** Makes sure that a cancellation in the open entry is followed by no first call. */
+  public void callOff() {
+    if (isCertainlyUndone() && (stage == Stage.MARKING || stage == Stage.IN_FLIGHT)) {
+      destinationState.onCalledOff(this);
     }
   }
 

@@ -93,7 +93,10 @@ public record RestartCheck(
   /** A fifth of the lifetime is left for the call's retries and for clock error. */
   private boolean isKeyRemembered() {
     long lifetimeMillis = destinationState.record().keyLifetimeMillis();
-    long ageMillis = restart.wallMillis() == 0 ? 0 : ports.wallMillis() - restart.wallMillis();
+    long ageMillis =
+        restart.wallMillis() == 0
+            ? 0
+            : destinationState.time().likelyMillis() - restart.wallMillis();
     return !areKeysTooOld() && ageMillis < lifetimeMillis - lifetimeMillis / 5;
   }
 }

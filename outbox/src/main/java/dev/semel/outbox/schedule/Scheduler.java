@@ -4,6 +4,7 @@ import dev.semel.base.Invariant;
 import dev.semel.base.LogLimiter;
 import dev.semel.format.DueKind;
 import dev.semel.format.Range;
+import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
@@ -15,9 +16,11 @@ import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RangeList;
 import dev.semel.outbox.effect.RestartCheck;
+import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.StoredEffects.Place;
 import dev.semel.outbox.withdraw.Withdrawals;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -242,17 +245,25 @@ public final class Scheduler {
   }
 
   /** Whether an effect must not be sent, because it waits for an operator or is to be withdrawn. */
-  public boolean mustWait(OpenEffect effect) {
+  private boolean mustWait(OpenEffect effect) {
     return withdrawals.stops(effect) || restartCheck.holds(effect);
   }
 
-  /** As {@link #mustWait}, for one that was let into the queue. It is asked before every call. */
-  public boolean stopsQueued(OpenEffect effect) {
-    return effect.hasTerms ? mustWait(effect) : withdrawals.stops(effect);
+  /**
+   * The one test of whether an effect may be marked or sent. If the answer changes once a sender
+   * has the call, {@link StoppedCalls} tells it so.
+   */
+  public boolean mayStart(OpenEffect effect) {
+    return !destinationState.holds().stop(Hold.Scope.EFFECTS) && !mustWait(effect);
+  }
+
+  public CallStop stopOf(OpenEffect effect) {
+    return withdrawals.stopOf(effect);
   }
 
   /** Logs that an effect is cancelled. If it can be withdrawn, it waits for no turn or retry. */
   public void cancel(OpenEffect effect) {
+    effect.callOff();
     if (effect.stage() == Stage.BACKING_OFF && effect.isCertainlyUndone()) {
       release(effect);
       withdrawals.cancel(effect);

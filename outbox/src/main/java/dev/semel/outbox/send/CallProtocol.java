@@ -3,6 +3,7 @@ package dev.semel.outbox.send;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public interface CallProtocol {
   /** Why sending the effect could now repeat its action, or null. */
   @Nullable String hazard(OpenEffect effect);
 
-  EffectCall call(OpenEffect effect);
+  EffectCall call(OpenEffect effect, CallStop stop);
 
   /** Whether {@link #judge} might take this result for a refusal only because it has no doubt. */
   default boolean restsOnNoDoubt(OpenEffect effect, Result.OfSend result) {

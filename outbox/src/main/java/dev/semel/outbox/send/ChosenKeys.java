@@ -33,17 +33,16 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   /** Runs {@code send} once the call may be made, or else gives {@code instead} the reason. */
-  void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unclaimed> instead) {
+  void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unsent> instead) {
     claim(
         effect,
         reply -> {
           if (!(reply instanceof Claimed(Standing standing, String first))) {
             instead.accept(
-                new Result.Unclaimed(
-                    "the group that keeps its chosen key has not answered", false));
+                new Result.Unsent("the group that keeps its chosen key has not answered", false));
           } else if (standing == Standing.TAKEN) {
             instead.accept(
-                new Result.Unclaimed(
+                new Result.Unsent(
                     TAKEN
                         + " a different call, of effect "
                         + first

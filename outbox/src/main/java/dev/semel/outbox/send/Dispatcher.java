@@ -4,6 +4,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
@@ -20,6 +21,7 @@ import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
@@ -131,6 +133,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.heldUntilNanos = ports.nanos();
     this.atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
     this.spooled = new SpooledAnswers(ports);
+    destinationState.whenCalledOff(this::callOff);
   }
 
   public int inFlight() {
@@ -231,13 +234,29 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
+  /** An unused mark goes with the cancellation, or the next primary would take it for a call. */
+  private void callOff(OpenEffect effect) {
+    if (effect.stage() == OpenEffect.Stage.IN_FLIGHT) {
+      destinationState.stoppedCalls().add(effect.sequence);
+      return;
+    }
+    marking.removeLastOccurrence(effect);
+    permits.release(permitOf(effect));
+    if (effect.row().progress() instanceof EffectProgress.Marked) {
+      progress.amendWithinDecision(effect, effect.row().with(EffectProgress.PLAIN));
+    }
+    scheduler.backOff(effect, 0);
+  }
+
   /**
    * The mark for an effect that is about to be emitted, if nothing would keep it waiting. The
    * caller must then pass the effect to {@link #awaitFirstMark}.
    */
   public EffectProgress.@Nullable Marked markAtOnce(EffectRow row, long nowNanos) {
+    Terms terms = row.intent().terms();
     boolean free =
         !restartCheck.covers(row)
+            && (terms == null || !ports.isOverdue(terms))
             && nowNanos - heldUntilNanos >= 0
             && permits.isFree(used())
             && !ready.hasFresh()
@@ -281,7 +300,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return false;
     }
     OpenEffect effect = ready.take(permit.line(), scarce);
-    if (scheduler.mustWait(effect)) {
+    if (!scheduler.mayStart(effect)) {
       permits.release(permit);
       scheduler.backOff(effect, 0);
       return true;
@@ -306,7 +325,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void send(OpenEffect effect) {
     String hazard = protocol.hazard(effect);
-    if (hazard != null || scheduler.stopsQueued(effect)) {
+    if (hazard != null || !scheduler.mayStart(effect)) {
       permits.release(permitOf(effect));
       if (hazard != null && effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);
@@ -330,17 +349,19 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Claiming a key takes time, in which the effect may be cancelled or the archive's gate shut. */
   private void callOnceClaimed(OpenEffect effect) {
-    if (scheduler.mustWait(effect)) {
-      accept(effect.sequence, new Result.Unclaimed("it is cancelled", false));
+    if (!scheduler.mayStart(effect)) {
+      accept(effect.sequence, CallStop.STOPPED);
     } else if (!log.mayLeave(effect.op())) {
-      accept(effect.sequence, new Result.Unclaimed("it waits for the archive", false));
+      accept(effect.sequence, new Result.Unsent("it waits for the archive", false));
     } else {
       call(effect);
     }
   }
 
   private void call(OpenEffect effect) {
-    ports.sender().send(destinationState.channel(), protocol.call(effect), this);
+    ports
+        .sender()
+        .send(destinationState.channel(), protocol.call(effect, scheduler.stopOf(effect)), this);
   }
 
   /**
@@ -412,6 +433,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     inFlight--;
     long nowNanos = ports.nanos();
     effect.onCallEnded(nowNanos);
+    destinationState.stoppedCalls().onCallEnded(effect.sequence);
     memory.addActive(-effect.bytes());
     if (result instanceof Result.WithBody reply) {
       memory.addAnswer(-reply.body().length);
@@ -427,12 +449,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
       case CallProtocol.Again again -> {
         destinationState.lastReplies().add(effect.sequence, result);
+        boolean goesOn = result instanceof Result.Reserved && scheduler.mayStart(effect);
         if (again.failed()) {
           countFailure(effect, result, again.retryAfterMillis() == 0, nowNanos);
-        } else if (!(result instanceof Result.Reserved)) {
+        } else if (!goesOn) {
           permits.release(permitOf(effect));
         }
-        if (result instanceof Result.Reserved) {
+        if (goesOn) {
           permits.onSecondCall();
           awaitMark(effect); // It keeps its slot for the second half of the attempt.
         } else if (result instanceof Result.LeaseExpired && effect.attempts() <= PROMPT_ATTEMPTS) {
@@ -443,7 +466,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
       case CallProtocol.Unknown(String why) -> {
         destinationState.lastReplies().add(effect.sequence, result);
-        if (result instanceof Result.Unclaimed) {
+        if (result instanceof Result.Unsent) {
           permits.release(permitOf(effect));
         } else {
           countFailure(effect, result, false, nowNanos);

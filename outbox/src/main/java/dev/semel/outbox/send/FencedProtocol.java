@@ -13,6 +13,7 @@ import dev.semel.outbox.effect.DestinationState.ControlCall;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReceiverTime;
@@ -255,7 +256,7 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   @Override
-  public EffectCall call(OpenEffect effect) {
+  public EffectCall call(OpenEffect effect, CallStop stop) {
     effect.onCalled(ports.nanos());
     ReceiverTime until = Objects.requireNonNull(lease.until());
     EffectCall.Fenced call =
@@ -266,7 +267,8 @@ public final class FencedProtocol implements CallProtocol {
             effect.shape,
             until,
             restoreCheck.acknowledged(),
-            restoreCheck.committedReservations());
+            restoreCheck.committedReservations(),
+            stop);
     return reservationCheck.vet(
         call,
         until.clock(),
@@ -299,6 +301,8 @@ public final class FencedProtocol implements CallProtocol {
       }
       case Result.LeaseExpired _ -> {
         lease.onRefused(effect.calledNanos());
+        // A proxy may have sent a copy elsewhere, which the next renewal will cover.
+        mayBeWorkingOn(effect);
         return new Again("it reached the receiver after its lease had run out", false, 0);
       }
       case Result.Closed _ when !saidClosed.contains(effect.sequence) -> {
@@ -332,7 +336,10 @@ public final class FencedProtocol implements CallProtocol {
             true,
             failed == null ? 0 : failed.retryAfterMillis());
       }
-      case Result.Response _, Result.Unclaimed _ ->
+      case Result.Unsent unsent -> {
+        return new Again(unsent.why(), false, 0);
+      }
+      case Result.Response _ ->
           throw new IllegalStateException("a receiver cannot cause " + result);
     }
   }

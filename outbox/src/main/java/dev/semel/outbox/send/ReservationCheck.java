@@ -1,6 +1,7 @@
 package dev.semel.outbox.send;
 
 import dev.semel.outbox.effect.DestinationState;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
@@ -58,11 +59,21 @@ final class ReservationCheck {
     if (passed || !reserves) {
       return call;
     }
-    EffectCall.Fenced dryRun =
-        new EffectCall.Fenced(
-            call.sequence(), call.path(), call.body(), call.shape(), NO_LEASE, 0, IMPOSSIBLE_COUNT);
-    inFlight.put(call.sequence(), dryRun);
-    return dryRun;
+    // Its repeats test the receiver, and go on whatever becomes of the effect.
+    inFlight.put(call.sequence(), dryRunOf(call, CallStop.NEVER));
+    return dryRunOf(call, call.stop());
+  }
+
+  private static EffectCall.Fenced dryRunOf(EffectCall.Fenced call, CallStop stop) {
+    return new EffectCall.Fenced(
+        call.sequence(),
+        call.path(),
+        call.body(),
+        call.shape(),
+        NO_LEASE,
+        0,
+        IMPOSSIBLE_COUNT,
+        stop);
   }
 
   /** Learns from a call's result, and returns whether that is only the end of a dry run. */

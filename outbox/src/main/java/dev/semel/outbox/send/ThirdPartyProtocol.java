@@ -7,6 +7,8 @@ import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
+import dev.semel.outbox.effect.OutsideTime;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
@@ -19,6 +21,7 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
    */
   private static final long SEND_WINDOW_MILLIS = 2_000;
 
+  /** Encoding a call takes no longer than this on a busy machine. */
+  private static final long ENCODING_MILLIS = 100;
+
   /**
    * After an attempt in doubt, a refusal may only mean that the earlier attempt is still running.
    * The effect is retried for this many timeouts, and then becomes unknown.
@@ -51,6 +57,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private final PrimaryLog primaryLog;
 
   private final GroupClock clock;
+  private final OutsideTime time;
+  private final LongSupplier signingTime;
   private final DestinationState destinationState;
   private final Destination destination;
 
@@ -77,6 +85,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
     this.primaryLog = primaryLog;
 
     this.clock = clock;
+    this.time = destinationState.time();
+    this.signingTime = time::likelyMillis;
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();
     this.destination = channel.destination();
@@ -116,7 +126,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public boolean maySend(long nowNanos) {
-    return isConfirmedWithin(SEND_WINDOW_MILLIS / 2, nowNanos, ports.wallMillis());
+    return isConfirmedWithin(SEND_WINDOW_MILLIS / 2, nowNanos, ports.wallMillis())
+        && time.isSettled();
   }
 
   @Override
@@ -124,7 +135,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long lifetimeMillis = destination.keyLifetime().toMillis();
     String address = destinationState.keyScope();
     return new EffectProgress.Marked(
-        ports.wallMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
+        time.earliestMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
   }
 
   @Override
@@ -142,20 +153,20 @@ public final class ThirdPartyProtocol implements CallProtocol {
           ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
           : "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
     }
-    return keyMillisLeft(mark) > 0
+    return keyMillisLeft(effect) > 0
         ? null
         : "the service may have forgotten the key before it gave an answer";
   }
 
   @Override
-  public EffectCall call(OpenEffect effect) {
+  public EffectCall call(OpenEffect effect, CallStop stop) {
     long madeNanos = ports.nanos();
     long madeWallMillis = ports.wallMillis();
-    long keyMillis = isInScope(markOf(effect)) ? keyMillisLeft(markOf(effect)) : 0;
+    long keyMillis =
+        isInScope(markOf(effect)) && !mayKeyBeOlder(effect) ? keyMillisLeft(effect) : 0;
     long account = destinationState.account();
     effect.onCalled(madeNanos);
-    Terms terms =
-        effect.hasTerms && effect.isCertainlyUndone() ? effect.row().intent().terms() : null;
+    Terms terms = termsAfterAPause(effect);
     Deadline deadline =
         () -> {
           long nowNanos = ports.nanos();
@@ -173,15 +184,36 @@ public final class ThirdPartyProtocol implements CallProtocol {
         effect.body,
         effect.shape,
         effect.row().idempotencyKey(effect.id()),
-        deadline);
+        deadline,
+        stop,
+        signingTime);
+  }
+
+  /**
+   * The call's stop checks its terms before it is encoded. A deadline that fails later ends an
+   * HTTP/2 connection with all of its calls, which only a real pause of the process is worth.
+   */
+  private static @Nullable Terms termsAfterAPause(OpenEffect effect) {
+    Terms terms =
+        effect.hasTerms && effect.isCertainlyUndone() ? effect.row().intent().terms() : null;
+    return terms == null || !terms.hasDeadline()
+        ? null
+        : new Terms("", Math.max(terms.notAfterMillis(), terms.notAfterMillis() + ENCODING_MILLIS));
+  }
+
+  /** If so, a repeat waits until a majority's clocks show that its key is young enough. */
+  private boolean mayKeyBeOlder(OpenEffect effect) {
+    return effect.isInDoubt()
+        && destination.kind() == DestinationKind.IDEMPOTENCY_KEY
+        && ports.isOverdue(new Terms("", time.likelyMillis() + keyMillisLeft(effect)));
   }
 
   @Override
   public Verdict judge(OpenEffect effect, Result.OfSend result) {
     return switch (result) {
       case Result.Response response -> judgeResponse(effect, response);
-      case Result.Unclaimed(String why, boolean taken) ->
-          taken ? new Unknown(why) : new Again(why, false, 0);
+      case Result.Unsent(String why, boolean forGood) ->
+          forGood ? new Unknown(why) : new Again(why, false, 0);
       case Result.Failed failed when failed.maybeTaken() ->
           doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
       case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
@@ -304,15 +336,17 @@ public final class ThirdPartyProtocol implements CallProtocol {
    * lifetime as a margin. The key's age is the greater of the wall clock's and the group clock's.
    * If the wall clock has fallen behind the group clock by the margin, the key counts as expired.
    */
-  private long keyMillisLeft(EffectProgress.Marked mark) {
+  private long keyMillisLeft(OpenEffect effect) {
     if (destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
       return Long.MAX_VALUE;
     }
+    EffectProgress.Marked mark = markOf(effect);
     long lifetime =
         mark.keyLifetimeMillis() > 0
             ? mark.keyLifetimeMillis()
             : destinationState.record().keyLifetimeMillis();
-    long byWall = ports.wallMillis() - mark.wallMillis();
+    long byWall =
+        (effect.isInDoubt() ? time.likelyMillis() : time.earliestMillis()) - mark.wallMillis();
     long byGroup = clock.elapsedSince(mark.clockMillis());
     return byWall > byGroup - lifetime / 10
         ? lifetime - lifetime / 10 - Math.max(byWall, byGroup)

@@ -82,6 +82,7 @@ public final class Cancellations {
   private final List<Request> started = new ArrayList<>();
   private int cancelling;
   private boolean isScanning;
+  private long passOp;
 
   public Cancellations(
       Rows rows,
@@ -115,6 +116,24 @@ public final class Cancellations {
     byte[] value = new ByteWriter().list(issued, (each, out) -> out.varint(each)).toArray();
     entry.put(name.cancellationKey(), value, Row.PERMANENT, Row.PERMANENT);
     keep(name, issued);
+    if (name.isWholeKey()) {
+      callOffAtSeal();
+    } else {
+      named.get(name).forEach(OpenEffect::callOff);
+    }
+  }
+
+  /** No index finds a key's calls, so all of an entry's purges share one pass. */
+  private void callOffAtSeal() {
+    if (passOp != log.tipOp()) {
+      passOp = log.tipOp();
+      log.addAtSeal(
+          _ ->
+              queues
+                  .inMemory()
+                  .filter(it -> it.stage() == OpenEffect.Stage.IN_FLIGHT && covers(it))
+                  .forEach(OpenEffect::callOff));
+    }
   }
 
   private void keep(EffectName name, List<Long> issued) {

@@ -14,9 +14,11 @@ import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
+import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
 import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
@@ -87,7 +89,7 @@ public record Withdrawals(
     long nowMillis =
         deadlines.size() == 0 || !log.hasRoom()
             ? AgreedTime.UNKNOWN
-            : ports.agreedTime().reachedMillis();
+            : ports.agreedTime().deadlinesMillis();
     DueRow row = nowMillis == AgreedTime.UNKNOWN ? null : deadlines.take(nowMillis - 1);
     return row == null ? 0 : new ByteReader(row.id()).varint();
   }
@@ -108,6 +110,14 @@ public record Withdrawals(
         && (effect.row().isCancelled()
             || ports.isOverdue(termsOf(effect))
             || cancellations.covers(effect));
+  }
+
+  /** What {@link #stops} becomes for a sender, which may be on another thread. */
+  public CallStop stopOf(OpenEffect effect) {
+    StoppedCalls stopped = destinationState.stoppedCalls();
+    return effect.hasTerms && isUndone(effect) && termsOf(effect).hasDeadline()
+        ? stopped.orOverdue(ports, termsOf(effect))
+        : stopped;
   }
 
   /**

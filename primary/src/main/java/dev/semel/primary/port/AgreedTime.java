@@ -6,9 +6,20 @@ package dev.semel.primary.port;
  * @param reachedMillis a time that a majority's clocks have passed, so that what is due by then is
  *     not early; or {@link #UNKNOWN}. It lags by the age of their last heartbeats.
  * @param presentMillis the time from which to count a delay; or {@link #UNKNOWN}
+ * @param vouchedMillis if the present is unknown, a time that those clocks have passed for which
+ *     the absent members vouch; or {@link #UNKNOWN}
  */
-public record AgreedTime(long reachedMillis, long presentMillis) {
+public record AgreedTime(long reachedMillis, long presentMillis, long vouchedMillis) {
   public static final long UNKNOWN = 0;
+
+  public AgreedTime(long reachedMillis, long presentMillis) {
+    this(reachedMillis, presentMillis, UNKNOWN);
+  }
+
+  /** The time before which every deadline has passed, or {@link #UNKNOWN}. */
+  public long deadlinesMillis() {
+    return Math.max(reachedMillis, vouchedMillis);
+  }
 
   /** The later of the two, for uses in which a time that lags would do harm. */
   public long latestMillis() {

@@ -1,6 +1,7 @@
 package dev.semel.primary.port;
 
 import dev.semel.format.effect.Shape;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to deliver an effect. */
@@ -14,6 +15,8 @@ public sealed interface EffectCall {
 
   /** Null unless it has a method or headers of its own. */
   @Nullable Shape shape();
+
+  CallStop stop();
 
   /**
    * A call to a fenced receiver.
@@ -30,14 +33,15 @@ public sealed interface EffectCall {
       @Nullable Shape shape,
       @Nullable ReceiverTime lease,
       long acknowledged,
-      long reservations)
+      long reservations,
+      CallStop stop)
       implements EffectCall {
     /** The call names no count, so a reservation acts at once. */
     public static final long UNCOUNTED = -1;
 
     public Fenced(
         long sequence, String path, byte[] body, @Nullable ReceiverTime lease, long acknowledged) {
-      this(sequence, path, body, null, lease, acknowledged, UNCOUNTED);
+      this(sequence, path, body, null, lease, acknowledged, UNCOUNTED, CallStop.NEVER);
     }
   }
 
@@ -46,6 +50,7 @@ public sealed interface EffectCall {
    *
    * @param idempotencyKey the same in every attempt, and never used for another action
    * @param deadline once it has passed, the attempt must fail as certainly not sent
+   * @param wallMillis gives, on any thread, the time to sign it with
    */
   record ThirdParty(
       long sequence,
@@ -53,11 +58,14 @@ public sealed interface EffectCall {
       byte[] body,
       @Nullable Shape shape,
       String idempotencyKey,
-      Deadline deadline)
+      Deadline deadline,
+      CallStop stop,
+      LongSupplier wallMillis)
       implements EffectCall {
+    /** A call that is not signed. */
     public ThirdParty(
         long sequence, String path, byte[] body, String idempotencyKey, Deadline deadline) {
-      this(sequence, path, body, null, idempotencyKey, deadline);
+      this(sequence, path, body, null, idempotencyKey, deadline, CallStop.NEVER, () -> 0);
     }
   }
 }

@@ -42,11 +42,11 @@ public sealed interface Result {
   }
 
   /**
-   * The call was not made, because its chosen key could not be claimed.
+   * The call was not made, for a reason that says nothing of the service.
    *
-   * @param taken whether the key belongs to a different call, so that trying again would not help
+   * @param forGood whether trying again would not help
    */
-  record Unclaimed(String why, boolean taken) implements OfSend {}
+  record Unsent(String why, boolean forGood) implements OfSend {}
 
   /** The service has taken the effect and has no answer yet. */
   record InProgress() implements OfSend {}

@@ -14,9 +14,6 @@ public interface Sender {
   /** Sends one effect, to a destination of any kind. */
   void send(DestinationChannel channel, EffectCall call, CallListener listener);
 
-  /** Notes that a call has started, which another loop's sender will be asked to send. */
-  default void onLent(DestinationChannel channel, EffectCall call) {}
-
   /**
    * Raises a fenced receiver's view for this group, and renews that view's lease if one is given.
    */

@@ -7,6 +7,7 @@ import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes attempts that decided nothing. A description never quotes a reply, since services echo
@@ -38,7 +39,6 @@ final class CallFailures {
   }
 
   /** The header is a date or a number of seconds, which some services give with a fraction. */
-  @SuppressWarnings("JavaUtilDate") // What Netty's parser of HTTP dates returns.
   static long retryAfterMillis(HttpResponse response) {
     String value = response.headers().get("retry-after");
     if (value == null) {
@@ -47,10 +47,18 @@ final class CallFailures {
     double millis = 0;
     if (SECONDS.matcher(value).matches()) {
       millis = Math.ceil(1000 * Double.parseDouble(value));
-    } else if (value.length() <= MAX_DATE_LENGTH) {
-      Date date = DateFormatter.parseHttpDate(value);
-      millis = date == null ? 0 : date.getTime() - System.currentTimeMillis();
+    } else {
+      // The service's own clock has set the date, and this node's may be wrong.
+      millis =
+          millisOf(value, 0) - millisOf(response.headers().get("date"), System.currentTimeMillis());
     }
     return Math.clamp((long) millis, 0, TimeUnit.SECONDS.toMillis(MAX_RETRY_AFTER_SECONDS));
+  }
+
+  @SuppressWarnings("JavaUtilDate") // What Netty's parser of HTTP dates returns.
+  private static long millisOf(@Nullable String text, long otherwise) {
+    Date date =
+        text == null || text.length() > MAX_DATE_LENGTH ? null : DateFormatter.parseHttpDate(text);
+    return date == null ? otherwise : date.getTime();
   }
 }

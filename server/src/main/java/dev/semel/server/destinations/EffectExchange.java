@@ -8,6 +8,7 @@ import dev.semel.http.client.ContentCoding;
 import dev.semel.http.client.Exchange;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
@@ -30,6 +31,8 @@ class EffectExchange extends Exchange {
   private final CallListener listener;
   private final long sequence;
   private final long acknowledged;
+  private final CallStop stop;
+  private boolean stopped;
 
   /** Null for a fenced receiver. */
   private final @Nullable String idempotencyKey;
@@ -57,6 +60,7 @@ class EffectExchange extends Exchange {
     this.head = head;
     this.listener = listener;
     this.sequence = call.sequence();
+    this.stop = call.stop();
     this.acknowledged = call instanceof EffectCall.Fenced it ? it.acknowledged() : 0;
     this.idempotencyKey = call instanceof EffectCall.ThirdParty it ? it.idempotencyKey() : null;
   }
@@ -70,6 +74,12 @@ class EffectExchange extends Exchange {
     } else if (idempotencyKey != null && head.settings.keyHeader != null) {
       out.field(head.settings.keyHeader, idempotencyKey);
     }
+  }
+
+  @Override
+  protected boolean isCalledOff() {
+    stopped = stop.stops(sequence);
+    return stopped;
   }
 
   @Override
@@ -124,7 +134,8 @@ class EffectExchange extends Exchange {
     if (reply != null) {
       reply.discard();
     }
-    listener.accept(sequence, CallFailures.of(failure));
+    listener.accept(
+        sequence, stopped && !failure.maybeSent() ? CallStop.STOPPED : CallFailures.of(failure));
   }
 
   private Result.OfSend read(HttpResponse response) {

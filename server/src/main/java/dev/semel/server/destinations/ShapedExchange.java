@@ -13,7 +13,6 @@ import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.Result;
 import dev.semel.server.destinations.AccessTokens.Token;
 import dev.semel.server.tracing.Tracing;
-import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +88,8 @@ final class ShapedExchange extends EffectExchange {
     }
     if (attempt.call instanceof EffectCall.ThirdParty call) {
       HttpRequest request = new HttpRequest(attempt.method(), target, new Headers(), call.body());
-      attempt.endpoint.sign(request, call.idempotencyKey(), Instant.now().getEpochSecond(), out);
+      attempt.endpoint.sign(
+          request, call.idempotencyKey(), call.wallMillis().getAsLong() / 1000, out);
     }
   }
 

@@ -15,6 +15,7 @@ import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.server.settings.SettingsTable;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
 import javax.crypto.Mac;
@@ -71,6 +73,7 @@ class ShapedCallsTest {
     byte[] expected =
         mac.doFinal(("k." + call.headers().get("webhook-timestamp") + ".{}").getBytes(UTF_8));
     assertThat(call.method()).isEqualTo("DELETE");
+    assertThat(call.headers().get("webhook-timestamp")).isEqualTo("1234");
     assertThat(call.headers().get("if-match")).isEqualTo("7");
     assertThat(call.headers().get("webhook-id")).isEqualTo("k");
     assertThat(call.headers().get("webhook-signature"))
@@ -142,6 +145,43 @@ class ShapedCallsTest {
     send(row.withFields(row.fields().with(EffectField.TRACE, commands)).shapeAsSent());
 
     assertThat(rig.requests.getFirst().headers().get("traceparent")).isEqualTo(own);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.1, true", "1.1, false", "2, true", "2, false"})
+  void aStoppedCallIsNotWrittenAndSpoilsNoOther(String http, boolean fenced) throws IOException {
+    rig.start(
+        fenced ? "kind = 'fenced'" : "provider = 'stripe'", service(), "http = '" + http + "'");
+    CallStop stop = sequence -> sequence == 2;
+    Map<Long, Result> results = new ConcurrentHashMap<>();
+    rig.<Boolean>call(
+        (sender, done) -> {
+          for (long i = 1; i <= 3; i++) {
+            EffectCall call =
+                fenced
+                    ? new EffectCall.Fenced(i, "/" + i, new byte[0], null, null, 0, 0, stop)
+                    : new EffectCall.ThirdParty(
+                        i, "/" + i, new byte[0], null, "k", () -> false, stop, () -> 0);
+            sender.send(rig.channel(7, 1, "store"), call, results::put);
+          }
+          done.accept(true);
+        });
+    await().until(() -> results.size() == 3);
+
+    assertThat(results).containsEntry(2L, CallStop.STOPPED);
+    assertThat(rig.requests).extracting(HttpRequest::target).containsExactlyInAnyOrder("/1", "/3");
+  }
+
+  @Test
+  void aWaitUntilADateIsMeasuredOnTheServicesClock() {
+    Headers headers =
+        Headers.of(
+            "date",
+            "Mon, 01 Jan 2001 00:00:00 GMT",
+            "retry-after",
+            "Mon, 01 Jan 2001 00:00:30 GMT");
+    assertThat(CallFailures.retryAfterMillis(new HttpResponse(429, headers, new byte[0], false)))
+        .isEqualTo(30_000);
   }
 
   @Test
@@ -248,7 +288,15 @@ class ShapedCallsTest {
   private Result.OfSend send(Shape shape) {
     return rig.send(
         rig.channel(7, 1, ""),
-        new EffectCall.ThirdParty(1, "/act", "{}".getBytes(UTF_8), shape, "k", () -> false));
+        new EffectCall.ThirdParty(
+            1,
+            "/act",
+            "{}".getBytes(UTF_8),
+            shape,
+            "k",
+            () -> false,
+            CallStop.NEVER,
+            () -> 1_234_000));
   }
 
   private static HttpResponse json(int status, String text) {

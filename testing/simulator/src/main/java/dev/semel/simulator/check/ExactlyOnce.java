@@ -32,7 +32,7 @@ public final class ExactlyOnce implements Checker {
   private final Set<Integer> discardable = new HashSet<>();
 
   private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
-  private boolean clocksAreRight = true;
+  private final Set<Integer> wrongClocks = new HashSet<>();
 
   @Override
   public void observe(Event event) {
@@ -54,7 +54,7 @@ public final class ExactlyOnce implements Checker {
           owed.remove(intent);
       case Event.Rejected(ObservedCall call, int _) -> discardable.add(call.intent());
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
-      case Event.ClockJumped _ -> clocksAreRight = false;
+      case Event.ClockJumped(int node) -> wrongClocks.add(node);
       default -> {}
     }
   }
@@ -71,8 +71,9 @@ public final class ExactlyOnce implements Checker {
   private void onActed(ObservedCall call) {
     owed.remove(call.intent());
     ObservedCall first = acted.putIfAbsent(call.intent(), call);
-    // An idempotency key's age is measured by the wall clock, so a clock jump may repeat a call.
-    if (first != null && (call.provider() != Provider.CARDS || clocksAreRight)) {
+    // An idempotency key's age is measured by most of its group's clocks, so two wrong ones may
+    // repeat a call.
+    if (first != null && (call.provider() != Provider.CARDS || wrongClocks.size() < 2)) {
       throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
     }
   }

@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A withdrawn effect never acts, and was cancelled or overdue. A primary starts no first call for
- * an effect of its own view once the cancellation has committed.
+ * A withdrawn effect never acts, and was cancelled or overdue. Once a cancellation has committed,
+ * no call has its first byte, unless another primary may have sent it unseen.
  */
 public final class TrueWithdrawals implements Checker {
   private static final String NEVER_ACTS = "a withdrawn effect never acts";
@@ -27,15 +27,16 @@ public final class TrueWithdrawals implements Checker {
   /** A group's highest view that has committed an entry, and when it first did. */
   private record View(long number, long sinceNanos) {}
 
-  /** A call that was judged when its primary lent it to a helper loop, which has yet to send it. */
-  private record Loan(int intent, long view) {}
-
   private final World world;
   private final Map<Integer, View> views = new HashMap<>();
   private final Map<Integer, Long> emittedNanos = new HashMap<>();
   private final Map<String, List<Integer>> namedByKey = new HashMap<>();
   private final Set<Integer> cancelled = new HashSet<>();
-  private final Set<Loan> lent = new HashSet<>();
+
+  /** Those that a sender had got, and those whose cancellation found them with no mark. */
+  private final Set<Integer> handedOver = new HashSet<>();
+
+  private final Set<Integer> unmarked = new HashSet<>();
   private final Set<Integer> sent = new HashSet<>();
   private final Set<Integer> acted = new HashSet<>();
   private final Set<Integer> withdrawn = new HashSet<>();
@@ -56,14 +57,9 @@ public final class TrueWithdrawals implements Checker {
               new View(learnt.entry().view(), world.now()),
               (last, next) -> next.number > last.number ? next : last);
       case Event.Committed(Decision decision) -> onCommitted(decision);
-      case Event.Lent(ObservedCall call) -> {
+      case Event.Sent(ObservedCall call) -> handedOver.add(call.intent());
+      case Event.Begun(ObservedCall call) -> {
         onStarted(call);
-        lent.add(new Loan(call.intent(), call.view()));
-      }
-      case Event.Sent(ObservedCall call) -> {
-        if (!lent.remove(new Loan(call.intent(), call.view()))) {
-          onStarted(call);
-        }
         sent.add(call.intent());
       }
       case Event.Acted(ObservedCall call, int _, boolean _) -> {
@@ -84,6 +80,11 @@ public final class TrueWithdrawals implements Checker {
     List<Integer> named = namedByKey.computeIfAbsent(decision.key(), _ -> new ArrayList<>());
     if (decision.writes() && Decision.cancels(decision.number())) {
       cancelled.addAll(named);
+      long lastViewNanos = views.values().stream().mapToLong(View::sinceNanos).max().orElse(0);
+      named.stream()
+          .filter(
+              it -> !handedOver.contains(it) && lastViewNanos < emittedNanos.getOrDefault(it, 0L))
+          .forEach(unmarked::add);
       named.clear();
     }
     for (EmittedEffect intent : decision.intents()) {
@@ -107,12 +108,19 @@ public final class TrueWithdrawals implements Checker {
 
   private void onStarted(ObservedCall call) {
     View view = views.get(call.id().group());
+    boolean isOwn =
+        view != null
+            && view.number == call.view()
+            && view.sinceNanos < emittedNanos.getOrDefault(call.intent(), 0L);
+    // A call with a chosen key keeps its mark while the key is claimed.
+    boolean isKnownUnsent =
+        !call.provider().isFenced()
+            && unmarked.contains(call.intent())
+            && EmittedEffect.chosenKey(call.provider(), call.intent()) == null;
     if (cancelled.contains(call.intent())
         && !sent.contains(call.intent())
         && !restored.contains(call.provider())
-        && view != null
-        && view.number == call.view()
-        && view.sinceNanos < emittedNanos.getOrDefault(call.intent(), 0L)) {
+        && (isOwn || isKnownUnsent)) {
       throw new Violation("no call starts after its cancellation", call.toString());
     }
   }

@@ -88,8 +88,8 @@ public sealed interface Event {
   /** A primary has handed an effect to its sender. */
   record Sent(ObservedCall call) implements Event {}
 
-  /** A primary has started a call that a helper loop will send. It has no number yet. */
-  record Lent(ObservedCall call) implements Event {}
+  /** A sender writes the first byte of a call of any kind. */
+  record Begun(ObservedCall call) implements Event {}
 
   /** A primary has handed a report of closed effects to its sender. */
   record ClosedReported(DestinationChannel channel, List<Range> ranges) implements Event {

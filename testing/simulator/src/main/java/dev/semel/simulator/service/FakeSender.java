@@ -2,6 +2,7 @@ package dev.semel.simulator.service;
 
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * so a pause holds it and a crash drops it. Once written, a call outlives its node.
  */
 final class FakeSender implements Sender {
+  private static final long COPY_NANOS = 200 * World.MILLI;
+
   private final World world;
   private final Prng prng;
   private final History history;
@@ -49,24 +52,48 @@ final class FakeSender implements Sender {
     history.record(new Event.Sent(call));
     Exchange<Result.OfSend> exchange = new Exchange<>(channel, Result.OfSend.class, then);
     Runnable write =
-        switch (effect) {
-          case EffectCall.Fenced sent ->
-              () ->
-                  exchange.write(
-                      receiver -> {
-                        history.record(new Event.Arrived(call));
-                        receiver.onEffect(channel, call, sent, exchange::reply);
-                      });
-          case EffectCall.ThirdParty sent -> () -> writeToThirdParty(channel, call, sent, exchange);
+        () -> {
+          if (effect.stop().stops(effect.sequence())) {
+            exchange.end(0, CallStop.STOPPED);
+            return;
+          }
+          history.record(new Event.Begun(call));
+          switch (effect) {
+            case EffectCall.Fenced sent -> writeToReceiver(channel, call, sent, exchange);
+            case EffectCall.ThirdParty sent -> writeToThirdParty(channel, call, sent, exchange);
+          }
         };
     long queuedNanos =
         exchange.suffers(CallFault.SLOW_CONNECTION) ? prng.millis(50, 400) : prng.millis(0.01, 2);
     world.after(queuedNanos, () -> loop.execute(write));
   }
 
-  @Override
-  public void onLent(DestinationChannel channel, EffectCall effect) {
-    history.record(new Event.Lent(services.observe(0, channel, effect)));
+  /** A proxy keeps a copy of a call that has taken nothing, and delivers that later. */
+  private void writeToReceiver(
+      DestinationChannel channel,
+      ObservedCall call,
+      EffectCall.Fenced sent,
+      Exchange<Result.OfSend> exchange) {
+    exchange.write(
+        receiver -> {
+          history.record(new Event.Arrived(call));
+          receiver.onEffect(
+              channel,
+              call,
+              sent,
+              result -> {
+                exchange.reply(result);
+                if (result instanceof Result.LeaseExpired
+                    || (result instanceof Result.Reserved && call.number() % 16 == 0)) {
+                  world.after(
+                      COPY_NANOS,
+                      () ->
+                          services
+                              .receiver(call.provider())
+                              .onEffect(channel, call, sent, _ -> {}));
+                }
+              });
+        });
   }
 
   private void writeToThirdParty(

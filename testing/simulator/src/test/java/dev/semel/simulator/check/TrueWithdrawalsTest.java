@@ -16,7 +16,7 @@ import dev.semel.vsr.log.Entry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A call starts when its primary sends it, or lends it to a helper loop. */
+/** A call starts with its first byte, whenever its sender got it. */
 class TrueWithdrawalsTest {
   private static final String RULE = "no call starts after its cancellation";
   private static final EmittedEffect NAMED = new EmittedEffect(1, 1, Provider.PAYMENT, true);
@@ -26,25 +26,28 @@ class TrueWithdrawalsTest {
       new Event.Learnt(1, 0, new Entry(1, 5, 0, Entry.Kind.VIEW_START, new byte[0]).chainedTo(0));
   private static final Event EMITTED = committed(1, List.of(NAMED));
   private static final Event CANCELLED = committed(3, List.of());
-  private static final Event LENT = new Event.Lent(CALL);
+  private static final Event BEGUN = new Event.Begun(CALL);
   private static final Event SENT = new Event.Sent(CALL);
 
   private final Checker checker = new TrueWithdrawals(new World(1, null));
 
   @Test
-  void aCallThatWasLentBeforeItsCancellationIsInFlight() {
-    assertThatCode(() -> List.of(VIEW, EMITTED, LENT, CANCELLED, SENT).forEach(checker::observe))
+  void aCallThatHadBegunBeforeItsCancellationIsInFlight() {
+    assertThatCode(
+            () ->
+                List.of(VIEW, EMITTED, SENT, BEGUN, CANCELLED, SENT, BEGUN)
+                    .forEach(checker::observe))
         .doesNotThrowAnyException();
   }
 
   @Test
-  void aCallMayNotBeLentAfterItsCancellation() {
-    rejects(checker, RULE, VIEW, EMITTED, CANCELLED, LENT);
+  void aCallThatASenderHoldsMayNotBeginAfterItsCancellation() {
+    rejects(checker, RULE, VIEW, EMITTED, SENT, CANCELLED, BEGUN);
   }
 
   @Test
   void aCallMayNotBeSentAfterItsCancellation() {
-    rejects(checker, RULE, VIEW, EMITTED, CANCELLED, SENT);
+    rejects(checker, RULE, VIEW, EMITTED, CANCELLED, SENT, BEGUN);
   }
 
   private static Event committed(int number, List<EmittedEffect> intents) {
