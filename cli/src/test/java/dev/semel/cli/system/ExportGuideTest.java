@@ -19,9 +19,10 @@ import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Follows the manual's guide to filling PostgreSQL, and then kills the pipe and a primary. */
 @Tag("external")
@@ -31,8 +32,9 @@ class ExportGuideTest {
 
   @TempDir Path folder;
 
-  @Test
-  void theTableSaysWhichOrdersAreUnpaid() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"UTF8, \\u0000", "SQL_ASCII, \\uD83D\\uDE00"})
+  void theTableSaysWhichOrdersAreUnpaid(String encoding, String unfitText) throws Exception {
     List<String> blocks =
         Pattern.compile("```(?:sql|sh)\n(.*?)```", Pattern.DOTALL)
             .matcher(Files.readString(Program.CHECKOUT.resolve("docs/export.md")))
@@ -51,7 +53,7 @@ class ExportGuideTest {
                 "pg_virtualenv",
                 "-t",
                 "-i",
-                "--encoding=UTF8",
+                "--locale=C --encoding=" + encoding,
                 "bash",
                 "-c",
                 keep)) {
@@ -59,7 +61,7 @@ class ExportGuideTest {
         cluster.configure("groups = 4\nloops = 1", 3).startAll();
         eventually(() -> assertThat(folder.resolve("pg.env")).as(postgres.output()).exists());
         run("psql -Xq -v ON_ERROR_STOP=1 -f schema.sql");
-        follow(cluster, blocks.get(1), blocks.get(2));
+        follow(cluster, blocks.get(1), blocks.get(2), unfitText);
       } finally {
         Files.createFile(folder.resolve("done"));
         postgres.awaitSuccess();
@@ -67,7 +69,8 @@ class ExportGuideTest {
     }
   }
 
-  private void follow(LocalCluster cluster, String pipe, String orders) throws Exception {
+  private void follow(LocalCluster cluster, String pipe, String orders, String unfitText)
+      throws Exception {
     try (Program _ = start(pipe)) {
       run(orders.replace("http://127.0.0.1:7001", cluster.urls().getFirst().toString()));
       eventually(() -> assertThat(run("psql -XAtf unpaid.sql")).isEqualTo("order-2|1999\n"));
@@ -80,7 +83,7 @@ class ExportGuideTest {
 
     try (SemelClient client = Requests.client(cluster.urls())) {
       client.send(Requests.command("outbox", "order-1", "transact", "{'delete':['order']}")).join();
-      String unfit = "{'put':{'order':{'paid':true,'note':'\\u0000'}}}";
+      String unfit = "{'put':{'order':{'paid':true,'note':'" + unfitText + "'}}}";
       client.send(Requests.command("outbox", "order-2", "transact", unfit)).join();
       client
           .send(
