@@ -46,7 +46,6 @@ final class LoopClient {
   final ClientLoop loop;
   private final int maxCalls;
   private final Headers credentials;
-  private final Headers direct;
   private final RoutingFetcher fetcher;
 
   /** For requests that are meant for a given node and not for a primary. */
@@ -57,6 +56,7 @@ final class LoopClient {
   private final RetryBudget budget;
 
   private @Nullable RequestRouter router;
+  private Headers direct;
   private int delivering;
   private boolean closed;
 
@@ -65,7 +65,7 @@ final class LoopClient {
     this.budget = new RetryBudget(loop.nanos());
     this.maxCalls = maxCalls;
     this.credentials = credentials;
-    this.direct = Headers.of(ApiNames.DIRECT, ApiNames.TRUE).addAll(credentials).shared();
+    this.direct = credentials;
     this.fetcher = new RoutingFetcher(loop, seeds, this::node, credentials, this::follow);
     // A bad URL or certificate file then fails the builder, and not some later call.
     seeds.forEach(this::node);
@@ -149,6 +149,11 @@ final class LoopClient {
   }
 
   private void follow(Routing routing) {
+    direct =
+        Headers.of(ApiNames.DIRECT, ApiNames.TRUE)
+            .add(ApiNames.CLUSTER, routing.cluster())
+            .addAll(credentials)
+            .shared();
     if (router != null) {
       router.follow(routing);
     } else if (!closed) {

@@ -11,8 +11,10 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
 import java.io.IOException;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches the routing from one node after another, at a limited rate. It does not wait for one
  * before it asks the next, so a silent node costs one interval.
+ *
+ * <p>An address may pass to a node of another cluster, and a restored cluster has a new name too.
+ * So another cluster is followed only if most seeds give it, and most of the present one's nodes no
+ * longer give that.
  */
-final class RoutingFetcher implements ResponseHandler {
+final class RoutingFetcher {
   static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_MILLIS = 5000;
 
@@ -34,6 +40,8 @@ final class RoutingFetcher implements ResponseHandler {
   private final Consumer<Routing> onRouting;
 
   private List<URI> sources;
+  private @Nullable Routing followed;
+  private @Nullable Survey survey;
   private int nextSource;
   private long nextFetchNanos;
   private SemelException trouble;
@@ -61,7 +69,7 @@ final class RoutingFetcher implements ResponseHandler {
       nextFetchNanos = nowNanos + INTERVAL_NANOS;
       URI source = preferred != null ? preferred : sources.get(nextSource % sources.size());
       nextSource = (nextSource + 1) % sources.size();
-      clients.apply(source).send(request, TIMEOUT_MILLIS, this);
+      ask(source, this::onFetched);
     }
   }
 
@@ -70,27 +78,101 @@ final class RoutingFetcher implements ResponseHandler {
     return trouble;
   }
 
-  @Override
-  public void onResponse(HttpResponse response) {
-    if (response.status() != 200) {
-      trouble = Codec.failure(response).applied(false);
+  private void onFetched(@Nullable Routing routing) {
+    if (routing == null) {
       return;
     }
-    Routing routing;
-    try {
-      routing = Codec.JSON.readValue(response.body(), Routing.class);
-    } catch (IOException e) {
-      trouble = SemelException.unreachable("the server's routing is not a Semel node's");
+    if (followed == null || routing.cluster().equals(followed.cluster())) {
+      follow(routing);
+    } else if (survey == null || survey.open.isEmpty()) {
+      survey = new Survey(followed, routing);
+      survey.begin();
+    }
+  }
+
+  private void follow(Routing routing) {
+    if (followed != null
+        && routing.cluster().equals(followed.cluster())
+        && routing.version() <= followed.version()) {
       return;
     }
+    followed = routing;
     Set<URI> known = new LinkedHashSet<>(seeds);
     routing.nodes().forEach(node -> known.add(node.url()));
     sources = List.copyOf(known);
     onRouting.accept(routing);
   }
 
-  @Override
-  public void onFailure(HttpFailure failure) {
-    trouble = SemelException.unreachable(String.valueOf(failure.getMessage()));
+  /** Gives null if no routing comes. */
+  private void ask(URI source, Consumer<@Nullable Routing> then) {
+    clients
+        .apply(source)
+        .send(
+            request,
+            TIMEOUT_MILLIS,
+            new ResponseHandler() {
+              @Override
+              public void onResponse(HttpResponse response) {
+                then.accept(read(response));
+              }
+
+              @Override
+              public void onFailure(HttpFailure failure) {
+                trouble = SemelException.unreachable(String.valueOf(failure.getMessage()));
+                then.accept(null);
+              }
+            });
+  }
+
+  private @Nullable Routing read(HttpResponse response) {
+    try {
+      if (response.status() == 200) {
+        return Codec.JSON.readValue(response.body(), Routing.class);
+      }
+      trouble = Codec.failure(response).applied(false);
+    } catch (IOException e) {
+      trouble = SemelException.unreachable("the server's routing is not a Semel node's");
+    }
+    return null;
+  }
+
+  /** Asks every source whether another cluster has taken the present one's place. */
+  private final class Survey {
+    private final Routing present;
+    private final Routing other;
+    private final Set<URI> open = new LinkedHashSet<>(sources);
+    private final Map<URI, String> clusters = new HashMap<>();
+
+    Survey(Routing present, Routing other) {
+      this.present = present;
+      this.other = other;
+    }
+
+    void begin() {
+      List.copyOf(open).forEach(source -> ask(source, routing -> onAnswer(source, routing)));
+    }
+
+    private void onAnswer(URI source, @Nullable Routing routing) {
+      if (!open.remove(source)) {
+        return;
+      }
+      clusters.put(source, routing == null ? "" : routing.cluster());
+      if (routing != null && gave(source, present)) {
+        follow(routing);
+      }
+      long mayStay =
+          present.nodes().stream()
+              .filter(it -> open.contains(it.url()) || gave(it.url(), present))
+              .count();
+      if (2 * seeds.stream().filter(it -> gave(it, other)).count() > seeds.size()
+          && 2 * mayStay <= present.nodes().size()) {
+        open.clear();
+        follow(other);
+      }
+    }
+
+    private boolean gave(URI source, Routing routing) {
+      return routing.cluster().equals(clusters.get(source));
+    }
   }
 }

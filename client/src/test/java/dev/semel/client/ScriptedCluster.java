@@ -85,6 +85,9 @@ final class ScriptedCluster implements AutoCloseable {
     /** It names itself as the primary, whoever that is. */
     volatile boolean deluded;
 
+    /** If it is set, the node leads this other cluster. */
+    volatile Routing stranger;
+
     Node(int id) throws IOException {
       this.id = id;
       InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -102,6 +105,11 @@ final class ScriptedCluster implements AutoCloseable {
     }
 
     private HttpResponse answer(HttpRequest request) {
+      Routing routing = stranger == null ? ScriptedCluster.this.routing : stranger;
+      String meant = request.headers().get("semel-cluster");
+      if (meant != null && !meant.equals(routing.cluster())) {
+        return problem(421, "not-primary", "no").with("semel-cluster", routing.cluster());
+      }
       if (request.target().equals("/v1/routing")) {
         return HttpResponse.json(200, Codec.JSON.valueToTree(routing).toString().getBytes(UTF_8));
       }
@@ -114,7 +122,7 @@ final class ScriptedCluster implements AutoCloseable {
       if (scripted != null) {
         return scripted;
       }
-      if (primary != id) {
+      if (primary != id && stranger == null) {
         return pointing(problem(421, "not-primary", "no"));
       }
       String result = request.body().length == 0 ? "null" : new String(request.body(), UTF_8);

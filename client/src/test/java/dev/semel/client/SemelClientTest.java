@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.semel.client.ScriptedCluster.Node;
+import dev.semel.client.routing.Routing;
 import dev.semel.http.HttpResponse;
 import java.io.IOException;
 import java.net.URI;
@@ -202,6 +203,21 @@ class SemelClientTest {
     cluster.primary = 3;
 
     assertThat(client.send(ORDER).join().view()).isEqualTo(3);
+  }
+
+  @Test
+  void staysWithItsClusterWhenAStrangerGetsANodesAddressEvenIfThatIsItsOnlySeed() {
+    try (SemelClient oneSeed = builder(0).build()) {
+      oneSeed.send(ORDER).join();
+      node(0).stranger =
+          new Routing("other", 9, List.of(new Routing.Node(0, node(0).url)), List.of(List.of(0)));
+      cluster.primary = 1;
+
+      for (int i = 0; i < 20; i++) {
+        assertThat(client.send(ORDER).join().view()).isEqualTo(1);
+        assertThat(oneSeed.send(ORDER).join().view()).isEqualTo(1);
+      }
+    }
   }
 
   @Test

@@ -50,11 +50,11 @@ final class NodeLinks {
 
   @Nullable NodeLink primaryNamedIn(HttpResponse response, NodeLink sender) {
     String theirs = response.headers().get(ApiNames.CLUSTER);
-    if (response.headers().getLong(ApiNames.MAP, 0) > version
-        || (theirs != null && !theirs.equals(cluster))) {
+    boolean isStranger = theirs != null && !theirs.equals(cluster);
+    if (isStranger || response.headers().getLong(ApiNames.MAP, 0) > version) {
       onStale.accept(sender.url);
     }
-    return byId.get((int) response.headers().getLong(ApiNames.PRIMARY, -1));
+    return isStranger ? null : byId.get((int) response.headers().getLong(ApiNames.PRIMARY, -1));
   }
 
   void onNoMemberAlive() {

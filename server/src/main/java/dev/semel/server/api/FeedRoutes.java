@@ -49,7 +49,7 @@ final class FeedRoutes {
     GroupRequest read =
         new GroupRequest.ReadChanges(
             parameters.getOrDefault("app", ""), parameters.getOrDefault("after", "").strip());
-    if (cluster.primary(group) != cluster.self()) {
+    if (cluster.primary(group) != cluster.self() || gateway.isForAnotherCluster(request.http())) {
       gateway.ask(group, read, request.http(), out);
       return;
     }

@@ -160,7 +160,18 @@ final class Gateway {
     }
   }
 
+  /** A caller may have learnt this address while a node of its own cluster had it. */
+  boolean isForAnotherCluster(HttpRequest http) {
+    String meant = http.headers().get(ApiNames.CLUSTER);
+    return meant != null && !meant.equals(routing().cluster());
+  }
+
   private void route(int group, GroupRequest request, HttpRequest http, Responder responder) {
+    if (isForAnotherCluster(http)) {
+      HttpResponse refusal = Problem.NOT_PRIMARY.response("this node belongs to another cluster");
+      responder.respond(withRoutingHeaders(refusal, GroupReply.NotPrimary.UNKNOWN));
+      return;
+    }
     boolean direct = http.headers().contains(ApiNames.DIRECT);
     if (!direct) {
       int primary = cluster.primary(group);
@@ -267,7 +278,10 @@ final class Gateway {
     RequestRouter router = routerOf(responder);
     router.follow(routing());
     router.suggest(group, primary);
-    Headers headers = only(FORWARDED, http.headers()).add(ApiNames.DIRECT, ApiNames.TRUE);
+    Headers headers =
+        only(FORWARDED, http.headers())
+            .add(ApiNames.DIRECT, ApiNames.TRUE)
+            .add(ApiNames.CLUSTER, routing().cluster());
     String method = http.method().equals("HEAD") ? "GET" : http.method();
     long settleMillis =
         request instanceof GroupRequest.Command command ? command.settleMillis() : 0;
