@@ -4,6 +4,7 @@ import dev.semel.cli.terminal.Output;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeAdvice;
+import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.MapChanges;
@@ -44,6 +45,7 @@ final class NodesCommand {
   private boolean noWait;
 
   private String lastProgress = "";
+  private List<Integer> blank = List.of();
 
   private record Verdict(List<Integer> nodes, boolean mayStop, @Nullable String reason) {}
 
@@ -169,9 +171,15 @@ final class NodesCommand {
     return Stream.concat(numbers.stream(), placed.stream()).distinct().sorted().toList();
   }
 
-  /** Whether an earlier run has seen this node out. A number that the file lacks is a mistake. */
-  private static boolean isForgotten(int id, ClusterMap map, ClusterFile file) {
-    return map.node(id).isEmpty() && file.nodes().stream().anyMatch(node -> node.id() == id);
+  /**
+   * Whether an earlier run may have seen this node out. A number that the file lacks is a mistake,
+   * and so is one of a node that has never been in the cluster.
+   */
+  private boolean isForgotten(int id, ClusterMap map, ClusterFile file) {
+    return map.node(id).isEmpty()
+        && map.version() > 1
+        && !blank.contains(id)
+        && file.nodes().stream().anyMatch(node -> node.id() == id);
   }
 
   /** Commits a change, and reports progress until the groups have carried it out. */
@@ -180,7 +188,16 @@ final class NodesCommand {
     ClusterFile file = config.read();
     Duration timeout = wait.orElse(Duration.ofDays(1));
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
+      ClusterStatus before = admin.clusterStatus();
+      blank =
+          before.answers().values().stream()
+              .filter(it -> it.state() == NodeStatus.State.BLANK)
+              .map(NodeStatus::node)
+              .toList();
       ClusterMap map = admin.change(current -> change.apply(current, file));
+      if (map.equals(before.map())) {
+        output.progress("The map needs no change for this.");
+      }
       if (!noWait) {
         long version = map.version();
         ClusterMap reached = admin.await(it -> isCarriedOut(it, version), timeout).map();

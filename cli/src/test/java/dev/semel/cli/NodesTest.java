@@ -69,6 +69,8 @@ class NodesTest extends ProcessTest {
     cluster.start(7);
     awaitLog(7, "is blank");
     cluster.await(ClusterStatus::serving);
+    assertThat(Run.on(cluster, "nodes", "replace", "7", "3").exitedWith(2).err())
+        .contains("node 7 is not in the cluster");
     Run.on(cluster, "nodes", "replace", "3", "7").succeeded();
   }
 }
