@@ -13,7 +13,8 @@ for 25 s or more, in 3 runs of 12. So did build 9d972c9c, in 3 of 7. Where the r
 
 **Fix.** A node that has caught up after its boot starts a checkpoint round at once. Until that has ended it is not ready, and says that it cannot lead.
 
-**Cost.** A restart takes one round longer to be ready. The rule is not applied when a running node catches up: under load that happens often and briefly, and each time would keep it from leading.
-So a fail-over to a node that has just returned from a long cut, or that is the only choice, can still wait for that checkpoint.
+**Cost.** A restart takes one round longer to be ready. At first the rule was not applied when a running node caught up: under load that happens often and briefly, and each time would keep it from leading.
+So a fail-over to a node that had just returned from a long cut could still wait. The rule now also holds after any absence of over 4 s, the interval between checkpoints, be it a cut, a pause or a long catch-up.
+Judging by the unstored bytes was rejected, since a backup does not know what its entries unpack to. A node that is the only choice still leads, once it has stored them.
 
-**Test.** `HandOverScriptsTest.aNodeThatReturnsCanLeadOnlyOnceItHasStoredWhatItMissed`. The case on real processes passed in its one run, which proves little, since it failed only one run in four before.
+**Test.** `HandOverScriptsTest.aNodeThatReturnsCanLeadOnlyOnceItHasStoredWhatItMissed` and `soCanOneThatWasAwayWithoutARestart`. The case on real processes passed in its one run, which proves little, since it failed only one run in four before.

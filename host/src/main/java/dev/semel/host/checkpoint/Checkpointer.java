@@ -26,6 +26,9 @@ import java.util.function.LongSupplier;
 public final class Checkpointer {
   private static final int TURNS = 5;
 
+  /** A node that was away for less has missed about what any node has yet to store. */
+  private static final long LONG_ABSENCE_NANOS = HostSettings.DEFAULTS.checkpointNanos();
+
   private record Owed(Checkpoint at, long outcomes) {}
 
   private final NodeLog log;
@@ -58,6 +61,7 @@ public final class Checkpointer {
   private boolean begunSinceCaughtUp;
 
   private boolean storedCatchUp;
+  private long caughtUpNanos;
 
   private volatile long owedOutcomes;
 
@@ -104,12 +108,18 @@ public final class Checkpointer {
   }
 
   /**
-   * Whether the store has what the node had when this was first called, which starts a round. A log
-   * that was caught up on can unpack to any size, and a take-over may have to wait until it is
-   * stored.
+   * Whether the store has what the node caught up on. It must be asked all the while that the node
+   * is caught up. The first question starts a round, and so does the first after a long gap, as
+   * from a cut or a pause. A log that was caught up on can unpack to any size, and a take-over may
+   * have to wait until it is stored.
    */
-  public boolean hasStoredCatchUp() {
+  public boolean hasStoredCatchUp(long realNanos, boolean founding) {
+    if (!caughtUp || realNanos - caughtUpNanos > LONG_ABSENCE_NANOS) {
+      storedCatchUp = founding && !caughtUp;
+      begunSinceCaughtUp = storedCatchUp;
+    }
     caughtUp = true;
+    caughtUpNanos = realNanos;
     return storedCatchUp;
   }
 

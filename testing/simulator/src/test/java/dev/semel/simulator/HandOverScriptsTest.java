@@ -59,6 +59,27 @@ class HandOverScriptsTest {
   }
 
   @Test
+  void soCanOneThatWasAwayWithoutARestart() {
+    NodeProcess away =
+        requireNonNull(
+            semel
+                .cluster
+                .machine(
+                    members().stream()
+                        .filter(node -> node != primary.node())
+                        .findFirst()
+                        .orElseThrow())
+                .process());
+    away.pause(10 * SECOND);
+    away.stallWriters(14 * SECOND);
+    semel.store(0, 10_000);
+    semel.run(13 * SECOND);
+
+    assertThat(away.host().status().nodeHealth().canLead()).isFalse();
+    semel.await("that it can lead", () -> away.host().status().nodeHealth().canLead());
+  }
+
+  @Test
   void requestsWaitOutAReconfigurationAndTheNextMoveWaitsForThem() {
     List<Integer> nodes = new ArrayList<>(List.of(primary.node()));
     IntStream.rangeClosed(1, 7).filter(node -> !members().contains(node)).forEach(nodes::add);
