@@ -98,6 +98,7 @@ export class Client {
   /** Ends the connections, and fails the calls that are open. */
   close(): void {
     this.#isClosed = true;
+    this.#routing.close();
     this.#connections.close();
   }
 
@@ -112,7 +113,12 @@ export class Client {
       if (route instanceof Error) {
         failure = route;
       } else {
-        const [response, maybeSent] = await this.#attempt(route, { ...request(), headers }, end);
+        const [response, maybeSent] = await this.#attempt(
+          key,
+          route,
+          { ...request(), headers: { ...headers, "semel-cluster": route.cluster } },
+          end,
+        );
         if (typeof response !== "string" && response.status < 300) return response;
         failure = typeof response === "string" ? new SemelError("unreachable", response) : problemIn(response);
         if (typeof response !== "string" && failure.code === "refused") {
@@ -129,18 +135,21 @@ export class Client {
     throw new SemelError(code, detail, maybeApplied && idempotencyKey !== undefined, idempotencyKey);
   }
 
-  async #attempt(route: Route, request: Request, end: number): Promise<[Response | string, boolean]> {
+  async #attempt(key: string, route: Route, request: Request, end: number): Promise<[Response | string, boolean]> {
     const node = route.primary;
     const exchange = this.#connections.send(node, request, end - performance.now());
     let hasEnded = false;
     const overdue = setInterval(async () => {
-      if ((await route.hasMovedFrom(node)) && !hasEnded) exchange.abandon(`${node} no longer leads the group`);
+      exchange.probe();
+      const latest = await this.#routing.routeOf(key);
+      const hasMoved = !(latest instanceof Error) && (await latest.hasMovedFrom(node));
+      if (hasMoved && !hasEnded) exchange.abandon(`${node} no longer leads the group`);
     }, OVERDUE_MILLIS);
     const result = await exchange.result;
     hasEnded = true;
     clearInterval(overdue);
     const response = typeof result === "string" ? undefined : result;
-    if (!this.#isClosed && (response === undefined || response.status === 421 || response.status === 503)) {
+    if (response === undefined || response.status === 421 || response.status === 503) {
       route.passOver(node, response);
       this.#routing.doubt(response);
     }

@@ -20,6 +20,8 @@ export interface Exchange {
   /** Whether its connection has opened, so that the node may have it. */
   maybeSent: () => boolean;
   abandon: (why: string) => void;
+  /** Ends it if its connection proves dead. */
+  probe: () => void;
 }
 
 /** A connection that takes this long to open, or to answer a ping, is replaced. */
@@ -67,7 +69,7 @@ export class Connections {
     stream.on("error", (error: Error) => end(`${origin}: ${error.message}`));
     stream.on("close", () => end(`the connection to ${origin} broke`));
     if (request.body !== undefined) stream.end(request.body);
-    return { result, maybeSent: () => stream.id !== undefined, abandon };
+    return { result, maybeSent: () => stream.id !== undefined, abandon, probe: () => this.#probe(session) };
   }
 
   close(): void {

@@ -27,6 +27,7 @@ export function groupOf(key: string, groups: number): number {
 
 /** One group's nodes, and which of them is taken for its primary. */
 export class Route {
+  readonly cluster: string;
   primary: string;
   readonly #members: string[];
   #question: Promise<unknown> | undefined;
@@ -35,7 +36,9 @@ export class Route {
     private readonly group: number,
     private readonly map: ClusterMap,
     private readonly connections: Connections,
+    private readonly onAnswer: (response?: Response) => void,
   ) {
+    this.cluster = map.cluster;
     this.#members = (map.groups[group] ?? []).flatMap((id) => this.#urlOf(id) ?? []);
     this.primary = this.#members[0] ?? "";
   }
@@ -52,7 +55,9 @@ export class Route {
   async hasMovedFrom(silent: string): Promise<boolean> {
     const ask = async (node: string) => {
       const answer = await this.connections.send(node, { path: `/v1/routing/${this.group}` }, QUESTION_MILLIS).result;
-      if (typeof answer !== "string" && this.#namedIn(answer) === node) this.primary = node;
+      const response = typeof answer === "string" ? undefined : answer;
+      if (response && this.#namedIn(response) === node) this.primary = node;
+      this.onAnswer(response);
     };
     if (this.primary === silent) {
       this.#question ??= Promise.all(this.#members.filter((node) => node !== silent).map(ask)).finally(() => {
@@ -64,7 +69,8 @@ export class Route {
   }
 
   #namedIn(response: Response): string | undefined {
-    return this.#urlOf(Number(response.headers["semel-primary"]));
+    const isOurs = (response.headers["semel-cluster"] ?? this.cluster) === this.cluster;
+    return isOurs ? this.#urlOf(Number(response.headers["semel-primary"])) : undefined;
   }
 
   #urlOf(id: number): string | undefined {
@@ -78,6 +84,7 @@ export class Routing {
   #routes: Route[] = [];
   #fetch: Promise<SemelError | undefined> | undefined;
   #fetchedAt = Number.NEGATIVE_INFINITY;
+  #isClosed = false;
 
   constructor(
     private readonly seeds: readonly string[],
@@ -96,12 +103,17 @@ export class Routing {
     const isSame =
       response?.headers["semel-cluster"] === this.#map?.cluster &&
       Number(response?.headers["semel-map"]) <= (this.#map?.version ?? 0);
-    if (!isSame && performance.now() - this.#fetchedAt > QUESTION_MILLIS) void this.#refresh();
+    if (!isSame && !this.#isClosed && performance.now() - this.#fetchedAt > QUESTION_MILLIS) void this.#refresh();
+  }
+
+  close(): void {
+    this.#isClosed = true;
   }
 
   #refresh(): Promise<SemelError | undefined> {
     const nodes = new Set([...this.seeds, ...(this.#map?.nodes.map((node) => node.url) ?? [])]);
-    this.#fetch ??= Promise.any([...nodes].map((node) => this.#fetchFrom(node)))
+    const shown = new Map<string, string>();
+    this.#fetch ??= Promise.any([...nodes].map((node) => this.#fetchFrom(node, shown)))
       .then(
         () => undefined,
         ({ errors }: { errors: SemelError[] }) => errors.find((each) => each.code !== "unreachable") ?? errors[0],
@@ -113,13 +125,20 @@ export class Routing {
     return this.#fetch;
   }
 
-  async #fetchFrom(node: string): Promise<void> {
+  /** `shown` gathers the cluster that each node of this round belongs to. */
+  async #fetchFrom(node: string, shown: Map<string, string>): Promise<void> {
     const response = await this.connections.send(node, { path: "/v1/routing" }, QUESTION_MILLIS).result;
     if (typeof response === "string") throw new SemelError("unreachable", response);
     if (response.status !== 200) throw problemIn(response);
     const map = JSON.parse(response.text) as ClusterMap;
-    if (map.cluster !== this.#map?.cluster || map.version > this.#map.version) {
-      this.#routes = map.groups.map((_, group) => new Route(group, map, this.connections));
+    shown.set(node, map.cluster);
+    // One address may have passed to another cluster's node. Most of the seeds change only at a restore.
+    const hasMostSeeds = 2 * this.seeds.filter((seed) => shown.get(seed) === map.cluster).length > this.seeds.length;
+    if (
+      this.#map === undefined ||
+      (map.cluster === this.#map.cluster ? map.version > this.#map.version : hasMostSeeds)
+    ) {
+      this.#routes = map.groups.map((_, group) => new Route(group, map, this.connections, (it) => this.doubt(it)));
       this.#map = map;
     }
   }
