@@ -30,7 +30,8 @@ const SILENCE_MILLIS = 3000;
 /** One HTTP/2 connection to each node. An idle one does not keep the process alive. */
 export class Connections {
   readonly #sessions = new Map<string, http2.ClientHttp2Session>();
-  readonly #probed = new WeakSet<http2.ClientHttp2Session>();
+  /** For each connection that is being probed, the timer that ends it. */
+  readonly #probed = new WeakMap<http2.ClientHttp2Session, NodeJS.Timeout>();
 
   constructor(
     private readonly headers: http2.OutgoingHttpHeaders,
@@ -57,7 +58,11 @@ export class Connections {
     const timer = setTimeout(abandon, Math.min(timeoutMillis, 2 ** 31 - 1), `${origin} did not answer in time`);
     stream.on("response", (headers) => {
       const chunks: Buffer[] = [];
-      stream.on("data", (chunk: Buffer) => chunks.push(chunk));
+      stream.on("data", (chunk: Buffer) => {
+        chunks.push(chunk);
+        // A busy connection's ping may wait behind its requests.
+        this.#probed.get(session)?.refresh();
+      });
       stream.on("end", () => {
         // A stream whose connection breaks ends too, with a part of its body.
         const body = Buffer.concat(chunks);
@@ -89,8 +94,8 @@ export class Connections {
 
   #probe(session: http2.ClientHttp2Session): void {
     if (session.destroyed || this.#probed.has(session)) return;
-    this.#probed.add(session);
     const timer = setTimeout(() => session.destroy(), SILENCE_MILLIS).unref();
+    this.#probed.set(session, timer);
     const onHeard = () => {
       clearTimeout(timer);
       this.#probed.delete(session);
