@@ -12,7 +12,9 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Any JSON value, passed on with its numbers spelled as they came. A tree would turn an amount such
@@ -20,6 +22,10 @@ import java.util.Optional;
  */
 public record Verbatim(@JsonValue @JsonRawValue String json) {
   private static final JsonFactory GENERATORS = new JsonFactory();
+
+  /** An escaped backslash, which must be passed over, or an escaped surrogate pair. */
+  private static final Pattern ESCAPES =
+      Pattern.compile("\\\\(?:\\\\|u(D[89AB]..)\\\\u(D[C-F]..))");
 
   /** Empty unless the text is exactly one JSON value, after any byte-order mark. */
   public static Optional<Verbatim> parse(String text) {
@@ -37,6 +43,19 @@ public record Verbatim(@JsonValue @JsonRawValue String json) {
 
   public byte[] bytes() {
     return json.getBytes(UTF_8);
+  }
+
+  /** As {@link #bytes}, but an emoji takes its four bytes, and not the twelve of its escapes. */
+  public byte[] shortestBytes() {
+    return ESCAPES
+        .matcher(json)
+        .replaceAll(
+            it ->
+                it.group(1) == null
+                    ? "$0"
+                    : Character.toString(HexFormat.fromHexDigits(it.group(1)))
+                        + Character.toString(HexFormat.fromHexDigits(it.group(2))))
+        .getBytes(UTF_8);
   }
 
   private static Verbatim copy(JsonParser parser) throws IOException {

@@ -120,8 +120,9 @@ public final class NodeJars implements JarStore {
       for (int i = 0; i < jars.size(); i++) {
         files.copy(listed.get(i), jars.get(i));
       }
-      // After a rollback, the file may have settings that only the later jar reads.
-      Map<String, Handlers> apps = register(jars, file.settings(), last.previous().isEmpty());
+      // Before a deployment and after a rollback, the file has settings that only the later jar
+      // reads.
+      Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
       applications.install(
           new Installed(own, isFirst ? Standing.LISTED : Standing.COMMITTED, apps));

@@ -135,7 +135,7 @@ final class WebhookIntake {
       return accept(isStored ? Result.REPEATED : Result.TAKEN);
     }
     JsonDocument problem = new JsonDocument(answer.body());
-    String detail = problem.hasText("detail") ? problem.text("detail") : "HTTP " + answer.status();
+    String detail = detailOf(problem, answer.status());
     if (problem.hasText("code") && problem.text("code").equals("refused")) {
       // The only refusal that is stored is that of an event which a restore has dropped.
       return turnAway(Result.REFUSED, isStored ? Problem.CONFLICT : Problem.NOT_READY, detail);
@@ -145,6 +145,11 @@ final class WebhookIntake {
       case 503 -> turnAway(Result.DEFERRED, Problem.NO_MAJORITY, detail);
       default -> turnAway(Result.UNFIT, Problem.NOT_READY, detail);
     };
+  }
+
+  /** It may quote any text of the event, even one that could name no key. */
+  static String detailOf(JsonDocument problem, int status) {
+    return problem.hasText("detail") ? problem.value("detail").asText() : "HTTP " + status;
   }
 
   private HttpResponse accept(Result result) {

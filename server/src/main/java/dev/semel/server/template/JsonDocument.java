@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.regex.Pattern;
 
@@ -37,10 +39,12 @@ public final class JsonDocument {
   /** JSON can escape half of a surrogate pair, but UTF-8 cannot hold one. */
   private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
+  private final boolean isUtf8;
   private JsonNode root;
 
   /** Bytes that are not one JSON value give a document with no fields. */
   public JsonDocument(byte[] json) {
+    isUtf8 = ByteBufUtil.isText(Unpooled.wrappedBuffer(json), UTF_8);
     try (JsonParser in = PARSERS.createParser(json)) {
       root = in.nextToken() == null ? NODES.missingNode() : read(in);
       root = in.nextToken() == null ? root : NODES.missingNode();
@@ -54,6 +58,8 @@ public final class JsonDocument {
     if (value.isMissingNode()) {
       throw new IllegalArgumentException(
           root.isMissingNode() ? "it is not JSON" : "it has no field " + field);
+    } else if (!isUtf8 && value.toString().indexOf(UNDECODABLE) >= 0) {
+      throw notUnicode(field);
     }
     return value;
   }
@@ -75,10 +81,14 @@ public final class JsonDocument {
       throw new IllegalArgumentException("its field " + field + " holds no text or number");
     }
     String text = value.isTextual() ? value.textValue() : value.toString();
-    if (text.indexOf(UNDECODABLE) >= 0 || HALF_A_PAIR.matcher(text).find()) {
-      throw new IllegalArgumentException("its field " + field + " is not valid Unicode");
+    if (HALF_A_PAIR.matcher(text).find()) {
+      throw notUnicode(field);
     }
     return text;
+  }
+
+  private static IllegalArgumentException notUnicode(String field) {
+    return new IllegalArgumentException("its field " + field + " is not valid Unicode");
   }
 
   /** Adds or replaces a field, and adds the objects that lead to it. */

@@ -183,6 +183,18 @@ class WebhookSettingsTest {
         .isEqualTo("order-81");
   }
 
+  @Test
+  void aFillTakesNoTextThatWasNotUtf8() throws IOException {
+    WebhookSettings webhook =
+        read(ROUTE + "scheme = 'stripe', secret = 's', fill = { payee = 'name' }");
+    byte[] body = "{\"id\":1,\"name\":[\"Müller\"]}".getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> webhook.commandFor(HttpRequest.post("/p", new Headers(), body)))
+        .hasMessageContaining("name is not valid Unicode");
+    assertThat(webhook.commandFor(request(new String(body, UTF_8))).body())
+        .asString(UTF_8)
+        .contains("M\uFFFDller");
+  }
+
   private static String adyensEvent(String words) {
     return """
         {"live": "false", "notificationItems": [{"NotificationRequestItem": {"eventCode": "%s",

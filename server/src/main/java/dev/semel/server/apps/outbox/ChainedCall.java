@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
+import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
@@ -113,7 +114,7 @@ public record ChainedCall(
 
   public Effect effect() {
     if (key != null) {
-      return Effect.send(APP, key, COMMAND, requireNonNull(transact).bytes());
+      return Effect.send(APP, key, COMMAND, inputOf(requireNonNull(transact)));
     }
     byte[] bytes = body != null ? body.bytes() : text != null ? text.getBytes(UTF_8) : new byte[0];
     Effect effect =
@@ -130,6 +131,12 @@ public record ChainedCall(
     }
     effect = name == null ? effect : effect.named(storable(name));
     return notAfter == null ? effect : effect.notAfter(notAfter.toInstant());
+  }
+
+  /** A nested transact came within one body, so it fits another unless escapes lengthen it. */
+  static byte[] inputOf(Verbatim transact) {
+    byte[] escaped = transact.bytes();
+    return escaped.length <= HandlerLimits.BODY_BYTES ? escaped : transact.shortestBytes();
   }
 
   /** Release 1.0.0 took names with half a surrogate pair, and stored that half as a '?'. */

@@ -89,6 +89,9 @@ final class Chains {
           var _ = ShapeRules.shapeOf(call.effect());
         }
       } catch (IllegalArgumentException | MalformedInput unfit) {
+        // If this node's file allows no such call at all, the answer is not at fault, so the
+        // outcome waits.
+        allowed.check(Fills.sample(taken.get(i)));
         end(
             tx,
             Objects.requireNonNull(call.name()),

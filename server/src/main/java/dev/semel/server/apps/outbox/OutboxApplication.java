@@ -96,7 +96,8 @@ public final class OutboxApplication implements Application {
     input
         .scheduled()
         .forEach(
-            (name, later) -> tx.schedule(name, later.due(tx), TRANSACT, later.transact().bytes()));
+            (name, later) ->
+                tx.schedule(name, later.due(tx), TRANSACT, ChainedCall.inputOf(later.transact())));
     chains.start(tx, Long.toString(version + 1), input.calls());
     input.cancelled().forEach(name -> Chains.cancel(tx, name));
     return new Version(version + 1);
@@ -130,7 +131,7 @@ public final class OutboxApplication implements Application {
   private static void checkNested(
       Transaction tx, String key, String place, Verbatim json, AllowedCalls allowed) {
     try {
-      byte[] input = json.bytes();
+      byte[] input = ChainedCall.inputOf(json);
       Transact later = ValueJson.readInput(input, Transact.class);
       if (input.length > HandlerLimits.BODY_BYTES
           || (long) later.names() * Unicode.utf8Length(key) > HandlerLimits.DECISION_BYTES) {

@@ -3,13 +3,17 @@ package dev.semel.server.apps.outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.api.Application;
 import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
 import dev.semel.app.OverLimit;
 import dev.semel.testkit.Call;
 import dev.semel.testkit.Sandbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,12 +62,13 @@ class AcceptedWorkTest {
   }
 
   @Test
-  void aMessageThatItsEscapesMakeTooLargeIsRefusedBeforeTheCall() {
+  void aMessageThatEscapesWouldMakeTooLargeIsSent() {
     String message =
         "{\"key\":\"b\",\"transact\":{\"put\":{\"a\":\"" + WIDE.repeat(30_000) + "\"}}}";
-    assertThatThrownBy(
-            () -> transact("{\"effects\":[{\"destination\":\"shop\",\"then\":[" + message + "]}]}"))
-        .isInstanceOf(OverLimit.class);
+    transact("{\"effects\":[{\"destination\":\"shop\",\"then\":[" + message + "]}]}");
+    semel.settle(Call::succeed);
+    assertThat(semel.query("b", "record", Map.of("name", "a")).as(Map.class).get("value"))
+        .isEqualTo(WIDE.repeat(30_000));
   }
 
   @Test
@@ -78,6 +83,56 @@ class AcceptedWorkTest {
     var timer = Map.of("after", "PT-9223372036854775808S", "transact", Map.of());
     assertThatThrownBy(() -> transact(Map.of("schedule", Map.of("a", timer))))
         .isInstanceOf(Refusal.class);
+  }
+
+  /** The node that takes the chain allows every path, and the one that follows it only one. */
+  @Test
+  void aFilledCallWaitsForANodeWhoseFileAllowsIt() {
+    Sandbox mixed =
+        new Sandbox(
+            new Application() {
+              @Override
+              public String name() {
+                return OutboxApplication.NAME;
+              }
+
+              @Override
+              public void register(Registry registry, Settings settings) {
+                Chains chains =
+                    new Chains(
+                        Duration.ofDays(1),
+                        new AllowedCalls("shop/charges", registry.destinations()));
+                registry.command(
+                    "start",
+                    Transact.class,
+                    Set.of("shop"),
+                    (tx, input) -> {
+                      chains.start(tx, "1", input.calls());
+                      return 0;
+                    });
+                registry.outcome(Chains.HANDLER, chains::answered);
+              }
+            },
+            "shop");
+    var capture =
+        Map.of(
+            "name",
+            "capture",
+            "destination",
+            "shop",
+            "path",
+            "/captures/{c}",
+            "fill",
+            Map.of("path.c", "id"));
+    mixed.command(
+        "a",
+        "start",
+        Map.of(
+            "effects",
+            List.of(Map.of("destination", "shop", "path", "/charges", "then", List.of(capture)))));
+    assertThatThrownBy(() -> mixed.call("shop", "/charges").succeed(200, Map.of("id", "c1")))
+        .hasMessageContaining("/captures");
+    assertThat(mixed.calls()).map(Call::path).containsExactly("/charges");
   }
 
   private void scheduleWrites(int count) {
