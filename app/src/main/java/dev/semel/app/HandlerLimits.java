@@ -19,6 +19,9 @@ public final class HandlerLimits {
   /** The most effects that one run of a handler may emit. */
   public static final int EFFECTS_PER_HANDLER = 64;
 
+  /** The most names that one run may list. Each page that it lacks starts the run again. */
+  public static final int LISTED_NAMES = 100_000;
+
   /** The most timers that one run of a handler may schedule or unschedule. */
   public static final int TIMERS_PER_HANDLER = 64;
 

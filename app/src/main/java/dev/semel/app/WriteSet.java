@@ -55,6 +55,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   /** Whether a jar's outcome handler will read the reply. */
   private boolean isReplyCarried;
 
+  private int listedNames;
   private boolean purges;
 
   /** The handler's own copy of the input, which it may change. */
@@ -184,11 +185,18 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     spend(
         utf8Length("a prefix", prefix)
             + (after == null ? 0 : utf8Length("a record's name", after)));
-    return records.names(
-        prefix,
-        after,
-        limit,
-        wanted -> purges ? List.of() : askOwner(() -> storedNames(prefix, after, wanted)));
+    List<String> names =
+        records.names(
+            prefix,
+            after,
+            limit,
+            wanted -> purges ? List.of() : askOwner(() -> storedNames(prefix, after, wanted)));
+    listedNames += names.size();
+    if (listedNames > HandlerLimits.LISTED_NAMES) {
+      throw violated(
+          new OverLimit("a run may list at most " + HandlerLimits.LISTED_NAMES + " names"));
+    }
+    return names;
   }
 
   @Override

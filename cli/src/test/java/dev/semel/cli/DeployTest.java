@@ -2,6 +2,7 @@ package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.semel.api.Application;
 import dev.semel.api.Registry;
@@ -21,6 +22,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -107,8 +109,15 @@ class DeployTest {
 
     Files.writeString(folder.resolve("word"), "sesame\n");
     Files.writeString(cluster.config(), file.replace("'hi'", "'${file:word}, ${name}'"));
+    cluster.node(3).pause();
+    cluster.await(ClusterStatus::serving);
     deploy(folder.resolve("set.jar")).succeeded();
-    assertEveryGroupRuns("sesame, ${name}");
+    cluster.node(3).resume();
+    cluster.await(ClusterStatus::ready);
+    assertThat(cluster.node(1).stop()).isZero();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertEveryGroupRuns("sesame, ${name}"));
   }
 
   @Test

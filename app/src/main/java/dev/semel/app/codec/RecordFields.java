@@ -8,8 +8,10 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -78,7 +80,8 @@ record RecordFields(
       Role role,
       MethodHandle getter,
       ValueCodec codec,
-      @Nullable RecordComponent component) {
+      @Nullable RecordComponent component,
+      boolean nullReadsAsEmpty) {
     Part {
       Class<?> type = getter.type().returnType();
       boolean isUnboxed =
@@ -115,6 +118,8 @@ record RecordFields(
     void writeNull(JsonOutput out) {
       if (role == Role.WHOLE || role == Role.UNWRAPPED) {
         throw new NotStorable("is null, and has no name in the JSON", "Give it a value");
+      } else if (out.isRecord() && nullReadsAsEmpty) {
+        throw new NotStorable("is null, and would read back as empty", "Give it a value");
       } else if (role == Role.ALWAYS) {
         out.name(name);
         out.ascii("null");
@@ -196,7 +201,8 @@ record RecordFields(
     Collections.addAll(namesRead, aliases == null ? new String[0] : aliases.value());
     if (role == Role.IGNORED) {
       MethodHandle zero = MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
-      return new Part(place, name, namesRead, role, zero, (_, out) -> out.ascii("null"), component);
+      return new Part(
+          place, name, namesRead, role, zero, (_, out) -> out.ascii("null"), component, false);
     } else if ((role == Role.ALWAYS || role == Role.UNLESS_NULL)
         && owner.findProperties().stream().noneMatch(it -> it.getName().equals(name))) {
       throw new NotStorable("is renamed or hidden by another member", "Annotate the component");
@@ -211,7 +217,8 @@ record RecordFields(
         role,
         MethodHandles.lookup().unreflectGetter(field),
         codecs.apply(accessor.getType(), annotations.get(JsonFormat.class)),
-        component);
+        component,
+        JsonSetter.Value.from(annotations.get(JsonSetter.class)).getValueNulls() == Nulls.AS_EMPTY);
   }
 
   private static Role roleOf(StoredAnnotations annotations, BeanDescription owner) {
@@ -264,7 +271,8 @@ record RecordFields(
                 inclusion(getter.getAnnotation(JsonInclude.class), owner),
                 MethodHandles.lookup().unreflect(getter.getAnnotated()),
                 (value, out) -> out.raw(anyJson(value, mapper)),
-                null));
+                null,
+                false));
       }
     }
     return added;

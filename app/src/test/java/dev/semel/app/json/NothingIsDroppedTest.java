@@ -11,9 +11,11 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.semel.app.codec.Codecs;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -93,6 +95,12 @@ class NothingIsDroppedTest {
     assertThat(lacks("{'cents':1,'note':null}", Cached.class)).isNull();
     assertThat(lacks("{'cents':1,'note':'rang'}", Dropping.class)).isNull();
     assertThat(Codecs.write(new Dropping(1, "rang"))).isEqualTo(json("{'cents':1}"));
+  }
+
+  @Test
+  void aNullThatWouldBeReadAsZeroIsRefused() {
+    record Owed(@JsonSetter(nulls = Nulls.AS_EMPTY) BigDecimal amount) {}
+    assertThatThrownBy(() -> Codecs.write(new Owed(null))).hasMessageContaining("is null");
   }
 
   record First(String owner, @JsonAnySetter Map<String, Object> others) {}

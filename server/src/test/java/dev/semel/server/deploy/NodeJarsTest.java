@@ -88,6 +88,14 @@ class NodeJarsTest {
   }
 
   @Test
+  void aNodeOfAFoundedClusterStartsWithASettingOfTheNextJar() throws IOException {
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    NodeJars jars = start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false);
+    assertThat(jars.warnings()).singleElement().asString().contains("later is not a setting");
+  }
+
+  @Test
   void aDamagedCopyIsDeletedSoThatItIsFetchedAgain() throws IOException {
     Jars.of(folder, Spinner.class);
     NodeJars jars = start("['Spinner.jar']", false);
