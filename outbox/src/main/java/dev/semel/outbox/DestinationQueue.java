@@ -261,6 +261,14 @@ public final class DestinationQueue {
     loader.fetch(sequence, then);
   }
 
+  /** Logs that the key of an effect in memory has been purged, unless the effect has closed. */
+  void orphan(long sequence) {
+    OpenEffect effect = table.get(sequence);
+    if (effect != null) {
+      progress.amend(effect, effect.row().orphaned());
+    }
+  }
+
   boolean hasStored() {
     return !stored.isEmpty();
   }

@@ -95,11 +95,30 @@ public record EffectRow(
     return intent.terms() != null && fields.number(EffectField.CANCELLED) != 0;
   }
 
-  /** The row that is kept of a refused effect with no handler. It holds neither body. */
+  /** Whether its key has been purged since it was emitted, so that no handler follows it. */
+  public boolean isOrphan() {
+    return fields.number(EffectField.ORPHAN) != 0;
+  }
+
+  /** The row of a call whose key has been purged. */
+  public EffectRow orphaned() {
+    EffectRow marked = withFields(fields.with(EffectField.ORPHAN, 1));
+    return isKeptRefusal() && progress instanceof EffectProgress.Answered(ServiceAnswer answer)
+        ? marked.refused(answer.status())
+        : marked;
+  }
+
+  /**
+   * The row that is kept of a refused effect with no handler. It holds neither body, nor an
+   * orphan's path and headers.
+   */
   public EffectRow refused(int status) {
     byte[] none = new byte[0];
     Intent call =
-        new Intent("", "", intent.path(), none, intent.idempotencyKey(), null, intent.shape());
+        isOrphan()
+            ? new Intent("", "", "/", none, intent.idempotencyKey())
+            : new Intent(
+                "", "", intent.path(), none, intent.idempotencyKey(), null, intent.shape());
     EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
     return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
   }
