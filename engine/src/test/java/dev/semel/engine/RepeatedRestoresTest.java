@@ -8,9 +8,11 @@ import dev.semel.api.Transaction;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.restore.Finding;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
@@ -18,10 +20,12 @@ import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -373,5 +377,115 @@ class RepeatedRestoresTest {
                     + " "
                     + new String(it.row().intent().body(), UTF_8))
         .containsExactlyInAnyOrder("1 IN_A_GAP ", "2 DROPPED 2", "3 DROPPED 3");
+  }
+
+  @Test
+  void theReceiverIsAskedAboutAHistoryOfWhichOnlyTheStartIsLeft() {
+    start(DestinationKind.FENCED);
+    TestRestore first = archive();
+    archive().run();
+    first.withIdleHistory(log());
+    resume();
+    GroupRequest.Command order = command(tx -> tx.emit(call(1)));
+    group.ask(order);
+
+    first.run();
+    group.ask(order);
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aGeneratedKeyIsSentAgainOnlyWithTheSameCall(boolean byTimer, boolean differs) {
+    group.limits = group.limits.withStableNames(true);
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    AtomicInteger price = new AtomicInteger(450);
+    Consumer<Transaction> charge = tx -> tx.emit(call(price.get()));
+    app.onOutcome = (tx, _) -> charge.accept(tx);
+    pay.down = true;
+    group.ask(
+        byTimer ? timer(3, charge) : command(tx -> tx.emit(call(1).then(Scripted.OUTCOME, ""))));
+    long uncharged = moment();
+    pay.down = false;
+    group.runSeconds(20);
+    assertThat(pay.actions).endsWith("450");
+    price.set(differs ? 9000 : 450);
+
+    archive().at(uncharged).run();
+    resume();
+
+    assertThat(pay.calls).doesNotContain("9000");
+    if (differs) {
+      repeatTheUnknown();
+      assertThat(pay.actions).endsWith("450", "9000");
+    }
+    assertThat(pay.actions).doesNotHaveDuplicates();
+    assertThat(group.openEffects()).isZero();
+  }
+
+  @Test
+  void aTwinCannotBeRepeatedWhileTheOldClustersCallMayRun() {
+    start(DestinationKind.AT_MOST_ONCE);
+    archive().incomplete().run();
+    EffectId twin = ((GroupReply.Done) app.run(tx -> tx.emit(call(1)))).effects().getFirst();
+
+    assertThat(group.ask(new GroupRequest.RepeatEffect(twin, 0)))
+        .isInstanceOf(GroupReply.Failure.class);
+    resume();
+    assertThat(theUnknown()).isEqualTo(twin);
+  }
+
+  @Test
+  void aRetryIsHeldIfThePeriodsOfKeysHaveChangedTheirLength() {
+    group.limits = group.limits.withStableNames(true);
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    TestRestore shorter = archive().incomplete();
+    GroupRequest.Command order = command(tx -> tx.emit(call(1)));
+    group.ask(order);
+    group.destinations =
+        List.of(
+            group.destinations.getFirst(),
+            Destination.of("other", DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(30)));
+
+    shorter.run();
+    group.newView().ask(order);
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    theUnknown();
+  }
+
+  @Test
+  void theAddressOfAKeyedDestinationIsToBeCheckedUnderEveryPrimary() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    archive().incomplete().run();
+    group.runSeconds(5);
+
+    assertThat(group.newView().primary.report().destinations())
+        .filteredOn(it -> it.name().equals("pay"))
+        .singleElement()
+        .matches(it -> it.hold().startsWith(Hold.ADDRESS_UNCHECKED + "pay"));
+  }
+
+  @Test
+  void aHistoryThatAnIncompleteArchiveHasLostMayHaveFiredATimerAgain() {
+    start(DestinationKind.FENCED);
+    pay.down = true;
+    group.ask(timer(3, tx -> tx.emit(call(1))));
+    long unfired = moment();
+    group.runSeconds(5);
+    TestRestore first = archive();
+    pay.down = false;
+    archive().at(unfired).run();
+    first.withIdleHistory(log());
+    resume();
+    repeatTheUnknown();
+
+    first.incomplete().run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
   }
 }

@@ -21,6 +21,7 @@ final class TestRestore {
   private long provedOp = Long.MAX_VALUE;
   private boolean complete = true;
   private boolean drill;
+  private final List<List<Entry>> idle = new ArrayList<>();
   private int gapAfterOp;
   private int gapThroughOp;
   private Cut.Parting parting;
@@ -57,6 +58,12 @@ final class TestRestore {
     gapAfterOp = afterOp;
     gapThroughOp = throughOp;
     return incomplete();
+  }
+
+  /** Adds a later history of which the archive has only the start. */
+  TestRestore withIdleHistory(List<Entry> log) {
+    idle.add(log);
+    return this;
   }
 
   TestRestore among(MessageCut others) {
@@ -115,6 +122,8 @@ final class TestRestore {
       long start = restore.beginLaterHistory(group.historyOf(log.getLast()), startOf(log).encode());
       restore.add(log.subList((int) start, log.size()));
     }
+    idle.forEach(
+        log -> restore.addIdleHistory(group.historyOf(log.getLast()), startOf(log).encode()));
     restore.finish();
     group.found(first);
     return findings;

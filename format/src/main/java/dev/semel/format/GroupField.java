@@ -38,6 +38,8 @@ public enum GroupField implements Fields.Field {
    * Long#MAX_VALUE} until that is known.
    */
   TWINS_END(15),
+  /** The length in seconds of the periods that commands' roots are drawn from, if it is known. */
+  ROOT_PERIOD(64),
   /** 1 in a drill, whose log may have had no destination to carry the hold. */
   DRILL(22),
   /** The op of a {@link #FULL_RESTART}, and a wall time by which its lost history had stopped. */

@@ -68,7 +68,7 @@ final class DestinationMatching {
    * The holds that a new destination starts with. An operator pauses a name, of any kind, and a
    * rollback or a restore holds the whole group.
    */
-  static Holds firstHolds(String name, GroupMetadata metadata) {
+  static Holds firstHolds(DestinationRecord record, GroupMetadata metadata) {
     boolean isDrill = metadata.fields().number(GroupField.DRILL) != 0;
     Holds holds = isDrill ? Holds.NONE.with(Hold.DRILL, Hold.CALLS_NOBODY) : Holds.NONE;
     if (!isDrill
@@ -84,14 +84,14 @@ final class DestinationMatching {
       for (Map.Entry<Hold, String> each : other.record().holds().reasons().entrySet()) {
         boolean applies =
             switch (each.getKey()) {
-              case PAUSE -> other.record().name().equals(name);
+              case PAUSE -> other.record().name().equals(record.name());
               case ALARM, RESTART, EXACT_RESTORE -> false;
               case ROLLBACK, RESTORE, DRILL -> true;
             };
         holds = applies ? holds.with(each.getKey(), each.getValue()) : holds;
       }
     }
-    return holds;
+    return holds.awaitRetries() ? holds.with(Hold.RESTORE, Hold.whyIncomplete(record)) : holds;
   }
 
   /** Describes a destination that has open effects and that this node does not declare. */

@@ -91,8 +91,7 @@ public final class DestinationQueues {
               view, limiter, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record = queue.record();
       long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
-      Holds holds =
-          number == 0 ? DestinationMatching.firstHolds(record.name(), metadata) : record.holds();
+      Holds holds = number == 0 ? DestinationMatching.firstHolds(record, metadata) : record.holds();
       DestinationRecord matched = record.withKeyLifetime(lifetimeMillis).withHolds(holds);
       if (number == 0 || !matched.equals(record)) {
         queue.update(matched);

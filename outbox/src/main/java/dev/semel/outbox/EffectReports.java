@@ -9,6 +9,7 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.effect.Terms;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
@@ -64,6 +65,7 @@ final class EffectReports {
   private final UnansweredCalls unanswered;
   private final FormerPrimaries formerPrimaries;
   private final long inheritedThrough;
+  private final RestoreDoubts doubts;
 
   EffectReports(ViewParts view, QueueWiring parts) {
     this.clock = view.clock();
@@ -73,6 +75,7 @@ final class EffectReports {
     this.unanswered = parts.unanswered;
     this.formerPrimaries = parts.formerPrimaries;
     this.inheritedThrough = parts.inheritedThrough;
+    this.doubts = view.doubts();
   }
 
   EffectReport describe(OpenEffect effect, String whyWaiting) {
@@ -134,12 +137,16 @@ final class EffectReports {
 
   /** Whether an earlier primary may still be making a call for this effect. */
   private boolean mayHaveEarlierCall(OpenEffect effect) {
-    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
+    return effect.isInDoubt()
+        && isOfEarlierPrimary(effect.sequence, effect.row())
+        && !protocol.haveEarlierCallsEnded(ports.nanos());
   }
 
-  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
-  private long earlierCallsThrough() {
-    return protocol.haveEarlierCallsEnded(ports.nanos()) ? 0 : inheritedThrough;
+  /**
+   * Whether an earlier primary had this effect, or a cluster that a restore replaced had its twin.
+   */
+  private boolean isOfEarlierPrimary(long sequence, EffectRow row) {
+    return sequence <= inheritedThrough || doubts.covers(row);
   }
 
   /** Adds to an unknown effect's reason that its call may be running, if so. */
@@ -161,7 +168,7 @@ final class EffectReports {
     Map<Long, ServiceAnswer> replies = destinationState.lastReplies().copy();
     DestinationChannel channel = destinationState.channel();
     long restoredThrough = destinationState.record().restore().through();
-    long earlierCallsThrough = earlierCallsThrough();
+    boolean earlierCallsEnded = protocol.haveEarlierCallsEnded(ports.nanos());
     long nowSeconds = clock.seconds();
     LongFunction<List<Integer>> silent = formerPrimaries.nodes();
     LongSet running = unanswered.running(ports.nanos());
@@ -174,7 +181,8 @@ final class EffectReports {
                           && (Doubt.ofStored(channel.destination().kind(), stored.row())
                                   != Doubt.NONE
                               || stored.sequence() <= restoredThrough);
-                  boolean underWay = stored.sequence() <= earlierCallsThrough;
+                  boolean underWay =
+                      !earlierCallsEnded && isOfEarlierPrimary(stored.sequence(), stored.row());
                   Status status = new Status(state, 0, mayHaveActed, underWay, why);
                   EffectRow row =
                       withCaution(

@@ -5,12 +5,16 @@ import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.effect.Lineage;
+import dev.semel.format.effect.UsedKeys;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent the effect whose outcome is being handled, or null if the run begins its chain
  * @param ledger its command's row of {@link LedgerCall}s, if it has a parent
+ * @param usedKeys its chain's row of {@link UsedKeys}, unless a client's command begins the chain
  * @param twinMillis see {@link EffectField#TWIN_MILLIS}; or 0
  * @param stableNames whether the operator has declared that both runs use the same paths, targets
  *     and timers' names
@@ -29,6 +34,7 @@ record FollowOns(
     PendingState pending,
     @Nullable EffectRow parent,
     @Nullable RowRef ledger,
+    @Nullable RowRef usedKeys,
     long twinMillis,
     boolean stableNames) {
   private static final EffectProgress HELD =
@@ -37,6 +43,15 @@ record FollowOns(
   private static final EffectProgress HELD_FOR_ITS_KEY =
       new EffectProgress.Unknown(
           "a history that a restore left behind may have sent it under another key, since backup.stable-names is not set");
+
+  private static final EffectProgress KEY_TAKEN =
+      new EffectProgress.Unknown(
+          "a history that a restore dropped made a different call in its place, which the restore's findings list; a repeat would be a second action");
+
+  /** Those that must be loaded before the run's decision is written. */
+  void addRowsTo(List<RowRef> rows) {
+    Stream.of(ledger, usedKeys).filter(Objects::nonNull).forEach(rows::add);
+  }
 
   boolean mayNamesDiffer() {
     return !stableNames && earliestMillis() != 0;
@@ -57,6 +72,16 @@ record FollowOns(
     EffectProgress fate = ledger == null ? null : takeFate(ledger, destination, plain);
     if (fate != null) {
       return plain.with(fate);
+    } else if (isKeyTaken(
+        plain)) { // Without a drawn key it gets one from its ID, so that a repeat is an action of
+      // its own.
+      Lineage chain = Objects.requireNonNull(Lineage.of(plain.fields()));
+      byte[] keyless =
+          chain
+              .with(chain.forked(), chain.earlier(), Lineage.NO_CALL)
+              .toFields()
+              .bytes(EffectField.LINEAGE);
+      return plain.withFields(plain.fields().with(EffectField.LINEAGE, keyless)).with(KEY_TAKEN);
     } else if (parent != null && doubts.isCleared(parent)) {
       return doubts.cleared(plain);
     } else if (!plain.hasRecurringKey()) {
@@ -70,7 +95,15 @@ record FollowOns(
             doubts.sinceMillis(plain), clock.millis(), doubts.origin(plain, destination)));
   }
 
-  /** The same for a message. Only its target can tell whether another history's copy has run. */
+  private boolean isKeyTaken(EffectRow call) {
+    byte[] used = usedKeys == null ? null : pending.read(usedKeys);
+    return used != null && UsedKeys.isTaken(call, used);
+  }
+
+  /**
+   * As {@link #begin}, for a message. Only its target can tell whether another history's copy has
+   * run.
+   */
   EffectRow beginMessage(EffectRow plain) {
     long millis = earliestMillis();
     return millis == 0

@@ -163,6 +163,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   /** They need rows too, so an outcome handler's are made before its run ends. */
   private @Nullable ActionKeys keys;
 
+  private @Nullable FollowOns followOns;
+
   /** The key's last purge, while that has a row. */
   private @Nullable Purge purge;
 
@@ -266,6 +268,15 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     allowEveryDestination();
     List<String> kept = parent == null ? List.of() : KeptNames.of(parent).recordNames();
     return primary.runsAt(worker).run(task, this, restarts.visit(), kept);
+  }
+
+  @Nullable FollowOns followOns() {
+    return followOns;
+  }
+
+  /** Has the rows loaded that a run with a twin needs. Call it before {@link #run}. */
+  void mayHaveTwin(@Nullable FollowOns ofTwin) {
+    followOns = ofTwin;
   }
 
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
@@ -374,6 +385,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   private void addOtherRowsTo(List<RowRef> all) {
     rows.addOthersTo(all);
+    if (followOns != null) {
+      followOns.addRowsTo(all);
+    }
     if (keys != null) {
       keys.addRowsTo(all);
     }

@@ -96,7 +96,7 @@ public final class HandlerRunner {
             workers,
             purges,
             timerWriter,
-            new Twins(ports, limits, clock, pending, outbox));
+            new Twins(ports, limits, log, clock, pending, outbox));
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     Admission admission = new Admission(ports, log, pending, outbox, messages, timerWriter);

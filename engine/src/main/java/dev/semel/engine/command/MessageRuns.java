@@ -118,6 +118,9 @@ record MessageRuns(
     run.handlesMessage(message.jarReadsReply());
     run.continuesTrace(message.trace());
     run.receives(message.hops(), message.predatesRestart());
+    if (message.handling() != Notice.Handling.RUN) {
+      run.mayHaveTwin(runs.twins().since(outbox.doubts().partingMillis(), rootOf(message)));
+    }
     switch (run.run("command", message.command(), declared::run, fail)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(
@@ -141,20 +144,21 @@ record MessageRuns(
     }
     if (decision.needsKeys()) {
       long commandId = clock.nextCommandId();
-      Lineage root =
-          ActionKeys.rootOfMessage(message.root(), message.ticket().call(), message.forked());
+
       writer.write(
           run,
           decision,
           commandId,
-          runs.keysOf(run.appKey, root, new LiveChain(), false, decision),
-          message.handling() == Notice.Handling.RUN
-              ? null
-              : runs.twins().since(outbox.doubts().partingMillis()));
+          runs.keysOf(run.appKey, rootOf(message), new LiveChain(), false, decision),
+          run.followOns());
     } else {
       writer.write(run, decision, CommandId.NONE, null, null);
     }
     answer(message, ServiceAnswer.ofStatus(200, decision.reply(), false));
+  }
+
+  private static Lineage rootOf(Notice.Message message) {
+    return ActionKeys.rootOfMessage(message.root(), message.ticket().call(), message.forked());
   }
 
   private void answer(Notice.Message message, ServiceAnswer answer) {

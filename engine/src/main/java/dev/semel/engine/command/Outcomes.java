@@ -1,7 +1,5 @@
 package dev.semel.engine.command;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
@@ -187,22 +185,17 @@ final class Outcomes {
       fail.accept(new IllegalStateException(why));
       return;
     }
-    FollowOns followOns = runs.twins().ofOutcome(row);
-    List<RowRef> ledger =
-        followOns == null ? List.of() : List.of(requireNonNull(followOns.ledger()));
-    if (!ledger.isEmpty() && !ledger.getFirst().isLoaded()) {
-      ending.onMissing(ledger.getFirst(), ledger);
-      return;
-    }
     HandlerRun run =
         runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
     run.follows(row, chain);
+    run.mayHaveTwin(runs.twins().ofOutcome(row));
     switch (run.run("outcome handler", row.intent().handler(), handler, fail)) {
-      case HandlerRun.NeedsRow(RowRef ref) -> ending.onMissing(ref, run.rowsWith(ledger));
+      case HandlerRun.NeedsRow(RowRef ref) -> ending.onMissing(ref, run.rowsWith(List.of()));
       case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
       case HandlerRun.Refused(var refusal, _) -> fail.accept(refusal);
       case HandlerRun.Returned(var decision) -> {
-        List<OpenEffect> next = writer.write(run, decision, row.commandId(), run.keys(), followOns);
+        List<OpenEffect> next =
+            writer.write(run, decision, row.commandId(), run.keys(), run.followOns());
         if (chain != null) {
           chain.onHandled();
         }

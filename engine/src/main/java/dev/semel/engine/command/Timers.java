@@ -256,6 +256,8 @@ public final class Timers {
       }
       HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
       run.fires(timers.restartMillis(timer, row.due()));
+      long twinMillis = timers.twinMillis(timer, row.due());
+      run.mayHaveTwin(twinMillis == 0 ? null : runs.twins().since(twinMillis, root()));
       switch (run.run("command", timer.command(), declared::run, this::fail)) {
         case HandlerRun.NeedsRow(RowRef ref) -> {
           if (waiting.putIfAbsent(key(), new ArrayDeque<>(List.of(this))) == null) {
@@ -298,14 +300,17 @@ public final class Timers {
         writer.write(run, decision, CommandId.NONE, null, null);
         return;
       }
-      Lineage root = ActionKeys.rootOfTimer(log.secret(), appKey, row.id(), timer);
-      long twinMillis = timers.twinMillis(timer, row.due());
+
       writer.write(
           run,
           decision,
           clock.nextCommandId(),
-          runs.keysOf(appKey, root, new LiveChain(), false, decision),
-          twinMillis == 0 ? null : runs.twins().since(twinMillis));
+          runs.keysOf(appKey, root(), new LiveChain(), false, decision),
+          run.followOns());
+    }
+
+    private Lineage root() {
+      return ActionKeys.rootOfTimer(log.secret(), appKey, row.id(), timer);
     }
 
     private void consume(Event event) {

@@ -1,14 +1,19 @@
 package dev.semel.engine.command;
 
+import dev.semel.format.GroupField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.effect.Lineage;
+import dev.semel.format.effect.UsedKeys;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +22,23 @@ import org.jspecify.annotations.Nullable;
  * run that has none gets no {@link FollowOns}. See journal/decisions/restore/action-keys.md.
  */
 record Twins(
-    PrimaryPorts ports, Limits limits, GroupClock clock, PendingState pending, Outbox outbox) {
+    PrimaryPorts ports,
+    Limits limits,
+    DecisionLog log,
+    GroupClock clock,
+    PendingState pending,
+    Outbox outbox) {
+
+  /**
+   * Logs the length of this node's periods, unless retries must yet be compared with the restored
+   * one.
+   */
+  Twins {
+    long period = TimerRoots.periodSeconds(limits, outbox);
+    if (log.groupFields().number(GroupField.ROOT_PERIOD) != period && !awaitsRetries(outbox)) {
+      log.setGroupFields(log.groupFields().with(GroupField.ROOT_PERIOD, period));
+    }
+  }
 
   @Nullable FollowOns ofOutcome(EffectRow effect) {
     return outbox.doubts().covers(effect)
@@ -27,6 +48,7 @@ record Twins(
             pending,
             effect,
             pending.find(LedgerCall.rowKey(effect)),
+            pending.find(UsedKeys.rowKey(ActionKeys.chainOf(log.secret(), effect))),
             RestoreDoubts.twinMillis(effect),
             limits.stableNames())
         : null;
@@ -35,11 +57,15 @@ record Twins(
   /**
    * For a run that begins a chain, and that a lost history may have made from this wall time on.
    */
-  @Nullable FollowOns since(long wallMillis) {
+  @Nullable FollowOns since(long wallMillis, Lineage root) {
     return outbox.doubts().all().isEmpty()
         ? null
-        : new FollowOns(
-            outbox.doubts(), clock, pending, null, null, wallMillis, limits.stableNames());
+        : ofFirstRun(wallMillis, pending.find(UsedKeys.rowKey(root)));
+  }
+
+  private FollowOns ofFirstRun(long wallMillis, @Nullable RowRef usedKeys) {
+    return new FollowOns(
+        outbox.doubts(), clock, pending, null, null, usedKeys, wallMillis, limits.stableNames());
   }
 
   /**
@@ -47,23 +73,27 @@ record Twins(
    * operator has said by a release that the retries are over.
    */
   @Nullable FollowOns ofCommand() {
+    return awaitsRetries(outbox) ? ofFirstRun(outbox.doubts().partingMillis(), null) : null;
+  }
+
+  private static boolean awaitsRetries(Outbox outbox) {
     if (outbox.doubts().all().isEmpty()) {
-      return null;
+      return false;
     }
     List<DestinationQueue> queues = outbox.destinations().all();
-    return !queues.isEmpty() && queues.stream().allMatch(it -> it.record().holds().awaitRetries())
-        ? since(outbox.doubts().partingMillis())
-        : null;
+    return !queues.isEmpty() && queues.stream().allMatch(it -> it.record().holds().awaitRetries());
   }
 
   /**
-   * Whether a command's twin may have run in another period, and so drawn another root. Since the
-   * histories parted, neither's group time has gained more than the wall time has.
+   * Whether a command's twin may have run in another period, or one of another length, and so drawn
+   * another root. Since the histories parted, neither's group time has gained more than the wall
+   * time has.
    */
   boolean mayPeriodDiffer() {
     long nowMillis = Math.max(ports.wallMillis(), ports.agreedTime().latestMillis());
     long apart = Math.ceilDiv(Math.abs(nowMillis - outbox.doubts().partingMillis()), 1000);
     long period = Math.max(1, TimerRoots.periodSeconds(limits, outbox));
-    return Math.max(0, clock.seconds() - apart) / period != (clock.seconds() + apart) / period;
+    return log.groupFields().number(GroupField.ROOT_PERIOD) != period
+        || Math.max(0, clock.seconds() - apart) / period != (clock.seconds() + apart) / period;
   }
 }

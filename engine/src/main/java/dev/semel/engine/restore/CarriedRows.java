@@ -56,7 +56,7 @@ final class CarriedRows {
     }
     if (AppKey.isIdempotencyRecord(row.key())) {
       write(row.key(), IdempotencyRecord.asDropped(row.value()), idempotencyRetention);
-      droppedCommands++;
+      droppedCommands += IdempotencyRecord.isOfARun(row.value()) ? 1 : 0;
     } else {
       Duration left = Duration.ofSeconds(Math.max(0, row.bucket() - clockMillis / 1000));
       write(row.key(), row.value(), left);

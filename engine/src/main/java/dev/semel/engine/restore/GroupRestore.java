@@ -93,6 +93,14 @@ public final class GroupRestore {
   }
 
   /**
+   * Has the receivers asked about a later history of which the archive holds only this first row.
+   * Call it last.
+   */
+  public void addIdleHistory(long history, byte[] metadataRow) {
+    afterCut().ledger.addIdleHistory(history, new EntryScanner(rows, metadataRow).metadata());
+  }
+
+  /**
    * Goes on after a gap in the ledger, from the rows of a later checkpoint of the same history.
    * They have the commands of the gap, and its effects that were still open.
    */

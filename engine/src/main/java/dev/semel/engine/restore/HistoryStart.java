@@ -4,9 +4,11 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.Range;
+import dev.semel.format.destination.CallRecord;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.Holds;
 import dev.semel.format.destination.ReceiverRecord;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
@@ -81,7 +83,7 @@ final class HistoryStart {
   void write(RestoreLedger ledger, @Nullable GroupMetadata proved) {
     boolean complete = cut.complete() && proved == null;
     boolean exact = cut.exact() && complete;
-    Map<String, String> addresses = ledger.addresses();
+    Map<String, String> addresses = ledger.destinations().addresses();
     int count = restored.destinations().size();
     for (int number = 1; number <= count; number++) {
       AppliedDestination destination = restored.destinations().get(number - 1);
@@ -98,7 +100,7 @@ final class HistoryStart {
                 number, known ? proved.destinations().get(number - 1).sequences().issued() : 0);
       }
       if (record.kind() != DestinationKind.FENCED) {
-        record = record.withLease(record.leaseMillis() + SEAL_UNNOTICED_MILLIS);
+        record = record.withLease(leaseMillis(record, ledger));
       }
       if (!exact && record.isRetired() && record.restore().isPending()) {
         // The last restore's first fence raised this alarm, and the next raises it again if it
@@ -120,12 +122,18 @@ final class HistoryStart {
           complete && !unasked);
     }
     // The numbers that only dropped entries used stay taken, so that their receivers are asked too.
-    for (DestinationRecord record; (record = ledger.numbered(++count)) != null; ) {
+    for (DestinationRecord record; (record = ledger.destinations().numbered(++count)) != null; ) {
       if (restored.destinations().stream().anyMatch(it -> it.record().holds().awaitRetries())) {
         record = record.withHold(Hold.RESTORE, Hold.AWAITS_RETRIES);
       }
       boolean isAsked = complete && record.kind() == DestinationKind.FENCED;
       retire(count, isAsked ? record.afterRestore(0) : record, ledger, complete);
+    }
+    // The first metadata names this history's own numbers, in case the archive loses all the rest.
+    for (AppliedDestination destination : restored.destinations()) {
+      if (!destination.record().isRetired()) {
+        entry().destination(count++, successorOf(destination.record(), ledger));
+      }
     }
     if (!exact) {
       writeDoubt(proved == null ? restored : proved, addresses);
@@ -151,6 +159,11 @@ final class HistoryStart {
     if (cut.parting() != null) {
       sinceMillis = Math.min(sinceMillis, cut.parting().wallMillis());
       overlapMillis = Math.max(0, restored.time().wallMillis() - sinceMillis);
+      GroupMetadata parted = cut.parting().start();
+      long period = restored.fields().number(GroupField.ROOT_PERIOD);
+      if (parted == null || parted.fields().number(GroupField.ROOT_PERIOD) != period) {
+        entry().groupField(GroupField.ROOT_PERIOD, new byte[0]);
+      }
     }
     RestoreDoubts.Doubt doubt =
         new RestoreDoubts.Doubt(restored.lastCommandId(), sinceMillis, addresses, overlapMillis);
@@ -162,17 +175,38 @@ final class HistoryStart {
       int number, DestinationRecord record, RestoreLedger ledger, boolean complete) {
     long mostIssued =
         complete
-            ? ledger.issued(record.history(cut.history()), number)
+            ? ledger.destinations().issued(record.history(cut.history()), number)
             : DestinationRecord.ANY_SEQUENCE;
     entry().destination(number, held(record.retired(cut.history(), mostIssued), complete));
   }
 
-  private DestinationRecord held(DestinationRecord found, boolean complete) {
+  private DestinationRecord successorOf(DestinationRecord old, RestoreLedger ledger) {
+    String address =
+        ledger.destinations().addresses().getOrDefault(old.name(), old.calls().address());
+    Holds holds = held(old.withAddress(address), /* asksReceiver= */ false).holds();
+    // A twin waits as an inherited effect does, until the old cluster's calls have ended.
+    return old.blank()
+        .withLease(leaseMillis(old, ledger))
+        .withTimeout(ledger.destinations().longest(old.name(), CallRecord::timeoutMillis))
+        .withHolds(holds.without(hold -> hold == Hold.ALARM || hold == Hold.RESTART));
+  }
+
+  /** A fenced receiver needs none, since the fence of its retired number ends the old calls. */
+  private static long leaseMillis(DestinationRecord old, RestoreLedger ledger) {
+    return old.kind() == DestinationKind.FENCED
+        ? 0
+        : Math.max(
+                old.leaseMillis(),
+                ledger.destinations().longest(old.name(), CallRecord::leaseMillis))
+            + SEAL_UNNOTICED_MILLIS;
+  }
+
+  private DestinationRecord held(DestinationRecord found, boolean asksReceiver) {
     DestinationRecord record =
         found.withHolds(found.holds().without(hold -> hold == Hold.EXACT_RESTORE));
     if (cut.drill()) {
       return record.withHold(Hold.DRILL, Hold.CALLS_NOBODY);
-    } else if (complete
+    } else if (asksReceiver
         && record.kind() == DestinationKind.FENCED
         && !record.holds().awaitRetries()) {
       return record.withHolds(
@@ -181,19 +215,11 @@ final class HistoryStart {
               .without(hold -> hold == Hold.RESTORE)
               .with(Hold.EXACT_RESTORE, Hold.RECEIVER_CONFIRMS));
     }
-    return record.withHold(Hold.RESTORE, whyHeld(record));
-  }
-
-  private String whyHeld(DestinationRecord record) {
-    if (cut.complete()) {
-      return record.holds().reasons().getOrDefault(Hold.RESTORE, "the cluster was restored");
-    } else if (record.kind() != DestinationKind.IDEMPOTENCY_KEY) {
-      return Hold.AWAITS_RETRIES;
-    }
-    String address = record.calls().address();
-    return Hold.ADDRESS_UNCHECKED
-        + record.name()
-        + (address.isEmpty() ? " at its present url" : " only at " + address);
+    return record.withHold(
+        Hold.RESTORE,
+        cut.complete()
+            ? record.holds().reasons().getOrDefault(Hold.RESTORE, "the cluster was restored")
+            : Hold.whyIncomplete(record));
   }
 
   /** Gives each open effect the progress that the ledger has for it. */

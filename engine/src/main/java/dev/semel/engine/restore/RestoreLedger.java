@@ -3,6 +3,7 @@ package dev.semel.engine.restore;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
 import dev.semel.format.AppKey;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationRecord;
@@ -14,21 +15,21 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
+import dev.semel.format.effect.UsedKeys;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.entry.EffectStep;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
 import dev.semel.rows.Rows;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,12 @@ final class RestoreLedger {
     /** Whether an operator has had it repeated under a new ID. */
     boolean isMoved;
 
+    /**
+     * Whether a later history may have made it under another ID, so that an operator gave its
+     * answer.
+     */
+    boolean mayBeCopied;
+
     /** Why it is to be listed, or null if the restored state has emitted it. */
     Finding.@Nullable Kind kind;
 
@@ -104,14 +111,12 @@ final class RestoreLedger {
   private final Consumer<Finding> findings;
   private final Map<EffectId, Call> calls = new LinkedHashMap<>();
   private final List<Call> followOns = new ArrayList<>();
-  private final Map<String, Set<String>> addresses = new HashMap<>();
+  private final LedgerDestinations destinations = new LedgerDestinations();
 
   /** How each history began that went its own way; null where the archive lacks that. */
   private final List<@Nullable GroupMetadata> otherStarts = new ArrayList<>();
 
-  /** The destinations of each history, as of its last entry that was read. */
-  private final Map<Long, List<AppliedDestination>> lastDestinations = new LinkedHashMap<>();
-
+  private final LongSet succeededKeys = new LongOpenHashSet();
   private long history;
   private long lastSharedCommandId;
 
@@ -132,23 +137,32 @@ final class RestoreLedger {
   void beginLaterHistory(long next, @Nullable GroupMetadata start) {
     history = next;
     otherStarts.add(start);
+    for (Call call : calls.values()) {
+      call.mayBeCopied |= !isSuccess(call.progress) && !call.closed && !inherits(start, call.id);
+    }
     if (start != null) {
       lastSharedCommandId = Math.min(lastKeptCommandId, start.lastCommandId());
       add(List.of(), start);
     }
   }
 
+  /** Takes a history that has done nothing, unless the archive has lost it. */
+  void addIdleHistory(long idle, GroupMetadata start) {
+    if (destinations.of(idle).isEmpty()) {
+      if (!cut.complete()) {
+        otherStarts.add(start);
+      }
+      destinations.add(idle, start);
+    }
+  }
+
+  LedgerDestinations destinations() {
+    return destinations;
+  }
+
   /** Takes one entry's steps, and the metadata after it. */
   void add(List<EffectStep> steps, GroupMetadata metadata) {
-    lastDestinations.put(history, metadata.destinations());
-    for (AppliedDestination destination : metadata.destinations()) {
-      DestinationRecord record = destination.record();
-      if (!record.isRetired() && !record.calls().address().isEmpty()) {
-        addresses
-            .computeIfAbsent(record.name(), _ -> new TreeSet<>())
-            .add(record.calls().address());
-      }
-    }
+    destinations.add(history, metadata);
     Call justEmitted = null;
     for (EffectStep step : steps) {
       DestinationRecord record = metadata.destinations().get(step.destination() - 1).record();
@@ -169,7 +183,7 @@ final class RestoreLedger {
    * Takes the open effects of a checkpoint that follows a gap. What closed in the gap has no fate.
    */
   void bridgeGap(Rows checkpoint, GroupMetadata metadata) {
-    List<AppliedDestination> before = lastDestinations.getOrDefault(history, List.of());
+    List<AppliedDestination> before = destinations.of(history);
     add(List.of(), metadata);
     for (int number = 1; number <= metadata.destinations().size(); number++) {
       AppliedDestination destination = metadata.destinations().get(number - 1);
@@ -231,6 +245,7 @@ final class RestoreLedger {
     call.progress = row.progress();
     call.isMoved |= call.progress.equals(LedgerCall.MOVED);
     call.mayHaveLeft |= isSendable(call.progress);
+    call.mayBeCopied &= !isSendable(call.progress);
     if (step.emits()) {
       boolean shared = row.commandId() <= lastSharedCommandId;
       call.emitted = row;
@@ -251,7 +266,7 @@ final class RestoreLedger {
       return; // It is listed under its new ID.
     }
     EffectProgress fate = call.progress;
-    if (!call.mayHaveLeft) {
+    if (!call.mayHaveLeft || call.mayBeCopied) {
       fate = NOT_INHERITED;
     } else if (call.closed && !(fate instanceof EffectProgress.Answered)) {
       fate = null;
@@ -261,16 +276,30 @@ final class RestoreLedger {
     if (kind == Finding.Kind.FOLLOW_ON && isWithdrawalDropped(row, fate)) {
       kind = Finding.Kind.WITHDRAWN_LATER;
     }
-    if (call.mayHaveLeft || (call.mayStandForLostCall && kind == Finding.Kind.DROPPED)) {
+    boolean isListed =
+        call.mayHaveLeft
+            ? !isSuccess(fate) || isFirstSuccessOfKey(call, row)
+            : call.mayStandForLostCall && kind == Finding.Kind.DROPPED;
+    if (isListed) {
       findings.accept(new Finding(kind, call.id, call.destination.name(), row, fate));
     }
     boolean mayRunAgain =
         kind != Finding.Kind.DROPPED
             || row.fields().number(EffectField.HOPS) > 0
             || row.fields().number(EffectField.TIMED) > 0;
-    if (call.mayHaveLeft && mayRunAgain && row.hasRecurringKey() && !row.intent().hasChosenKey()) {
+    if (call.mayHaveLeft && mayRunAgain && UsedKeys.appliesTo(row)) {
       carried.addUsedKey(row, Duration.ofMillis(call.destination.keyLifetimeMillis()));
     }
+  }
+
+  /** A later history that sent the same key again has only got the first call's answer. */
+  private boolean isFirstSuccessOfKey(Call call, EffectRow row) {
+    if (!cut.hasLaterHistories() || !row.hasRecurringKey()) {
+      return true;
+    }
+    ByteWriter key =
+        new ByteWriter().text(call.destination.name()).text(row.idempotencyKey(call.id));
+    return succeededKeys.add(Digests.sha256(key, new byte[0]).getLong());
   }
 
   /** The progress that an effect which is open in the restored state must go on from. */
@@ -322,42 +351,6 @@ final class RestoreLedger {
 
   private static boolean isSendable(EffectProgress progress) {
     return progress instanceof EffectProgress.Plain || progress instanceof EffectProgress.Marked;
-  }
-
-  /** The highest sequence that any history has issued under this history's name and this number. */
-  long issued(long owner, int number) {
-    long issued = 0;
-    for (Map.Entry<Long, List<AppliedDestination>> each : lastDestinations.entrySet()) {
-      if (number <= each.getValue().size()) {
-        AppliedDestination known = each.getValue().get(number - 1);
-        if (known.record().history(each.getKey()) == owner) {
-          issued = Math.max(issued, known.record().mostIssued(known.sequences().issued()));
-        }
-      }
-    }
-    return issued;
-  }
-
-  /** A blank record for the last destination that had this number, or null if none had. */
-  @Nullable DestinationRecord numbered(int number) {
-    DestinationRecord blank = null;
-    for (Map.Entry<Long, List<AppliedDestination>> each : lastDestinations.entrySet()) {
-      if (number <= each.getValue().size()) {
-        DestinationRecord record = each.getValue().get(number - 1).record();
-        blank =
-            DestinationRecord.of(
-                    record.name(), record.kind(), Duration.ofMillis(record.keyLifetimeMillis()))
-                .withHistory(record.history(each.getKey()));
-      }
-    }
-    return blank;
-  }
-
-  /** Every address at which the ledger has seen each third party, joined into one text. */
-  Map<String, String> addresses() {
-    Map<String, String> joined = new TreeMap<>();
-    addresses.forEach((name, all) -> joined.put(name, String.join(" or ", all)));
-    return joined;
   }
 
   /** The rows from which the kept commands' follow-on effects take their outcomes. */

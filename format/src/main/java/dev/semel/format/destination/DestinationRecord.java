@@ -50,6 +50,11 @@ public record DestinationRecord(
         Fields.none());
   }
 
+  /** The first record of another number for the same destination. */
+  public DestinationRecord blank() {
+    return of(name, kind, Duration.ofMillis(keyLifetimeMillis));
+  }
+
   public boolean halted() {
     return holds.has(Hold.ALARM);
   }

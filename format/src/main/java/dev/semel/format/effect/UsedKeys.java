@@ -15,6 +15,11 @@ import dev.semel.format.SystemTable;
 public final class UsedKeys {
   private UsedKeys() {}
 
+  /** Whether a call has a generated key that another history may draw for a different call. */
+  public static boolean appliesTo(EffectRow call) {
+    return call.hasRecurringKey() && !call.intent().hasChosenKey();
+  }
+
   public static byte[] rowKey(Lineage chain) {
     return SystemTable.USED_KEYS.key().int64(chain.rootHigh()).int32(chain.rootLow()).toArray();
   }
@@ -31,6 +36,9 @@ public final class UsedKeys {
    * Whether this call's key has stood for a different call, whose answer a provider would replay.
    */
   public static boolean isTaken(EffectRow call, byte[] row) {
+    if (!appliesTo(call)) {
+      return false;
+    }
     long key = lineageOf(call).call();
     for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
       long usedKey = in.int64();

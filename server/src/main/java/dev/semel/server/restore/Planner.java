@@ -233,7 +233,8 @@ public final class Planner {
       for (Step later : line.subList(source + 1, line.size())) {
         planned = withLater(planned, group, later);
       }
-      groups.add(parting == null ? planned : planned.with(planned.later(), false, parting));
+      planned = parting == null ? planned : planned.with(planned.later(), false, parting);
+      groups.add(planned.withBegun(begunBeside(planned, group, line)));
     }
     Map<Integer, String> disks = new TreeMap<>();
     request
@@ -289,6 +290,7 @@ public final class Planner {
         end.committedOp(),
         atMillis,
         List.of(),
+        List.of(),
         isComplete(step, group, end),
         null);
   }
@@ -312,11 +314,7 @@ public final class Planner {
                 "an earlier restore was given --incomplete")
             && isComplete(step, group, end);
     // A history can have acted through its other groups, or in a part that the archive has lost.
-    boolean mayHaveActed =
-        end != null
-            || hasStreams(step)
-            || (!complete
-                && archive.vault().find(RestorePlan.startOf(step.history, group)) != null);
+    boolean mayHaveActed = end != null || hasStreams(step) || (!complete && hasStart(step, group));
     List<Log> later = new ArrayList<>(planned.later());
     if (mayHaveActed) {
       later.add(new Log(step.history, end == null ? 0 : end.op()));
@@ -369,6 +367,28 @@ public final class Planner {
   private boolean hasNoShortfall(Step step, int group, long endOp) {
     return shortfalls.getOrDefault(step.history, List.of()).stream()
         .allMatch(each -> trusts(!each.standsAt(group, endOp), each.why()));
+  }
+
+  private List<String> begunBeside(Group planned, int group, List<Step> line) throws IOException {
+    String source =
+        line.stream()
+            .filter(it -> it.history.equals(planned.parting()))
+            .map(it -> Objects.requireNonNull(it.plan).groups().get(group))
+            .findAny()
+            .orElse(planned)
+            .source()
+            .history();
+    List<String> begun = new ArrayList<>();
+    for (Step step : line.stream().dropWhile(it -> !it.history.equals(source)).skip(1).toList()) {
+      if (hasStart(step, group)) {
+        begun.add(step.history);
+      }
+    }
+    return begun;
+  }
+
+  private boolean hasStart(Step step, int group) throws IOException {
+    return archive.vault().has(RestorePlan.startOf(step.history, group));
   }
 
   private boolean hasStreams(Step step) throws IOException {

@@ -4,6 +4,7 @@ import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.server.map.ClusterMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ public record RestorePlan(
    * @param checkpoint the number of the checkpoint of the source to start from
    * @param provedOp the source's last op that is known to have committed
    * @param later the histories after the source, whose entries are the ledger's too
+   * @param begun the histories after the source, or after the parting's source, whose {@linkplain
+   *     #startOf first metadata} the archive has
    * @param parting the first history that led to the source from an archive which then counted as
    *     complete, and no longer does; or null
    */
@@ -43,10 +46,21 @@ public record RestorePlan(
       long provedOp,
       @Nullable Long atMillis,
       List<Log> later,
+      List<String> begun,
       boolean complete,
       @Nullable String parting) {
+    public Group {
+      begun =
+          Objects.requireNonNullElse(begun, List.of()); // A plan below feature level 8 has none.
+    }
+
     Group with(List<Log> allLater, boolean isComplete, @Nullable String partedAt) {
-      return new Group(source, checkpoint, provedOp, atMillis, allLater, isComplete, partedAt);
+      return new Group(
+          source, checkpoint, provedOp, atMillis, allLater, begun, isComplete, partedAt);
+    }
+
+    Group withBegun(List<String> histories) {
+      return new Group(source, checkpoint, provedOp, atMillis, later, histories, complete, parting);
     }
 
     /** The last op of a history that the group's restore reads, or -1 if it reads none. */

@@ -285,7 +285,8 @@ public final class StoreBuilder {
     /** Returns the op after which a later history's own entries start. */
     long begin(Log log) throws IOException {
       String name = RestorePlan.startOf(log.history(), number);
-      byte[] start = log.endOp() == 0 ? archive.vault().find(name) : archive.vault().get(name);
+      boolean isLacking = log.endOp() == 0 && !planned.begun().contains(log.history());
+      byte[] start = isLacking ? null : archive.vault().get(name);
       long op = restore.beginLaterHistory(HexFormat.fromHexDigitsToLong(log.history()), start);
       return Math.min(op, log.endOp());
     }
@@ -339,6 +340,11 @@ public final class StoreBuilder {
     }
 
     void finish() throws IOException {
+      for (String history : planned.begun()) {
+        restore.addIdleHistory(
+            HexFormat.fromHexDigitsToLong(history),
+            archive.vault().get(RestorePlan.startOf(history, number)));
+      }
       result = restore.finish();
       plan.checkMessageGaps(number, result.messageGaps());
       GroupMetadata metadata = metadata();
