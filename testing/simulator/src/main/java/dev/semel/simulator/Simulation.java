@@ -53,6 +53,7 @@ import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.pacing.PacingRun;
 import dev.semel.simulator.purge.PurgeRun;
+import dev.semel.simulator.restore.Disasters;
 import dev.semel.simulator.restore.RestoreRun;
 import dev.semel.simulator.scale.HealingRun;
 import dev.semel.simulator.scale.IdleRun;
@@ -194,9 +195,10 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
-   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Another sixteenth has one of the
-   * runs of the package {@code scale}. Three in 32 also have a run whose handlers are in a {@link
-   * FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
+   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun} or {@link Disasters}. Another
+   * sixteenth has one of the runs of the package {@code scale}. Three in 32 also have a run whose
+   * handlers are in a {@link FakeWorker}. The trace, if there is one, gets a line for each thing
+   * that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -212,6 +214,9 @@ public final class Simulation {
         World purges = new World(seed, trace);
         new PurgeRun(purges).play();
         world.absorb(purges.digest());
+      } else if (seed % 16 == 3) {
+        new Disasters(restores).play();
+        world.absorb(restores.digest());
       } else if (seed % 32 == 14) {
         new RestoreRun(restores, true, app -> new FakeWorker(restores, app)).play();
         world.absorb(restores.digest());

@@ -2,6 +2,8 @@ package dev.semel.simulator.restore;
 
 import dev.semel.engine.restore.Finding;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.server.restore.RestorePlan;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.EmittedEffect;
@@ -11,6 +13,7 @@ import dev.semel.simulator.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,10 +31,27 @@ final class AcrossHistories implements Checker {
   private final Set<EffectId> dropped = new HashSet<>();
   private final Set<Integer> failedAfterActing = new HashSet<>();
 
+  /** The intents that were sent while the archive could lose their entries. */
+  private final Set<Integer> unarchived = new HashSet<>();
+
+  /** The effect that the latest restore lists as succeeded, for each intent. */
+  private final Map<Integer, EffectId> listedSuccesses = new HashMap<>();
+
+  private final Set<EffectId> inventions = new LinkedHashSet<>();
+  private boolean archiving = true;
+
+  void setArchiving(boolean keepsAll) {
+    archiving = keepsAll;
+  }
+
   @Override
   public void observe(Event event) {
     if (event instanceof Event.Sent(ObservedCall sent)) {
       senders.add(new Sender(sent.id().cluster(), sent.id().group()));
+
+      if (!archiving) {
+        unarchived.add(sent.intent());
+      }
     } else if (event instanceof Event.Acted acted) {
       ObservedCall call = acted.call();
       Event.Acted earlier = actions.put(call.intent(), acted);
@@ -57,7 +77,19 @@ final class AcrossHistories implements Checker {
         .allMatch(senders::contains);
   }
 
+  void onRestore() {
+    listedSuccesses.clear();
+  }
+
   void onFinding(Finding finding) {
+    if (finding.fate() instanceof EffectProgress.Answered(ServiceAnswer answer)
+        && answer.succeeded()) {
+      int intent = EmittedEffect.numberIn(finding.row().intent().path());
+      EffectId first = listedSuccesses.computeIfAbsent(intent, _ -> finding.id());
+      if (!actions.containsKey(intent) || !first.equals(finding.id())) {
+        inventions.add(finding.id());
+      }
+    }
     if (finding.kind() != Finding.Kind.IN_A_GAP) {
       exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
     }
@@ -87,6 +119,10 @@ final class AcrossHistories implements Checker {
 
   /** Compares what the last history says of each order with what the services did. */
   void compare(List<Order> orders) {
+    if (!inventions.isEmpty()) {
+      throw new Violation(
+          "a restore lists a success once, and only if it acted", inventions.toString());
+    }
     for (Order order : orders) {
       for (int step = 0; step < order.calls.size(); step++) {
         int intent = order.calls.get(step).number();
@@ -105,7 +141,7 @@ final class AcrossHistories implements Checker {
         // An incomplete archive may hold a command and lack its later calls, so it cannot list
         // them.
         if (order.state == Order.State.DROPPED
-            && !order.mayBeLost
+            && !unarchived.contains(intent)
             && acted != null
             && !exported.contains(intent)) {
           throw new Violation("a dropped command's actions are listed", what);

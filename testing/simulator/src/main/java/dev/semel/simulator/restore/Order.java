@@ -27,6 +27,11 @@ final class Order {
   /** Whether it was placed before a restore from an incomplete archive. */
   boolean mayBeLost;
 
+  /** Whether its calls have a name, by which its client cancels once whichever is waiting. */
+  boolean isNamed;
+
+  boolean wasCancelled;
+
   Order(int number, List<EmittedEffect> calls) {
     this.number = number;
     this.calls = calls;

@@ -10,8 +10,11 @@ import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.world.Violation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
@@ -21,11 +24,17 @@ import java.util.function.IntConsumer;
  *
  * @param zeros how many come before the number in the path of a call that chooses no key
  */
-record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailureHeard, int zeros)
+record OrderApp(
+    Catalogues catalogues,
+    List<Order> orders,
+    IntConsumer onFailureHeard,
+    History history,
+    int zeros)
     implements Application {
   static final String NAME = "orders";
   static final String PLACE = "place";
   static final String OUTCOMES = "outcomes";
+  static final String CANCEL = "cancel";
   private static final String CALL = "call";
 
   @Override
@@ -37,13 +46,28 @@ record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailure
   public void register(Registry registry, Settings settings) {
     registry.command(PLACE, Integer.class, registry.destinations(), (tx, _) -> goOn(tx, ""));
     registry.command(CALL, Integer.class, registry.destinations(), this::call);
+    registry.command(
+        CANCEL,
+        Integer.class,
+        Set.of(),
+        (tx, _) -> {
+          tx.put(CANCEL, true);
+          tx.cancel(CALL);
+          return 0;
+        });
     registry.outcome(
         OUTCOMES,
         (tx, outcome) -> {
           String earlier = tx.get(OUTCOMES, String.class).orElseThrow();
+          int intent = orders.get(Integer.parseInt(tx.key())).calls.get(earlier.length()).number();
           if (!outcome.succeeded()) {
-            onFailureHeard.accept(
-                orders.get(Integer.parseInt(tx.key())).calls.get(earlier.length()).number());
+            onFailureHeard.accept(intent);
+          }
+          if (outcome.withdrawn()
+              && !hasDeadline(intent)
+              && tx.get(CANCEL, Boolean.class).isEmpty()) {
+            history.fail(
+                new Violation("only a kept decision withdraws a call", "intent " + intent));
           }
           goOn(tx, earlier + (outcome.succeeded() ? "Y" : "N"));
         });
@@ -57,7 +81,7 @@ record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailure
     transaction.put(OUTCOMES, outcomes);
     List<EmittedEffect> calls = orders.get(Integer.parseInt(transaction.key())).calls;
     int step = outcomes.length();
-    if (step < calls.size() && calls.get(step).number() % 3 == 0) {
+    if (step < calls.size() && waitsForTimer(calls.get(step).number())) {
       transaction.schedule(
           CALL, Duration.ofMillis(calls.get(step).number() % 7 * 400L), CALL, step);
     } else if (step < calls.size()) {
@@ -67,13 +91,26 @@ record OrderApp(Catalogues catalogues, List<Order> orders, IntConsumer onFailure
   }
 
   private int call(Transaction transaction, int step) {
-    EmittedEffect call = orders.get(Integer.parseInt(transaction.key())).calls.get(step);
+    Order order = orders.get(Integer.parseInt(transaction.key()));
+    EmittedEffect call = order.calls.get(step);
     Effect effect = effectOf(call, catalogues, zeros);
-    if (call.number() % 5 == 1) {
+    if (hasDeadline(call.number())) {
       effect = effect.notAfter(transaction.now().plusMillis(call.number() % 4 * 300L));
     }
-    transaction.emit(effect.then(OUTCOMES, ""));
+    transaction.emit((order.isNamed ? effect.named(CALL) : effect).then(OUTCOMES, ""));
     return step;
+  }
+
+  static boolean isEmittedByCommand(Order order, int intent) {
+    return order.calls.getFirst().number() == intent && !waitsForTimer(intent);
+  }
+
+  private static boolean waitsForTimer(int intent) {
+    return intent % 3 == 0;
+  }
+
+  private static boolean hasDeadline(int intent) {
+    return intent % 5 == 1;
   }
 
   static Effect effectOf(EmittedEffect call, Catalogues catalogues, int zeros) {

@@ -10,6 +10,7 @@ import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.restore.Planner;
 import dev.semel.server.restore.RestorePlan;
 import dev.semel.server.restore.RestoreRequest;
+import dev.semel.server.restore.RestoreRequest.Trust;
 import dev.semel.server.restore.StoreBuilder;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
@@ -18,6 +19,7 @@ import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
+import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.restore.Order.State;
 import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
@@ -34,6 +36,7 @@ import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -49,6 +52,11 @@ public final class RestoreRun {
   private static final Duration RETENTION = Duration.ofHours(1);
   private static final long POLL_NANOS = 250 * World.MILLI;
   private static final int POLLS_TO_SETTLE = 720;
+
+  /** What an operator adds to {@code semel restore}. */
+  record Options(@Nullable Long atMillis, @Nullable String history, Trust trust) {
+    static final Options NONE = new Options(null, null, Trust.AS_FOUND);
+  }
 
   private final World world;
   private final Prng prng;
@@ -79,6 +87,19 @@ public final class RestoreRun {
   /** Whether clients retry the commands that an incomplete archive may have lost. */
   private final boolean retries;
 
+  /** Whether {@link Disasters} drives it. */
+  private final boolean disasters;
+
+  private final List<String> histories = new ArrayList<>();
+  private final List<Long> callMillis = new ArrayList<>();
+  private final Map<Integer, Long> firstSentMillis = new HashMap<>();
+
+  /** Whether the archive has lost its end, and no restore has been told so yet. */
+  private boolean hidesLoss;
+
+  private boolean hasLostEnd;
+  private long earliestCutMillis = Long.MAX_VALUE;
+
   private boolean exact = true;
   private boolean complete = true;
 
@@ -87,6 +108,12 @@ public final class RestoreRun {
    * faults too.
    */
   public RestoreRun(World world, boolean messages, UnaryOperator<Application> hosting) {
+    this(world, messages, false, hosting);
+  }
+
+  private RestoreRun(
+      World world, boolean messages, boolean disasters, UnaryOperator<Application> hosting) {
+    this.disasters = disasters;
     this.hosting = hosting;
     this.messages = messages;
     this.world = world;
@@ -97,20 +124,56 @@ public final class RestoreRun {
             .findFirst()
             .orElseThrow();
     stableNames = shape.limits().window() % 2 == 0;
-    retries = shape.limits().window() % 3 != 0;
+    retries = disasters || shape.limits().window() % 3 != 0;
     history = new History(world);
     history.add(checker);
     errands = new Errands(world, history, catalogues, shape.groups(), this::newCall);
     services = new FakeServices(world, history, catalogues);
-    archive = new FakeArchive(world, prng.chance(0.8), RETENTION);
+    archive = new FakeArchive(world, disasters || prng.chance(0.8), RETENTION);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     cluster.archiveTo(archive);
-    users = new Users(world, history, cluster, services.ledger(), orders, exact, retries);
+    checker.setArchiving(archive.effectsWait());
+    users = newUsers();
     startMillis = nowMillis();
+    callMillis.add(startMillis);
+    history.add(
+        event -> {
+          if (event instanceof Event.Sent(ObservedCall call)) {
+            callMillis.add(nowMillis());
+            firstSentMillis.putIfAbsent(call.intent(), nowMillis());
+          }
+        });
+  }
+
+  static RestoreRun ofDisasters(World world) {
+    return new RestoreRun(world, false, true, app -> app);
+  }
+
+  private Users newUsers() {
+    Users.Past past =
+        hidesLoss
+            ? Users.Past.HIDDEN_LOSS
+            : exact
+                ? Users.Past.EXACT
+                : complete && takeOvers == 1 ? Users.Past.ONE_REWIND : Users.Past.DOUBTFUL;
+    return new Users(world, history, cluster, services.ledger(), orders, past, retries);
+  }
+
+  void start() {
+    cluster.machines().forEach(Machine::start);
+  }
+
+  /** A time just before or after some call left, when effects are emitted and answered. */
+  long anyEventMillis() {
+    return Math.min(nowMillis(), prng.pick(callMillis) + prng.between(-100, 100));
+  }
+
+  @Nullable String anyHistory() {
+    return histories.isEmpty() ? null : prng.pick(histories);
   }
 
   public void play() {
-    cluster.machines().forEach(Machine::start);
+    start();
     for (int left = prng.between(1, 3); left > 0; left--) {
       load(prng.between(8, 40));
       if (prng.chance(0.2)) {
@@ -119,9 +182,17 @@ public final class RestoreRun {
       if (archive.effectsWait() && orders.size() % 4 == 0) {
         putArchiveBack();
       }
-      takeOver();
+      takeOver(
+          new Options(
+              prng.chance(0.5) ? null : prng.nextLong(startMillis, nowMillis()),
+              null,
+              Trust.AS_FOUND));
     }
     load(prng.between(0, 20));
+    settle();
+  }
+
+  void settle() {
     for (int poll = 0; unfinished().findAny().isPresent(); poll++) {
       if (poll == POLLS_TO_SETTLE) {
         cluster.machines().forEach(it -> world.trace(() -> it + " " + Cluster.statusOf(it)));
@@ -131,6 +202,14 @@ public final class RestoreRun {
       poll();
     }
     checker.compare(orders);
+    for (Order order : orders) {
+      long calledMillis =
+          firstSentMillis.getOrDefault(order.calls.getFirst().number(), Long.MAX_VALUE);
+      if (order.state == State.DROPPED && !order.mayBeLost && calledMillis < earliestCutMillis) {
+        throw new Violation(
+            "an archived command before every cut is kept", "order " + order.number);
+      }
+    }
     if (messages) {
       awaitErrands();
     }
@@ -155,7 +234,7 @@ public final class RestoreRun {
     return orders.stream().filter(it -> it.state == State.SENDING || it.state == State.READING);
   }
 
-  private void load(int polls) {
+  void load(int polls) {
     for (int poll = 0; poll < polls; poll++) {
       addOrders();
       if (prng.chance(0.15)) {
@@ -177,6 +256,7 @@ public final class RestoreRun {
       orders.add(
           new Order(
               orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList()));
+      orders.getLast().isNamed = disasters && prng.chance(0.3);
     }
   }
 
@@ -192,8 +272,33 @@ public final class RestoreRun {
     putBack.run();
     addOrders();
     pollFor(10_000);
-    if (restore(false, null, new History(world), services, _ -> {}) == null) {
+    if (restore(false, Options.NONE, new History(world), services, _ -> {}) == null) {
       throw new Violation("a running cluster mends its archive", "the restore is refused");
+    }
+  }
+
+  /** Does nothing, and returns false, if the archive cannot be restored yet. */
+  boolean loseClusterAndArchivesEnd() {
+    if (restore(false, Options.NONE, new History(world), services, _ -> {}) == null) {
+      return false;
+    }
+    Runnable putBack = archive.snapshot();
+    checker.setArchiving(false);
+    load(prng.between(2, 10));
+    world.trace(() -> "FAULT the cluster is lost, and the archive's storage is put back");
+    cluster.machines().forEach(Machine::destroy);
+    putBack.run();
+    checker.setArchiving(true);
+    orders.forEach(order -> order.mayBeLost = true);
+    hidesLoss = true;
+    hasLostEnd = true;
+    return true;
+  }
+
+  void takeOverAsIncomplete() {
+    hidesLoss = false;
+    if (!takeOver(new Options(null, null, Trust.INCOMPLETE))) {
+      throw new Violation("an incomplete archive can be restored", "the restore is refused");
     }
   }
 
@@ -260,6 +365,9 @@ public final class RestoreRun {
     }
     if (prng.chance(0.3)) {
       users.operate();
+      if (hasLostEnd && !hidesLoss) {
+        users.clearAlarmsOfALoss();
+      }
     }
     // An uneven length lets a cluster be lost at any stage of its latest orders.
     for (long until = world.now() + prng.nextLong(2 * POLL_NANOS); world.now() < until; ) {
@@ -276,11 +384,13 @@ public final class RestoreRun {
             throw new Violation("a drill calls nobody", event.toString());
           }
         });
-    Cluster drill = restore(false, null, own, new FakeServices(world, own, catalogues), _ -> {});
+    Cluster drill =
+        restore(false, Options.NONE, own, new FakeServices(world, own, catalogues), _ -> {});
     if (drill != null) {
       world.reached(Rare.DRILL_RUN);
       drill.machines().forEach(Machine::start);
-      Users testers = new Users(world, own, drill, services.ledger(), List.of(), false, false);
+      Users testers =
+          new Users(world, own, drill, services.ledger(), List.of(), Users.Past.DOUBTFUL, false);
       for (int poll = 0; poll < 12; poll++) {
         testers.operate();
         load(1);
@@ -290,27 +400,33 @@ public final class RestoreRun {
     }
   }
 
-  private void takeOver() {
-    Long atMillis = prng.chance(0.5) ? null : prng.nextLong(startMillis, nowMillis());
+  /** Returns false if the restore is refused. */
+  boolean takeOver(Options options) {
     // An operator tries the restore out first, and so learns if the archive lacks that time.
-    if (restore(false, atMillis, new History(world), services, _ -> {}) == null) {
-      return;
+    if (restore(false, options, new History(world), services, _ -> {}) == null) {
+      return false;
     }
-    boolean survives = archive.effectsWait() && prng.nextBoolean();
+    boolean survives = archive.effectsWait() && !disasters && prng.nextBoolean();
     if (!survives) {
       cluster.machines().forEach(Machine::destroy);
     }
     users.supersede();
     takeOvers++;
+    checker.onRestore();
     stragglers = survives ? users : null;
-    cluster = requireNonNull(restore(true, atMillis, history, services, checker::onFinding));
+    if (options.history() != null || options.atMillis() != null) {
+      long millis = options.history() != null ? 0 : requireNonNull(options.atMillis());
+      earliestCutMillis = Math.min(earliestCutMillis, millis);
+    }
+    cluster = requireNonNull(restore(true, options, history, services, checker::onFinding));
     cluster.archiveTo(archive);
-    cluster.machines().forEach(Machine::start);
-    exact &= atMillis == null;
+    start();
+    exact &= options.equals(Options.NONE);
     errands.onRestored(complete);
-    orders.forEach(order -> order.mayBeLost = !archive.effectsWait());
-    users = new Users(world, history, cluster, services.ledger(), orders, exact, retries);
+    orders.forEach(order -> order.mayBeLost |= !archive.effectsWait());
+    users = newUsers();
     world.reached(survives ? Rare.RUNNING_CLUSTER_TAKEN_OVER : Rare.DESTROYED_CLUSTER_RESTORED);
+    return true;
   }
 
   /**
@@ -318,7 +434,7 @@ public final class RestoreRun {
    */
   private @Nullable Cluster restore(
       boolean takeOver,
-      @Nullable Long atMillis,
+      Options options,
       History events,
       FakeServices called,
       Consumer<Finding> findings) {
@@ -326,9 +442,9 @@ public final class RestoreRun {
         new RestoreRequest(
             cluster.nodes(),
             takeOver,
-            null,
-            atMillis,
-            RestoreRequest.Trust.AS_FOUND,
+            options.history(),
+            options.atMillis(),
+            options.trust(),
             archive.effectsWait(),
             RETENTION.toSeconds(),
             null);
@@ -353,8 +469,14 @@ public final class RestoreRun {
           process.end();
         }
         planner.claim(plan, node, new byte[0]);
+        if (takeOver && node == 1) {
+          histories.add(plan.parent());
+          world.trace(
+              () ->
+                  "RESTORE as " + plan.map().cluster() + " with " + options + ": " + plan.groups());
+        }
         if (takeOver && plan.whyIncomplete() != null) {
-          if (archive.effectsWait()) {
+          if (archive.effectsWait() && !hasLostEnd) {
             checker.checkCompleteness(plan);
           }
           exact = false;
@@ -376,7 +498,8 @@ public final class RestoreRun {
   private Engine newEngine() {
     return new Engine(
         List.of(
-            new OrderApp(catalogues, orders, checker::onFailureHeard, stableNames ? 0 : takeOvers),
+            new OrderApp(
+                catalogues, orders, checker::onFailureHeard, history, stableNames ? 0 : takeOvers),
             hosting.apply(errands.app),
             new MapAuthority()),
         Map.of(),

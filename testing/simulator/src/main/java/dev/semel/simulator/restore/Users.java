@@ -22,14 +22,24 @@ import java.util.function.Consumer;
 
 /** The clients and the operator of one history. They act on no answer once it has a successor. */
 final class Users {
+  /** What the restores so far have been, which bounds what may wait for the operator. */
+  enum Past {
+    /** Each was to the end of a complete archive. */
+    EXACT,
+    /** There was one, to an earlier time of a complete archive. */
+    ONE_REWIND,
+    DOUBTFUL,
+    /** The archive has lost its end unnoticed. The operator releases only the fenced receivers. */
+    HIDDEN_LOSS
+  }
+
   private final World world;
   private final History history;
   private final Cluster cluster;
   private final ProviderLedger ledger;
   private final List<Order> orders;
 
-  /** Whether every restore so far was to the end of a complete archive. */
-  private final boolean exact;
+  private final Past past;
 
   private boolean superseded;
 
@@ -39,14 +49,14 @@ final class Users {
       Cluster cluster,
       ProviderLedger ledger,
       List<Order> orders,
-      boolean exact,
+      Past past,
       boolean retries) {
     this.world = world;
     this.history = history;
     this.cluster = cluster;
     this.ledger = ledger;
     this.orders = orders;
-    this.exact = exact;
+    this.past = past;
     orders.forEach(
         order -> order.state = order.mayBeLost && !retries ? State.READING : State.SENDING);
   }
@@ -69,6 +79,13 @@ final class Users {
             group,
             new GroupRequest.Command(OrderApp.NAME, key, OrderApp.PLACE, key, body, 0),
             reply -> onPlaced(order, reply));
+      } else if (order.state == State.READING && order.isNamed && !order.wasCancelled) {
+        order.wasCancelled = true;
+        ask(
+            group,
+            new GroupRequest.Command(
+                OrderApp.NAME, key, OrderApp.CANCEL, "cancel", key.getBytes(UTF_8), 0),
+            _ -> {});
       } else if (order.state == State.READING) {
         ask(
             group,
@@ -85,7 +102,7 @@ final class Users {
   void operate() {
     for (int each = 0; each < cluster.shape().groups(); each++) {
       if (orders.stream().noneMatch(Users::isRetry)) {
-        ask(each, new GroupRequest.Release(null), _ -> {});
+        release(each);
       }
       ask(each, new GroupRequest.SetTimersPaused(false), _ -> {});
       ask(
@@ -101,6 +118,41 @@ final class Users {
     }
   }
 
+  /** Once a restore has been told of a loss, the alarm that showed that loss is of no more use. */
+  void clearAlarmsOfALoss() {
+    for (int each = 0; each < cluster.shape().groups(); each++) {
+      ask(
+          each,
+          new GroupRequest.ListEffects(null, false, null, 1000),
+          reply -> {
+            if (reply instanceof GroupReply.Effects listed) {
+              listed.effects().stream()
+                  .filter(
+                      it ->
+                          it.detail()
+                              .contains("halted: the receiver says that an open effect is closed"))
+                  .forEach(
+                      it ->
+                          ask(
+                              it.id().group(),
+                              new GroupRequest.ClearAlarm(
+                                  it.destination(), it.detail().split("halted: ", 2)[1]),
+                              _ -> {}));
+            }
+          });
+    }
+  }
+
+  private void release(int group) {
+    if (past != Past.HIDDEN_LOSS) {
+      ask(group, new GroupRequest.Release(null), _ -> {});
+      return;
+    }
+    cluster.shape().providers().stream()
+        .filter(Provider::isFenced)
+        .forEach(it -> ask(group, new GroupRequest.Release(it.destination()), _ -> {}));
+  }
+
   private static boolean isRetry(Order order) {
     return order.mayBeLost && order.state == State.SENDING;
   }
@@ -110,7 +162,7 @@ final class Users {
       order.state = done.status() == 200 ? State.READING : State.DROPPED;
       if (order.state == State.DROPPED) {
         world.reached(Rare.DROPPED_COMMAND_REFUSED);
-        require(!exact, "order " + order.number + " got " + done.status());
+        require(past != Past.EXACT, "order " + order.number + " got " + done.status());
       }
     }
   }
@@ -127,15 +179,21 @@ final class Users {
   }
 
   private void settle(EffectReport effect) {
-    require(!exact || !Provider.named(effect.destination()).isFenced(), effect.toString());
-    ProviderLedger.Finding found = ledger.lookUp(EmittedEffect.numberIn(effect.path()));
+    int intent = EmittedEffect.numberIn(effect.path());
+    boolean isProvable =
+        past == Past.EXACT
+            || (past == Past.ONE_REWIND
+                && !effect.detail().contains("it never acted")
+                && orders.stream().anyMatch(it -> OrderApp.isEmittedByCommand(it, intent)));
+    require(!isProvable || !Provider.named(effect.destination()).isFenced(), effect.toString());
+    ProviderLedger.Finding found = ledger.lookUp(intent);
     boolean done = found == ProviderLedger.Finding.DONE;
     if (found != ProviderLedger.Finding.UNDER_WAY) {
       ServiceAnswer answer = new ServiceAnswer(done, done ? 200 : 402, new byte[0]);
       ask(
           effect.id().group(),
           found == ProviderLedger.Finding.NOTHING
-                  && !effect.detail().contains("resolve it as refused")
+                  && !effect.detail().contains("the receiver has closed it")
               ? new GroupRequest.RepeatEffect(effect.id(), effect.repeats())
               : new GroupRequest.ResolveEffect(
                   effect.id(), answer, effect.state(), effect.repeats()),
@@ -145,8 +203,7 @@ final class Users {
 
   private void require(boolean holds, String otherwise) {
     if (!holds) {
-      history.fail(
-          new Violation("a restore to a complete archive's end is a fail-over", otherwise));
+      history.fail(new Violation("a restore holds or drops only what it must", otherwise));
     }
   }
 
