@@ -1,11 +1,8 @@
 package dev.semel.engine;
 
-import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.SystemTable;
 import dev.semel.primary.request.GroupReply;
-import dev.semel.primary.request.GroupReply.Claimed;
-import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.DecisionLog;
@@ -25,18 +22,6 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
   private static final GroupReply NO_ROOM =
       new GroupReply.Failure(GroupReply.Problem.OVERLOADED, "the group is short of memory or disk");
 
-  /** A key's row: the call that it stands for, and whether several effects make that call. */
-  private record Owner(long call, String first, boolean shared) {
-    static Owner decode(byte[] value) {
-      ByteReader in = new ByteReader(value);
-      return new Owner(in.int64(), in.text(), in.bool());
-    }
-
-    byte[] encode() {
-      return new ByteWriter().int64(call).text(first).bool(shared).toArray();
-    }
-  }
-
   /** A restore must not forget a claim whose call has left, so the answer waits for the archive. */
   void serve(ClaimKey claim, Consumer<GroupReply> then) {
     decide(claim, gate.onceArchived(then));
@@ -50,21 +35,15 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
       return;
     }
     byte[] stored = pending.read(row);
-    Owner owner =
-        stored == null ? new Owner(claim.call(), claim.effect(), false) : Owner.decode(stored);
-    boolean shared = owner.shared || !owner.first.equals(claim.effect());
-    // A sole owner's call changes when its destination gets another address.
-    boolean sameCall = owner.call == claim.call();
-    if (shared && !sameCall) {
-      log.await(Waiter.ofRead(new Claimed(Standing.TAKEN, owner.first), then));
-      return;
-    }
-    GroupReply reply = new Claimed(shared ? Standing.SHARED : Standing.SOLE, owner.first);
+    KeyClaims before = stored == null ? KeyClaims.NONE : KeyClaims.decode(stored);
+    KeyClaims after = before.after(claim);
+    GroupReply reply = (after == null ? before : after).answer(claim);
     long bucket = clock.bucketFor(Duration.ofSeconds(claim.seconds()));
-    if (stored != null && sameCall && shared == owner.shared && bucket <= row.bucket()) {
+    bucket = stored == null ? bucket : Math.max(bucket, row.bucket());
+    if (after == null || (after.equals(before) && bucket == row.bucket())) {
       log.await(Waiter.ofRead(reply, then));
     } else if (log.hasRoom()) {
-      pending.write(row, new Owner(claim.call(), owner.first, shared).encode(), bucket);
+      pending.write(row, after.encode(), bucket);
       log.await(Waiter.ofWrite(reply, then));
       log.sealIfFull();
     } else {

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A cancelled or overdue effect is withdrawn if it has certainly not acted, and otherwise goes on.
@@ -390,6 +391,35 @@ class CancellingTest {
     app.run(tx -> tx.emit(booking("b").notAfter(inSeconds(1))));
     group.runSeconds(6);
     assertThat(heard).containsEntry("b", "200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clearingAnAlarmSendsNoCallThatWasCancelledUnsent(boolean failsOver) {
+    start(DestinationKind.FENCED);
+    pause(true);
+    app.run(tx -> tx.emit(booking("before").named("b")));
+    if (failsOver) {
+      app.run(tx -> tx.cancel("b"));
+      group.runSeconds(1);
+    }
+    pay.store = "another";
+    app.run(tx -> tx.emit(booking("wanted")));
+    group.runSeconds(5);
+    pause(false);
+    group.runSeconds(2);
+    String alarm = group.report("pay").alarm();
+    assertThat(alarm).isNotNull();
+    app.run(tx -> tx.emit(booking("during").named("b")));
+    app.run(tx -> tx.cancel("b"));
+    pay.store = "first";
+    if (failsOver) {
+      group.newView().runSeconds(5);
+    }
+    group.ask(new GroupRequest.ClearAlarm("pay", alarm));
+    group.runSeconds(10);
+    assertThat(heard)
+        .isEqualTo(Map.of("before", "withdrawn", "during", "withdrawn", "wanted", "200"));
   }
 
   private EffectReport listed() {

@@ -94,10 +94,10 @@ class ChosenKeyTest {
     group.ask(ORDER);
     group.runSeconds(1);
     group.restore(copy);
-    pay.instead = _ -> response(409, "{}");
     group.ask(ORDER);
     group.runSeconds(1);
     assertThat(keys()).containsExactly("order%207", "order%207");
+    assertThat(pay.actions).hasSize(1);
     assertThat(group.read("7")).isEqualTo("\"paid\"");
   }
 

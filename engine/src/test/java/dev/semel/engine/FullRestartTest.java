@@ -3,8 +3,11 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.Release;
 import java.time.Duration;
 import java.util.List;
@@ -112,5 +115,39 @@ class FullRestartTest {
     group.backupsAnswer = true;
     group.runSeconds(3);
     assertThat(group.report("pay").hold()).contains("gone back in time");
+  }
+
+  @Test
+  void aSecondRestartDoesNotMakeAKeyYoungAgain() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.order("old");
+    group.freeze(Duration.ofSeconds(101));
+    group.restartAll(group.commit);
+    group.order("young");
+    group.restartAll(group.commit);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+    assertThat(pay.calls).doesNotContain("old");
+    group.release();
+    group.runSeconds(5);
+    assertThat(pay.calls).contains("old", "young");
+  }
+
+  @Test
+  void anEffectThatALostHistoryMayHaveSentIsShownSo() {
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    group.restartAll(orderInAnOutage());
+    group.runSeconds(60);
+    var held =
+        ((GroupReply.Effects) group.ask(new GroupRequest.ListEffects("pay", false, null, 1)))
+            .effects()
+            .getFirst();
+    assertThat(held.mayHaveActed()).isTrue();
+    var refusal = new ServiceAnswer(false, 400, new byte[0]);
+    assertThat(group.ask(new GroupRequest.ResolveEffect(held.id(), refusal, null, 0)))
+        .isInstanceOf(GroupReply.Failure.class);
+    assertThat(group.ask(new GroupRequest.ResolveEffect(held.id(), refusal, held.state(), 0)))
+        .isInstanceOf(GroupReply.Effects.class);
   }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Hold;
+import dev.semel.format.effect.EffectId;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.Release;
 import dev.semel.primary.request.GroupRequest.SetPaused;
 import dev.semel.vsr.log.Entry;
@@ -78,5 +80,29 @@ class HoldsTest {
     group.runSeconds(2);
     assertThat(ship.calls).isEmpty();
     assertThat(group.services.get("new").calls).isEmpty();
+  }
+
+  /** Format 1 is read as having a lease of half a second. */
+  @Test
+  void aCallOfTheFirstReleaseCountsAsUnderWayForItsTimeout() {
+    group.services.get("pay").withholdsAnswers = true;
+    GroupReply ordered = group.startWithPay(DestinationKind.AT_MOST_ONCE).order("o");
+    EffectId id = ((GroupReply.Done) ordered).effects().getFirst();
+    group.checkpoint();
+    GroupMetadata metadata = GroupMetadata.read(group.rows);
+    EntryWriter writer = new EntryWriter(metadata, metadata.rowHash());
+    writer.destination(
+        id.destination(),
+        metadata.destinations().get(id.destination() - 1).record().withLease(500));
+    group.commit =
+        (int) group.append(Entry.Kind.DECISIONS, writer.seal(0, metadata.clockMillis(), 0));
+    group.newView().runSeconds(20);
+
+    var repeat = new GroupRequest.RepeatEffect(id, 0);
+    assertThat(group.ask(repeat)).asString().contains("may still be under way");
+    group.runSeconds(20);
+    group.ask(repeat);
+    group.runSeconds(2);
+    assertThat(group.services.get("pay").calls).hasSize(2);
   }
 }

@@ -10,6 +10,7 @@ import dev.semel.format.effect.Nonce;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -29,6 +30,7 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.state.DecisionLog;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -256,9 +258,24 @@ public final class DestinationQueue {
     scheduler.backOff(effect, RetryPolicy.HANDLER.nanos(effect.attempts(), ports.random()));
   }
 
-  /** Runs {@code then} once the effect is in memory, if it is open. */
-  public void fetch(long sequence, Runnable then) {
-    loader.fetch(sequence, then);
+  /**
+   * Runs {@code then} once the effect is in memory, if it is open, and tells it whether another
+   * effect may have done its action.
+   */
+  public void fetch(long sequence, Consumer<Boolean> then) {
+    loader.fetch(
+        sequence,
+        () -> {
+          OpenEffect effect = table.get(sequence);
+          if (effect == null || !effect.choosesKey || effect.isAnswered() || effect.isUnknown()) {
+            then.accept(false);
+            return;
+          }
+          new ChosenKeys(ports, log, destinationState)
+              .mayBeShared(
+                  ChosenKeys.question(destinationState.channel(), sequence, effect.row()),
+                  shared -> loader.fetch(sequence, () -> then.accept(shared)));
+        });
   }
 
   /** Logs that the key of an effect in memory has been purged, unless the effect has closed. */

@@ -4,16 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.CommandId;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.effect.Terms;
 import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.FormerPrimaries;
 import dev.semel.outbox.send.UnansweredCalls;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +70,8 @@ final class EffectReports {
   private final FormerPrimaries formerPrimaries;
   private final long inheritedThrough;
   private final RestoreDoubts doubts;
+  private final ChosenKeys keys;
+  private final RestartCheck restartCheck;
 
   EffectReports(ViewParts view, QueueWiring parts) {
     this.clock = view.clock();
@@ -76,6 +82,24 @@ final class EffectReports {
     this.formerPrimaries = parts.formerPrimaries;
     this.inheritedThrough = parts.inheritedThrough;
     this.doubts = view.doubts();
+    this.keys = new ChosenKeys(ports, view.log(), destinationState);
+    this.restartCheck = parts.withdrawals.restartCheck();
+  }
+
+  ListedEffect list(OpenEffect effect, String whyWaiting, boolean withBodies) {
+    return listed(
+        describe(effect, whyWaiting, withBodies), destinationState.channel(), effect.row());
+  }
+
+  private ListedEffect listed(EffectReport report, DestinationChannel channel, EffectRow row) {
+    boolean asks = row.intent().hasChosenKey() && report.state().awaitsCall();
+    return new ListedEffect(
+        report, asks ? ChosenKeys.question(channel, report.id().sequence(), row) : null, keys);
+  }
+
+  /** Picks the effects that a lost part of the log may have sent. Any thread may use the result. */
+  Predicate<EffectRow> maybeSentUnlogged() {
+    return destinationState.holds().has(Hold.ROLLBACK) ? _ -> true : restartCheck.unreleased();
   }
 
   EffectReport describe(OpenEffect effect, String whyWaiting) {
@@ -110,7 +134,13 @@ final class EffectReports {
             ? bodiesOf(row, destinationState.lastReplies().copy().get(effect.sequence))
             : null;
     return report(
-        destinationState.channel(), effect.sequence, row, status, bodies, clock.seconds());
+        destinationState.channel(),
+        effect.sequence,
+        row,
+        status,
+        maybeSentUnlogged(),
+        bodies,
+        clock.seconds());
   }
 
   /**
@@ -159,7 +189,7 @@ final class EffectReports {
         : row;
   }
 
-  Supplier<List<EffectReport>> describing(
+  Supplier<List<ListedEffect>> describing(
       Supplier<List<StoredEffect>> read,
       boolean mayBeTried,
       State state,
@@ -170,6 +200,7 @@ final class EffectReports {
     long restoredThrough = destinationState.record().restore().through();
     boolean earlierCallsEnded = protocol.haveEarlierCallsEnded(ports.nanos());
     long nowSeconds = clock.seconds();
+    Predicate<EffectRow> unlogged = maybeSentUnlogged();
     LongFunction<List<Integer>> silent = formerPrimaries.nodes();
     LongSet running = unanswered.running(ports.nanos());
     return () ->
@@ -190,7 +221,10 @@ final class EffectReports {
                           running.contains(stored.sequence()),
                           silent.apply(stored.sequence()));
                   Bodies bodies = withBodies ? bodiesOf(row, replies.get(stored.sequence())) : null;
-                  return report(channel, stored.sequence(), row, status, bodies, nowSeconds);
+                  return listed(
+                      report(channel, stored.sequence(), row, status, unlogged, bodies, nowSeconds),
+                      channel,
+                      row);
                 })
             .toList();
   }
@@ -200,6 +234,7 @@ final class EffectReports {
       long sequence,
       EffectRow row,
       Status known,
+      Predicate<EffectRow> maybeSentUnlogged,
       @Nullable Bodies bodies,
       long nowSeconds) {
     Status status =
@@ -220,7 +255,9 @@ final class EffectReports {
         Math.max(0, nowSeconds - CommandId.seconds(row.commandId())),
         status.attempts(),
         row.repeats(),
-        status.mayHaveActed() || row.repeats() > 0,
+        status.mayHaveActed()
+            || row.repeats() > 0
+            || (status.state().awaitsCall() && maybeSentUnlogged.test(row)),
         status.detail(),
         terms.name(),
         terms.hasDeadline() ? Instant.ofEpochMilli(terms.notAfterMillis()).toString() : "",

@@ -8,6 +8,7 @@ import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -16,7 +17,6 @@ import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
-import dev.semel.outbox.send.ChosenKeys;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
@@ -100,6 +100,7 @@ public final class OperatorControls {
    */
   public Ruling change(
       GroupRequest.EffectChange change,
+      boolean sharesKey,
       Consumer<OpenEffect> runOutcome,
       Consumer<OpenEffect> close,
       @Nullable DestinationQueue successor) {
@@ -109,8 +110,10 @@ public final class OperatorControls {
     if (effect == null) {
       return new Ruling.NotOpen();
     }
-    EffectReport before = reports.describe(effect, status.whyWaiting());
-    String objection = objection(change, before, effect);
+    EffectReport own = reports.describe(effect, status.whyWaiting());
+    EffectReport before = sharesKey ? own.inDoubt() : own;
+    boolean sentByOthers = sharesKey || reports.maybeSentUnlogged().test(effect.row());
+    String objection = objection(change, before, effect, sentByOthers);
     if (objection != null) {
       return new Ruling.Objected(before, objection);
     }
@@ -141,7 +144,10 @@ public final class OperatorControls {
 
   /** Why the change must not be made, or null. */
   private @Nullable String objection(
-      GroupRequest.EffectChange change, EffectReport seen, OpenEffect effect) {
+      GroupRequest.EffectChange change,
+      EffectReport seen,
+      OpenEffect effect,
+      boolean sentByOthers) {
     State state = seen.state();
     boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
     if (change instanceof GroupRequest.DiscardEffect discard) {
@@ -165,7 +171,8 @@ public final class OperatorControls {
           effect.stage() == Stage.PARKED
               ? reports.unseenCall(effect, repeat.repeats())
               : "only an unknown effect can be repeated";
-      case GroupRequest.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
+      case GroupRequest.ResolveEffect resolve ->
+          objectionToResolving(resolve, state, effect, sentByOthers);
       case GroupRequest.RetryEffect _, GroupRequest.DiscardEffect _ ->
           effect.stage() == Stage.PARKED
               ? "sending it again could repeat the action, so it must be resolved or repeated"
@@ -174,7 +181,7 @@ public final class OperatorControls {
   }
 
   private @Nullable String objectionToResolving(
-      GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
+      GroupRequest.ResolveEffect resolve, State state, OpenEffect effect, boolean sentByOthers) {
     State expected = resolve.expected();
     if (state == State.IN_FLIGHT && effect.stage() != Stage.PARKED) {
       return "try again when its call has ended, and pause the destination if it never rests";
@@ -182,7 +189,8 @@ public final class OperatorControls {
       return reports.unseenCall(effect, resolve.repeats());
     } else if (expected != null && expected != state) {
       return "it was expected to be " + expected.label();
-    } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {
+    } else if (expected == null
+        && !isImplied(resolve.answer().succeeded(), state, effect, sentByOthers)) {
       return "to resolve it so, name the state that you expect";
     }
     return reports.unseenCall(effect, resolve.repeats());
@@ -192,12 +200,17 @@ public final class OperatorControls {
    * Whether the effect is as a request that names no state implies. A refusal implies that every
    * attempt was turned away. A rejection that is no proof must not have come since the operator
    * looked, because the operator may then believe that nothing was done.
+   *
+   * @param sentByOthers whether another effect or a lost history may have made the call
    */
-  private static boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
+  private static boolean isImplied(
+      boolean succeeded, State state, OpenEffect effect, boolean sentByOthers) {
     return succeeded
         ? state == State.UNKNOWN
-        : effect.doubt() == Doubt.NONE
-            || (effect.doubt() == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone());
+        : !sentByOthers
+            && !effect.sharesKey()
+            && (effect.doubt() == Doubt.NONE
+                || (effect.doubt() == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone()));
   }
 
   private void apply(
@@ -223,7 +236,7 @@ public final class OperatorControls {
   private void retryNow(OpenEffect effect) {
     destinationState.endControlWaits();
     progress.endWait(effect);
-    if (effect.stage() == Stage.BACKING_OFF) {
+    if (effect.stage() == Stage.BACKING_OFF && !scheduler.isReleasingKey(effect)) {
       scheduler.release(effect);
       scheduler.resume(effect);
     }

@@ -22,7 +22,6 @@ import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
-import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.state.GroupClock;
 import java.util.ArrayList;
@@ -66,17 +65,17 @@ public final class QueueStatus {
    * Looks at memory now, and returns the background task that adds what is only in the store. The
    * first {@code limit} effects above a sequence are among its results.
    */
-  public Supplier<List<EffectReport>> search(long above, EffectFilter filter, int limit) {
+  public Supplier<List<ListedEffect>> search(long above, EffectFilter filter, int limit) {
     boolean all = !filter.stuckOnly() || undeclared;
     boolean bodies = filter.withBodies();
     String why = whyWaiting();
-    List<EffectReport> found = new ArrayList<>();
+    List<ListedEffect> found = new ArrayList<>();
     table
         .effects()
         .filter(it -> it.sequence > above && filter.admits(it.row()) && (all || isStuck(it)))
         .limit(limit)
-        .forEach(effect -> found.add(reports.describe(effect, why, bodies)));
-    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
+        .forEach(effect -> found.add(reports.list(effect, why, bodies)));
+    List<Supplier<List<ListedEffect>>> reads = new ArrayList<>();
     for (Place place : List.of(Place.SET_ASIDE, Place.REFUSED, Place.INDEXED_EARLIER)) {
       Supplier<List<StoredEffect>> stuck = read(place, above, filter, limit);
       reads.add(reports.describing(stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED, bodies));

@@ -128,6 +128,7 @@ final class QueueWiring {
             view.doubts(),
             destinationState,
             sequences,
+            inheritedThrough,
             restartCheck,
             progress,
             this::reservedThrough,

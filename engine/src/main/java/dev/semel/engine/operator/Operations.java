@@ -8,6 +8,7 @@ import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.EffectFilter;
+import dev.semel.outbox.ListedEffect;
 import dev.semel.outbox.OperatorControls.Ruling;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.GroupId;
@@ -165,18 +166,21 @@ public final class Operations {
     reading.add(then);
     queue.fetch(
         change.id().sequence(),
-        () -> {
+        sharesKey -> {
           if (reading.remove(then)) {
-            change(queue, change, then);
+            change(queue, change, sharesKey, then);
           }
         });
   }
 
   private void change(
-      DestinationQueue queue, GroupRequest.EffectChange change, Consumer<GroupReply> then) {
+      DestinationQueue queue,
+      GroupRequest.EffectChange change,
+      boolean sharesKey,
+      Consumer<GroupReply> then) {
     switch (queue
         .controls()
-        .change(change, runner::runOutcome, outbox::close, outbox.queue(queue.name()))) {
+        .change(change, sharesKey, runner::runOutcome, outbox::close, outbox.queue(queue.name()))) {
       case Ruling.NotOpen() -> log.await(Waiter.ofRead(notOpen(change.id()), then));
       case Ruling.Objected(EffectReport seen, String why) -> {
         String is = "the effect " + change.id() + " is " + seen.state().label();
@@ -195,9 +199,9 @@ public final class Operations {
     }
   }
 
-  private static Supplier<List<EffectReport>> search(
+  private static Supplier<List<ListedEffect>> search(
       List<DestinationQueue> queues, EffectId after, EffectFilter filter, int limit) {
-    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
+    List<Supplier<List<ListedEffect>>> reads = new ArrayList<>();
     for (DestinationQueue queue : queues) {
       if (queue.number() >= after.destination()) {
         long above = queue.number() == after.destination() ? after.sequence() : 0;
@@ -205,7 +209,11 @@ public final class Operations {
       }
     }
     return () ->
-        reads.stream().flatMap(read -> read.get().stream()).sorted(BY_ID).limit(limit).toList();
+        reads.stream()
+            .flatMap(read -> read.get().stream())
+            .sorted(Comparator.comparing(ListedEffect::report, BY_ID))
+            .limit(limit)
+            .toList();
   }
 
   private static String act(GroupRequest.EffectChange change) {
@@ -280,7 +288,7 @@ public final class Operations {
   }
 
   private void answerFromStore(
-      Supplier<List<EffectReport>> search,
+      Supplier<List<ListedEffect>> search,
       Function<List<EffectReport>, GroupReply> toReply,
       Consumer<GroupReply> then) {
     Consumer<GroupReply> answer = onceRead(then);
@@ -289,7 +297,7 @@ public final class Operations {
         () -> search.get().stream().map(it -> it.masked(mask)).toList(),
         found -> {
           if (!log.isStopped()) {
-            answer.accept(toReply.apply(found));
+            ListedEffect.complete(found, reports -> answer.accept(toReply.apply(reports)));
           }
         });
   }

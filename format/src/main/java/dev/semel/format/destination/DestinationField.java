@@ -19,6 +19,12 @@ public enum DestinationField implements Fields.Field {
   VIEW_LIFT(10),
   /** 1 until the receiver of a retired destination has heard that all its effects are closed. */
   OWES_REPORT(26),
+  /** 1 plus the last sequence that had been issued when its latest alarm was raised. */
+  ISSUED_AT_ALARM(40),
+  /**
+   * The group time in seconds until which its provider may have chosen keys that have no claims.
+   */
+  UNCLAIMED_KEYS_END(41),
   /** The highest sequence of a retired destination in all that its restores have read. */
   RECEIVER_BOUND(64),
   ;

@@ -2,10 +2,12 @@ package dev.semel.format.entry;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the log stood when every member last restarted. If their disks were put back from
@@ -13,13 +15,38 @@ import dev.semel.format.effect.EffectRow;
  *
  * @param op the first entry after the restart
  * @param wallMillis the time of the last entry before it, or 0 if that entry had none
+ * @param before the restart before it, from level 8 on
  */
-public record FullRestart(long op, long lastCommandId, long wallMillis) {
+public record FullRestart(
+    long op, long lastCommandId, long wallMillis, @Nullable FullRestart before) {
+  /** The oldest that is kept stands for all before it too, and has the earliest of their times. */
+  private static final int MOST_KEPT = 8;
+
   public static FullRestart of(Fields<GroupField> fields) {
     ByteReader in = new ByteReader(fields.bytes(GroupField.FULL_RESTART));
-    return in.hasMore()
-        ? new FullRestart(in.varint(), in.varint(), in.varint())
-        : new FullRestart(0, 0, 0);
+    return in.hasMore() ? readFrom(in) : new FullRestart(0, 0, 0, null);
+  }
+
+  private static FullRestart readFrom(ByteReader in) {
+    return new FullRestart(
+        in.varint(), in.varint(), in.varint(), in.hasMore() ? readFrom(in) : null);
+  }
+
+  /**
+   * From when an effect that this restart covers may have been sent, by its history or by that of
+   * an earlier restart which no release has answered for.
+   */
+  public long sinceMillis(EffectRow effect, long releasedOp) {
+    if (before == null || before.op <= releasedOp || before.wallMillis == 0) {
+      return wallMillis;
+    }
+    long chainMillis = effect.fields().number(EffectField.RESTART_MILLIS);
+    if (chainMillis != 0) {
+      return Math.min(wallMillis, Math.max(chainMillis, before.sinceMillis(effect, releasedOp)));
+    }
+    return effect.commandId() <= before.lastCommandId
+        ? Math.min(wallMillis, before.sinceMillis(effect, releasedOp))
+        : wallMillis;
   }
 
   /**
@@ -28,14 +55,32 @@ public record FullRestart(long op, long lastCommandId, long wallMillis) {
    */
   public long earliestMillis(EffectRow effect) {
     return effect.commandId() <= lastCommandId
-        ? Math.max(1, wallMillis)
+        ? Math.max(1, sinceMillis(effect, 0))
         : effect.fields().number(EffectField.RESTART_MILLIS);
   }
 
   static void noteIn(GroupMetadata metadata) {
-    ByteWriter out = new ByteWriter().varint(metadata.op).varint(metadata.lastCommandId);
-    metadata.fields =
-        metadata.fields.with(
-            GroupField.FULL_RESTART, out.varint(metadata.time.wallMillis()).toArray());
+    FullRestart last = of(metadata.fields);
+    boolean keepsLast = last.op > 0 && metadata.featureLevel() >= FeatureLevel.RECORDED_DOUBTS;
+    ByteWriter out = new ByteWriter();
+    new FullRestart(
+            metadata.op,
+            metadata.lastCommandId,
+            metadata.time.wallMillis(),
+            keepsLast ? last : null)
+        .writeTo(out, MOST_KEPT);
+    metadata.fields = metadata.fields.with(GroupField.FULL_RESTART, out.toArray());
+  }
+
+  private void writeTo(ByteWriter out, int most) {
+    out.varint(op)
+        .varint(lastCommandId)
+        .varint(
+            most > 1 || before == null
+                ? wallMillis
+                : Math.min(wallMillis, Math.max(1, before.wallMillis)));
+    if (most > 1 && before != null) {
+      before.writeTo(out, most - 1);
+    }
   }
 }

@@ -71,6 +71,11 @@ record EnginePorts(
   }
 
   @Override
+  public int peersLevel() {
+    return cluster.hearing.featureLevel();
+  }
+
+  @Override
   public long busyNanos() {
     return executor.loop().busyNanos();
   }

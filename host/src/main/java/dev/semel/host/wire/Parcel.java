@@ -7,6 +7,7 @@ import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupReply.RateShared;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Use;
 import dev.semel.primary.request.GroupRequest.ShareRate;
 import java.util.List;
 import java.util.UUID;
@@ -46,16 +47,28 @@ public record Parcel(
     out.varint(fromGroup).list(passed, (node, item) -> item.varint(node));
     out.list(ahead, (node, item) -> item.varint(node)).bool(wantsDetour);
     switch (content) {
-      case Claim(long nonce, ClaimKey claim) ->
-          out.int8(0)
-              .int64(nonce)
-              .int64(claim.key().getMostSignificantBits())
-              .int64(claim.key().getLeastSignificantBits())
-              .int64(claim.call())
-              .text(claim.effect())
-              .varint(claim.seconds());
-      case ClaimAnswer(long nonce, Claimed claimed) ->
-          out.int8(1).int64(nonce).int8(claimed.standing().ordinal()).text(claimed.first());
+      case Claim(long nonce, ClaimKey claim) -> {
+        Use use = claim.use();
+        out.int8(use == null ? 0 : 5).int64(nonce);
+        out.int64(claim.key().getMostSignificantBits())
+            .int64(claim.key().getLeastSignificantBits());
+        out.int64(claim.call()).text(claim.effect()).varint(claim.seconds());
+        if (use != null) {
+          out.int8(use.purpose().ordinal())
+              .int32(use.account())
+              .varint(use.sinceMillis())
+              .varint(use.lifetimeMillis());
+        }
+      }
+      case ClaimAnswer(long nonce, Claimed claimed) -> {
+        out.int8(claimed.expiresMillis() == 0 ? 1 : 6)
+            .int64(nonce)
+            .int8(claimed.standing().ordinal())
+            .text(claimed.first());
+        if (claimed.expiresMillis() != 0) {
+          out.varint(claimed.expiresMillis());
+        }
+      }
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
       case Claim(long nonce, ShareRate claim) -> {
         out.int8(3).int64(nonce).text(claim.destination());
@@ -78,12 +91,20 @@ public record Parcel(
   private static Content readContent(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {
-      case 0 ->
+      case 0, 5 ->
           new Claim(
               in.int64(),
-              new ClaimKey(new UUID(in.int64(), in.int64()), in.int64(), in.text(), in.varint()));
-      case 1 ->
-          new ClaimAnswer(in.int64(), new Claimed(in.oneOf(Claimed.Standing.values()), in.text()));
+              new ClaimKey(
+                  new UUID(in.int64(), in.int64()),
+                  in.int64(),
+                  in.text(),
+                  in.varint(),
+                  tag == 0 ? null : readUse(in)));
+      case 1, 6 ->
+          new ClaimAnswer(
+              in.int64(),
+              new Claimed(
+                  in.oneOf(Claimed.Standing.values()), in.text(), tag == 1 ? 0 : in.varint()));
       case 2 -> new Mail(in.bytes());
       case 3 ->
           new Claim(
@@ -99,5 +120,9 @@ public record Parcel(
       case 4 -> new ClaimAnswer(in.int64(), new RateShared(in.varint32()));
       default -> throw new ByteReader.Malformed("unknown content of a parcel: " + tag);
     };
+  }
+
+  private static Use readUse(ByteReader in) {
+    return new Use(in.oneOf(ClaimKey.Purpose.values()), in.int32(), in.varint(), in.varint());
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.outbox.effect;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.DestinationRecord.Stuck;
@@ -93,6 +94,11 @@ public final class DestinationState {
     return record.holds();
   }
 
+  /** Every hold but a pause means that the log or the receiver may not know of some calls. */
+  public boolean mayLogBeBehind() {
+    return holds().without(Hold.PAUSE::equals).stop(Hold.Scope.EFFECTS);
+  }
+
   public DestinationChannel channel() {
     return channel;
   }
@@ -124,6 +130,21 @@ public final class DestinationState {
     return address.isEmpty()
         ? present.replaceFirst("/$", "")
         : account == 0 || address.contains(ACCOUNT) ? address : withAccount(address);
+  }
+
+  /** Levels 3 and 4 sent chosen keys without claiming them. The entry that leaves them says so. */
+  public void noteUnclaimedKeys(long nowSeconds) {
+    int level = log.inheritedLevel();
+    if (level >= FeatureLevel.EFFECT_PAGES
+        && level < FeatureLevel.TAGGED_FIELDS
+        && record.keyLifetimeMillis() > 0) {
+      long end = nowSeconds + channel.destination().keyMemory().toSeconds();
+      update(record.withFields(record.fields().with(DestinationField.UNCLAIMED_KEYS_END, end)));
+    }
+  }
+
+  public boolean mayKeysBeUnclaimed(long nowSeconds) {
+    return nowSeconds < record.fields().number(DestinationField.UNCLAIMED_KEYS_END);
   }
 
   /** A last slash stays last. */
@@ -192,6 +213,11 @@ public final class DestinationState {
    * Stops all calls until an operator clears the alarm: going on could repeat or lose an action.
    */
   public void halt(String why) {
+    if (!record.halted() && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+      long issued = log.entry().issued(channel.number());
+      record =
+          record.withFields(record.fields().with(DestinationField.ISSUED_AT_ALARM, issued + 1));
+    }
     hold(Hold.ALARM, why);
   }
 

@@ -127,6 +127,7 @@ public final class OpenEffect {
   private long firstRefusalMillis;
   private int[] rowHashes = NO_HASHES;
   private @Nullable LiveChain chain;
+  private final @Nullable KeyStanding key;
 
   public OpenEffect(DestinationState destinationState, long sequence, EffectRow row, long op) {
     this.destinationState = destinationState;
@@ -138,6 +139,7 @@ public final class OpenEffect {
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
     choosesKey = row.intent().hasChosenKey();
+    key = choosesKey ? new KeyStanding() : null;
     hasTerms = row.intent().terms() != null;
     path = row.intent().path();
     body = row.intent().body();
@@ -297,9 +299,16 @@ public final class OpenEffect {
     return recovered;
   }
 
-  /** Whether no attempt that has ended can have acted, and it has no outcome yet. */
+  /**
+   * Whether no attempt that has ended can have acted, and it has no outcome yet. Of a chosen key
+   * that is finally known only once it has been released.
+   */
   public boolean isCertainlyUndone() {
-    return !isInDoubt() && !answered && answer == null && row.repeats() == 0;
+    return !isInDoubt()
+        && !answered
+        && answer == null
+        && row.repeats() == 0
+        && !(sharesKey() && key().hasReleased());
   }
 
   public boolean awaitsWithdrawal() {
@@ -476,6 +485,20 @@ public final class OpenEffect {
 
   public boolean isInDoubt() {
     return doubt != Doubt.NONE;
+  }
+
+  /** Only if it {@link #choosesKey}. */
+  public KeyStanding key() {
+    return requireNonNull(key);
+  }
+
+  public boolean sharesKey() {
+    return key != null && key.isShared();
+  }
+
+  /** Whether its action may have been done, by its own attempts or by another effect's. */
+  public boolean isActionInDoubt() {
+    return isInDoubt() || sharesKey();
   }
 
   public void addDoubt(Doubt more) {

@@ -7,6 +7,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.primary.port.PrimaryPorts;
+import java.util.function.Predicate;
 
 /**
  * Decides which effects must wait for an operator after every member has restarted. A lost history
@@ -33,9 +34,16 @@ public record RestartCheck(
   }
 
   private boolean isUnreleased(EffectRow effect) {
-    return restart.op() > 0
-        && restart.earliestMillis(effect) != 0
-        && destinationState.record().fields().number(DestinationField.RELEASED_OP) < restart.op();
+    return restart.op() > 0 && restart.earliestMillis(effect) != 0 && releasedOp() < restart.op();
+  }
+
+  /** The same test as of now, for any thread. */
+  public Predicate<EffectRow> unreleased() {
+    return releasedOp() < restart.op() ? row -> restart.earliestMillis(row) != 0 : _ -> false;
+  }
+
+  private long releasedOp() {
+    return destinationState.record().fields().number(DestinationField.RELEASED_OP);
   }
 
   /** Whether an effect that is due for a call must wait. If so, the destination gets its hold. */
@@ -47,7 +55,7 @@ public record RestartCheck(
     }
     if (!destinationState.channel().destination().honoursKey(effect.row().intent())) {
       return holdsWithdrawal(effect);
-    } else if (isKeyRemembered()) {
+    } else if (isKeyRemembered(effect.row())) {
       return false;
     }
     hold(effect, WHY);
@@ -86,17 +94,17 @@ public record RestartCheck(
   /** A lost history may have used the key from the restart on, so its age counts from then. */
   public EffectProgress.Marked backdate(OpenEffect effect, EffectProgress.Marked mark) {
     return covers(effect.row()) && !effect.wasRepeatedInThisView() && restart.wallMillis() > 0
-        ? mark.since(Math.min(restart.wallMillis(), mark.wallMillis()))
+        ? mark.since(Math.min(restart.sinceMillis(effect.row(), releasedOp()), mark.wallMillis()))
         : mark;
   }
 
   /** A fifth of the lifetime is left for the call's retries and for clock error. */
-  private boolean isKeyRemembered() {
+  private boolean isKeyRemembered(EffectRow effect) {
     long lifetimeMillis = destinationState.record().keyLifetimeMillis();
     long ageMillis =
         restart.wallMillis() == 0
             ? 0
-            : destinationState.time().likelyMillis() - restart.wallMillis();
+            : destinationState.time().likelyMillis() - restart.sinceMillis(effect, releasedOp());
     return !areKeysTooOld() && ageMillis < lifetimeMillis - lifetimeMillis / 5;
   }
 }

@@ -19,6 +19,7 @@ import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.StoredEffects.Place;
+import dev.semel.outbox.withdraw.Cancellations;
 import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Limits;
@@ -33,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,9 @@ public final class Scheduler {
   private final List<RetryQueue> queues;
 
   private final Set<OpenEffect> parked = new LinkedHashSet<>();
+
+  /** Cancelled effects that wait for the groups of their chosen keys. They stay in memory. */
+  private final Set<OpenEffect> releasing = new LinkedHashSet<>();
 
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
@@ -240,7 +245,7 @@ public final class Scheduler {
   /** Removes an effect that is backing off or parked, because an operator is acting on it. */
   public void release(OpenEffect effect) {
     Invariant.check(
-        parked.remove(effect) || queueOf(effect).remove(effect),
+        parked.remove(effect) || releasing.remove(effect) || queueOf(effect).remove(effect),
         "the scheduler holds each effect that is set aside");
   }
 
@@ -282,7 +287,9 @@ public final class Scheduler {
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
-        if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
+        if (withdrawals.mustReleaseKey(effect)) {
+          releaseKey(effect);
+        } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
           resume(effect);
         } else {
           effect.waitOn(nowNanos + SECOND_NANOS);
@@ -290,6 +297,33 @@ public final class Scheduler {
         }
       }
     }
+  }
+
+  public boolean isReleasingKey(OpenEffect effect) {
+    return releasing.contains(effect);
+  }
+
+  private void releaseKey(OpenEffect effect) {
+    if (releasing.size() >= Cancellations.AT_ONCE) {
+      waitOn(effect, SECOND_NANOS / 10);
+      return;
+    }
+    Consumer<Boolean> then =
+        answered -> {
+          if (releasing.remove(effect)) {
+            waitOn(effect, answered ? 0 : SECOND_NANOS);
+          }
+        };
+    if (withdrawals.releaseKey(effect, then)) {
+      releasing.add(effect);
+    } else {
+      waitOn(effect, SECOND_NANOS / 100);
+    }
+  }
+
+  private void waitOn(OpenEffect effect, long nanos) {
+    effect.waitOn(ports.nanos() + nanos);
+    queueOf(effect).add(effect);
   }
 
   /**

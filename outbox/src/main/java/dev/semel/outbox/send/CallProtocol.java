@@ -6,6 +6,7 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for calling one kind of destination, and for judging the results. */
@@ -47,9 +48,9 @@ public interface CallProtocol {
 
   EffectCall call(OpenEffect effect, CallStop stop);
 
-  /** Whether {@link #judge} might take this result for a refusal only because it has no doubt. */
-  default boolean restsOnNoDoubt(OpenEffect effect, Result.OfSend result) {
-    return false;
+  /** What a chosen key's group must be asked before {@link #judge} gets this result, or null. */
+  default @Nullable Purpose questionBefore(OpenEffect effect, Result.OfSend result) {
+    return null;
   }
 
   /** Judges a result with the effect's history, to which it adds any new doubt. */

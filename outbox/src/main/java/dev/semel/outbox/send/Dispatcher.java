@@ -6,6 +6,7 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
@@ -27,6 +28,7 @@ import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -324,7 +326,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   private void send(OpenEffect effect) {
-    String hazard = protocol.hazard(effect);
+    // What is known of a chosen key may be stale, so without doubt of its own it is claimed first.
+    String hazard = effect.choosesKey && !effect.isInDoubt() ? null : protocol.hazard(effect);
     if (hazard != null || !scheduler.mayStart(effect)) {
       permits.release(permitOf(effect));
       if (hazard != null && effect.isInDoubt()) {
@@ -349,8 +352,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Claiming a key takes time, in which the effect may be cancelled or the archive's gate shut. */
   private void callOnceClaimed(OpenEffect effect) {
+    String hazard = protocol.hazard(effect);
     if (!scheduler.mayStart(effect)) {
       accept(effect.sequence, CallStop.STOPPED);
+    } else if (hazard != null) {
+      accept(effect.sequence, new Result.Unsent(hazard, effect.isActionInDoubt()));
     } else if (!log.mayLeave(effect.op())) {
       accept(effect.sequence, new Result.Unsent("it waits for the archive", false));
     } else {
@@ -422,8 +428,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   @Override
   public void judge(OpenEffect effect, Result.OfSend result) {
-    if (effect.choosesKey && protocol.restsOnNoDoubt(effect, result)) {
-      chosenKeys.beforeRefusal(effect, () -> endCall(effect, result));
+    Purpose question = effect.choosesKey ? protocol.questionBefore(effect, result) : null;
+    if (question != null) {
+      chosenKeys.beforeVerdict(effect, question, () -> endCall(effect, result));
     } else {
       endCall(effect, result);
     }

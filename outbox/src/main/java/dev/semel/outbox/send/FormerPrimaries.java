@@ -18,6 +18,12 @@ import java.util.function.LongFunction;
  * that was paused after its last look at the clocks will write its call whenever it wakes.
  */
 public final class FormerPrimaries {
+  /**
+   * A call may be written for this long after the view was last confirmed. A busy destination keeps
+   * asking for confirmations, so a call that waits for a slow handshake does not miss its deadline.
+   */
+  static final long SEND_WINDOW_MILLIS = 2_000;
+
   /** Logged for the present primary, which may yet call for any sequence. */
   private static final long ANY = 0;
 
@@ -40,7 +46,12 @@ public final class FormerPrimaries {
       long inheritedThrough,
       PrimaryPorts ports) {
     this.ports = ports;
-    leaseNanos = Lease.outlastNanos(destinationState.record().leaseMillis());
+    long millis = destinationState.record().leaseMillis();
+    if (millis > 0 && millis < SEND_WINDOW_MILLIS) {
+      // Format 1 did not log how long its calls may take.
+      millis = SEND_WINDOW_MILLIS + destinationState.channel().destination().timeout().toMillis();
+    }
+    leaseNanos = Lease.outlastNanos(millis);
     callsEndNanos = ports.nanos() + leaseNanos;
     this.primaryLog = primaryLog;
     this.destinationState = destinationState;

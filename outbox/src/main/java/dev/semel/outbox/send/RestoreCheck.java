@@ -1,6 +1,8 @@
 package dev.semel.outbox.send;
 
 import dev.semel.format.Range;
+import dev.semel.format.destination.DestinationField;
+import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.ReceiverRecord;
 import dev.semel.format.destination.Sequences;
 import dev.semel.outbox.effect.DestinationState;
@@ -152,8 +154,16 @@ final class RestoreCheck {
     reservations = 0;
     reservationsAtControl = 0;
     logReceiver("", sequences.issued());
-    if (sequences.issued() > 0) {
-      excuse(new Range(1, sequences.issued()));
+    // No store can have lost an effect that was emitted during the halt.
+    long atAlarm = destinationState.record().fields().number(DestinationField.ISSUED_AT_ALARM);
+    long sentThrough = atAlarm == 0 ? sequences.issued() : atAlarm - 1;
+    if (atAlarm != 0) {
+      DestinationRecord record = destinationState.record();
+      destinationState.update(
+          record.withFields(record.fields().with(DestinationField.ISSUED_AT_ALARM, 0)));
+    }
+    if (sentThrough > 0) {
+      excuse(new Range(1, sentThrough));
     }
   }
 

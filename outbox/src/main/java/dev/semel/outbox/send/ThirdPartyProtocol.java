@@ -1,5 +1,7 @@
 package dev.semel.outbox.send;
 
+import static dev.semel.outbox.send.FormerPrimaries.SEND_WINDOW_MILLIS;
+
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
@@ -17,6 +19,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Set;
@@ -33,11 +36,6 @@ import org.jspecify.annotations.Nullable;
  * deadline that runs from the last time a majority confirmed the view.
  */
 public final class ThirdPartyProtocol implements CallProtocol {
-  /**
-   * A call may be written for this long after the view was last confirmed. A busy destination keeps
-   * asking for confirmations, so a call that waits for a slow handshake does not miss its deadline.
-   */
-  private static final long SEND_WINDOW_MILLIS = 2_000;
 
   /** Encoding a call takes no longer than this on a busy machine. */
   private static final long ENCODING_MILLIS = 100;
@@ -92,6 +90,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     this.destination = channel.destination();
 
     this.formerPrimaries = formerPrimaries;
+    destinationState.noteUnclaimedKeys(clock.seconds());
   }
 
   @Override
@@ -146,16 +145,26 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
-    if (effect.isInDoubt() && !destination.honoursKey(effect.row().intent())) {
+    if (effect.isActionInDoubt()
+        && !isBeingRepeated(effect)
+        && !destination.honoursKey(effect.row().intent())) {
       return "it may have been sent, and the service takes no idempotency key for this operation";
     } else if (!isInScope(mark)) {
       return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))
           ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
           : "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
     }
-    return keyMillisLeft(effect) > 0
-        ? null
+    if (keyMillisLeft(effect) > 0) {
+      return null;
+    }
+    return effect.sharesKey()
+        ? "another effect has used its key, and the service can no longer be relied on to repeat that answer"
         : "the service may have forgotten the key before it gave an answer";
+  }
+
+  /** Whether an operator wants it sent, and no attempt since can have acted. */
+  private static boolean isBeingRepeated(OpenEffect effect) {
+    return effect.row().repeats() > 0 && !effect.isInDoubt();
   }
 
   @Override
@@ -203,7 +212,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   /** If so, a repeat waits until a majority's clocks show that its key is young enough. */
   private boolean mayKeyBeOlder(OpenEffect effect) {
-    return effect.isInDoubt()
+    return effect.isActionInDoubt()
         && destination.kind() == DestinationKind.IDEMPOTENCY_KEY
         && ports.isOverdue(new Terms("", time.likelyMillis() + keyMillisLeft(effect)));
   }
@@ -222,14 +231,28 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   @Override
-  public boolean restsOnNoDoubt(OpenEffect effect, Result.OfSend result) {
-    return !effect.isInDoubt()
-        && result instanceof Result.Response response
-        && destination.replies().read(effect.path, effect.shape, response).meaning()
-            == ReplyRules.Meaning.REFUSED;
+  public @Nullable Purpose questionBefore(OpenEffect effect, Result.OfSend result) {
+    if (!(result instanceof Result.Response response)) {
+      return null;
+    }
+    return switch (destination.replies().read(effect.path, effect.shape, response).meaning()) {
+      case REFUSED -> effect.isInDoubt() ? null : Purpose.READ;
+      case DUPLICATE ->
+          effect.doubt() == Doubt.UNANSWERED && effect.row().repeats() == 0 ? null : Purpose.CLASH;
+      case DONE, RETRY, DOUBT, UNKNOWN -> null;
+    };
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
+    if (effect.choosesKey
+        && !effect.isActionInDoubt()
+        && effect.row().repeats() == 0
+        && destinationState.mayKeysBeUnclaimed(clock.seconds())
+        && ReplyRules.isSureReplay(response)) {
+      return new Unknown(
+          response
+              + " repeats the answer to a call from before the upgrade, which may have been another");
+    }
     Reading reading = destination.replies().read(effect.path, effect.shape, response);
 
     return switch (reading.meaning()) {
@@ -243,13 +266,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   /**
-   * A duplicate is this effect's own success only if an attempt may have acted. An effect that an
-   * operator has repeated may have clashed with another action before, so it never is. A key that a
-   * handler has chosen names the action itself, whichever effect did it.
+   * A duplicate is a success only if an attempt under the same key may have acted. An effect that
+   * an operator has repeated may have clashed with another action before, so it never is.
    */
   private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
-    return effect.row().intent().hasChosenKey()
-            || (effect.doubt() == Doubt.UNANSWERED && effect.row().repeats() == 0)
+    return (effect.doubt() == Doubt.UNANSWERED || effect.sharesKey()) && effect.row().repeats() == 0
         ? verdict(true, response)
         : unknown(effect, response + " says that it was done before, perhaps by another action");
   }
@@ -259,7 +280,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
    * may have acted, unless the service says that it is replaying its first answer.
    */
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
-    if (effect.isInDoubt() && !reading.replay()) {
+    if (effect.isActionInDoubt() && !reading.replay()) {
+      effect.addDoubt(Doubt.REJECTED); // Its mark must stay, to keep the time of this refusal.
+
       destinationState.onReply();
       String why = response + " came after an attempt that may have acted";
       effect.onDoubtfulRefusal(clock.millis());
@@ -348,9 +371,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long byWall =
         (effect.isInDoubt() ? time.likelyMillis() : time.earliestMillis()) - mark.wallMillis();
     long byGroup = clock.elapsedSince(mark.clockMillis());
-    return byWall > byGroup - lifetime / 10
-        ? lifetime - lifetime / 10 - Math.max(byWall, byGroup)
-        : 0;
+    long left = lifetime - Math.max(byWall, byGroup);
+    if (effect.sharesKey()) {
+      left = Math.min(left, effect.key().expiresMillis() - time.likelyMillis());
+    }
+    return byWall > byGroup - lifetime / 10 ? left - lifetime / 10 : 0;
   }
 
   private boolean isConfirmedWithin(long millis, long nowNanos, long nowMillis) {

@@ -4,12 +4,12 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.CommandId;
 import dev.semel.format.GroupField;
-import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
@@ -24,6 +24,7 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.rows.Row;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -41,6 +42,7 @@ public record Withdrawals(
     RestoreDoubts doubts,
     DestinationState destinationState,
     Sequences sequences,
+    long inheritedThrough,
     RestartCheck restartCheck,
     ProgressLog progress,
     LongSupplier reservedThrough,
@@ -133,13 +135,37 @@ public record Withdrawals(
     }
   }
 
+  /**
+   * Whether a cancelled effect that has no call under way has nothing left to wait for but its key.
+   */
+  private boolean isDue(OpenEffect effect) {
+    return effect.awaitsWithdrawal()
+        && log.hasRoom()
+        && isUndone(effect)
+        && !destinationState.mayLogBeBehind()
+        && !restartCheck.holdsWithdrawal(effect);
+  }
+
+  /**
+   * Whether it must {@link #releaseKey} now. Its cancellation must be final first, or a later
+   * primary could send it while the release is still on its way.
+   */
+  public boolean mustReleaseKey(OpenEffect effect) {
+    return effect.choosesKey && !effect.key().hasReleased() && isDue(effect);
+  }
+
+  /** See {@link ChosenKeys#release}. Returns false, and does nothing, if that is too early. */
+  public boolean releaseKey(OpenEffect effect, Consumer<Boolean> then) {
+    boolean isFinal = log.mayLeave(effect.op());
+    if (isFinal) {
+      new ChosenKeys(ports, log, destinationState).release(effect, then);
+    }
+    return isFinal;
+  }
+
   /** Logs the outcome of a cancelled effect that has no call under way, if it is withdrawn. */
   public boolean tryWithdraw(OpenEffect effect) {
-    if (!effect.awaitsWithdrawal()
-        || !log.hasRoom()
-        || !isUndone(effect)
-        || mayLogBeBehind()
-        || restartCheck.holdsWithdrawal(effect)) {
+    if (!isDue(effect) || (effect.choosesKey && !effect.key().hasReleased())) {
       return false;
     }
     onWithdrawn.accept(effect.sequence);
@@ -149,13 +175,10 @@ public record Withdrawals(
     return true;
   }
 
-  /** Every hold but a pause means that the log or the receiver may not know of some calls. */
-  private boolean mayLogBeBehind() {
-    return destinationState.holds().without(Hold.PAUSE::equals).stop(Hold.Scope.EFFECTS);
-  }
-
+  /** A receiver that may have lost an inherited effect cannot show that it was never sent. */
   private boolean isUndone(OpenEffect effect) {
-    return effect.isCertainlyUndone() && !sequences.excused().contains(effect.sequence);
+    return effect.isCertainlyUndone()
+        && (effect.sequence > inheritedThrough || !sequences.excused().contains(effect.sequence));
   }
 
   private static Terms termsOf(OpenEffect effect) {

@@ -36,6 +36,11 @@ public interface PrimaryPorts {
     return false;
   }
 
+  /** The lowest feature level among this node and the peers that it hears. */
+  default int peersLevel() {
+    return Integer.MAX_VALUE;
+  }
+
   /** The number of the node that the primary is on. */
   int node();
 

@@ -48,11 +48,13 @@ public record ReplyRules(
     ApiOperations operations,
     boolean trustsStatus,
     Set<String> namedFields) {
+  private static final Match USUAL_REPLAY = Match.header("idempotent-replayed", "true");
+
   /** Leaves every response in doubt. */
   public static final ReplyRules NONE =
       new ReplyRules(
           List.of(),
-          List.of(Match.header("idempotent-replayed", "true")),
+          List.of(USUAL_REPLAY),
           List.of(),
           List.of(),
           ApiOperations.ALL_REPEATABLE,
@@ -216,6 +218,11 @@ public record ReplyRules(
 
   public ReplyRules withReplays(List<Match> others) {
     return new ReplyRules(rules, others, preset, own, operations, trustsStatus);
+  }
+
+  /** Whether it says that it is no first answer. Other {@link #replays} may match those too. */
+  public static boolean isSureReplay(Result.Response response) {
+    return USUAL_REPLAY.test(response, MissingNode.getInstance());
   }
 
   /** Whether the provider would act no second time for a repeat of this call under its key. */

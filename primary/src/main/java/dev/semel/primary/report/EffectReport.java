@@ -55,7 +55,12 @@ public record EffectReport(
       "an earlier primary's call may still be under way, so do not go by the service's records yet";
 
   public EffectReport withMayHaveActed(boolean may) {
-    return with(may, bodies);
+    return with(state, may, bodies);
+  }
+
+  /** This report of an effect whose action another effect may have done. */
+  public EffectReport inDoubt() {
+    return with(state.awaitsCall() ? State.IN_DOUBT : state, true, bodies);
   }
 
   /** Passes both bodies through a function that hides secrets. */
@@ -63,6 +68,7 @@ public record EffectReport(
     return bodies == null
         ? this
         : with(
+            state,
             mayHaveActed,
             new Bodies(
                 bodies.shape,
@@ -71,7 +77,7 @@ public record EffectReport(
                 bodies.answer == null ? null : bodies.answer.map(mask)));
   }
 
-  private EffectReport with(boolean may, @Nullable Bodies shown) {
+  private EffectReport with(State next, boolean may, @Nullable Bodies shown) {
     return new EffectReport(
         id,
         destination,
@@ -79,7 +85,7 @@ public record EffectReport(
         key,
         path,
         idempotencyKey,
-        state,
+        next,
         ageSeconds,
         attempts,
         repeats,
@@ -109,6 +115,10 @@ public record EffectReport(
     REFUSED,
     /** The operation that this report answers has closed it. */
     CLOSED;
+
+    public boolean awaitsCall() {
+      return this == WAITING || this == BACKING_OFF;
+    }
 
     /** The name that operators read and type. */
     @JsonValue

@@ -122,8 +122,10 @@ public sealed interface GroupReply {
    * How a claim to a chosen key stands, now committed.
    *
    * @param first the ID of the effect that claimed the key first
+   * @param expiresMillis the wall time from which the provider may not repeat its answer for a
+   *     shared key; 0 if the claim named no use
    */
-  record Claimed(Standing standing, String first) implements OfClaim {
+  record Claimed(Standing standing, String first, long expiresMillis) implements OfClaim {
     /** Which other effects have claimed the key. */
     public enum Standing {
       SOLE,

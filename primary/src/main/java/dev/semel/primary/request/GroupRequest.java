@@ -103,15 +103,46 @@ public sealed interface GroupRequest {
   }
 
   /**
-   * Another group is about to send a key that a handler chose. Answered by {@link
-   * GroupReply.Claimed}.
+   * Another group asks about a key that a handler chose. Answered by {@link GroupReply.Claimed}.
    *
    * @param key a hash of the key and its provider, which picks the group that is asked
    * @param call a hash of the call's address, path and body
    * @param effect the ID of the effect that makes the call
    * @param seconds for how long the provider may remember the key
+   * @param use null in the form that a node below level 8 reads, which is always for a call
    */
-  record ClaimKey(UUID key, long call, String effect, long seconds) implements Claim {
+  record ClaimKey(UUID key, long call, String effect, long seconds, @Nullable Use use)
+      implements Claim {
+    /**
+     * What the effect means to do with the key.
+     *
+     * @param account a short hash of the account at which it would use it; never 0
+     * @param sinceMillis the wall time of its mark, or 0 if it has none
+     */
+    public record Use(Purpose purpose, int account, long sinceMillis, long lifetimeMillis) {}
+
+    /** Why a key is asked about. The order is part of the wire format. */
+    public enum Purpose {
+      /** The effect is about to be sent, and holds the key from now on. */
+      CALL,
+      /**
+       * The same after an operator's word that the provider lacks the key, whose age starts again.
+       */
+      REPEAT,
+      /** The same for a cancelled effect, but only if another still holds the key. */
+      JOIN,
+      /** Nothing changes. */
+      READ,
+      /** The effect is cancelled, and none of its own attempts has acted. */
+      RELEASE,
+      /** The provider calls it a duplicate. If no other holds the key, that is another action's. */
+      CLASH
+    }
+
+    public ClaimKey(UUID key, long call, String effect, long seconds) {
+      this(key, call, effect, seconds, null);
+    }
+
     @Override
     public int groupAmong(int groups) {
       return Math.floorMod(key.getLeastSignificantBits(), groups);

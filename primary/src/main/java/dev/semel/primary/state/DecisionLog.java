@@ -86,6 +86,7 @@ public final class DecisionLog {
   private boolean outcomesAwaited;
   private boolean stopped;
   private int featureLevel;
+  private final int inheritedLevel;
   private Fields<GroupField> groupFields;
 
   public DecisionLog(
@@ -105,6 +106,7 @@ public final class DecisionLog {
     this.clock = clock;
     this.idleEntries = new IdleEntries(clock);
     this.featureLevel = metadata.featureLevel();
+    this.inheritedLevel = featureLevel;
     RowHash rowHash = rowHash(metadata);
     this.secret = rowHash.secret();
     this.writer = new EntryWriter(metadata, rowHash);
@@ -146,6 +148,11 @@ public final class DecisionLog {
   /** As of the last decision. See {@link GroupMetadata#featureLevel}. */
   public int featureLevel() {
     return featureLevel;
+  }
+
+  /** The feature level at which this view found the group. */
+  public int inheritedLevel() {
+    return inheritedLevel;
   }
 
   /** Logs a higher feature level. A lower one changes nothing, since the log may need this one. */

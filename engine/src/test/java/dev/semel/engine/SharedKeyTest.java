@@ -1,0 +1,284 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.rows.RowHash;
+import dev.semel.vsr.log.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Effects with one chosen key are one action. The provider keeps a key for 100 s. */
+class SharedKeyTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final FakeServices.Service pay = group.services.get("pay");
+  private final Map<String, String> heard = new TreeMap<>();
+  private long account = 1;
+
+  private void start() {
+    ReplyRules rules =
+        ReplyRules.HTTP_STATUS.withRules(
+            List.of(
+                new ReplyRules.Rule(ReplyRules.Match.status(409), ReplyRules.Meaning.DUPLICATE)));
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(100))
+                .withTimeout(Duration.ofSeconds(1))
+                .withReplies(rules)
+                .withAccount(() -> account));
+    app.onOutcome =
+        (_, outcome) ->
+            heard.put(
+                outcome.context(),
+                outcome.withdrawn() ? "withdrawn" : outcome.succeeded() ? "done" : "refused");
+    group.newView();
+  }
+
+  private EffectId emit(String name) {
+    return emit(name, "key", "body");
+  }
+
+  private EffectId emit(String name, String key, String body) {
+    var reply =
+        app.run(
+            tx ->
+                tx.emit(
+                    Effect.call("pay", "", body)
+                        .withIdempotencyKey(key)
+                        .named(name)
+                        .then(Scripted.OUTCOME, name)));
+    group.runSeconds(1);
+    return ((GroupReply.Done) reply).effects().getFirst();
+  }
+
+  private void cancel(String... names) {
+    app.run(tx -> List.of(names).forEach(tx::cancel));
+    group.runSeconds(2);
+  }
+
+  private void pause(boolean paused) {
+    group.ask(new GroupRequest.SetPaused("pay", paused));
+    group.runSeconds(2);
+  }
+
+  @Test
+  void itsAgeCountsFromTheFirstEffectUntilAnOperatorRepeatsIt() {
+    start();
+    emit("first");
+    group.runSeconds(50);
+    pay.down = true;
+    EffectId second = emit("second");
+    group.runSeconds(55);
+    pay.down = false;
+    pay.calls.clear();
+    emit("third");
+    group.runSeconds(10);
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+
+    group.ask(new GroupRequest.RepeatEffect(second, 0));
+    group.runSeconds(10);
+    assertThat(heard).containsEntry("second", "done");
+  }
+
+  @Test
+  void itsAgeLeavesOutAttemptsThatReachedNobody() {
+    start();
+    pay.down = true;
+    emit("first");
+    group.runSeconds(150);
+    pay.down = false;
+    group.runSeconds(20);
+    emit("second");
+    assertThat(heard).isEqualTo(Map.of("first", "done", "second", "done"));
+  }
+
+  @Test
+  void itIsNotSentToAnotherAccount() {
+    start();
+    emit("first");
+    account = 2;
+    emit("second");
+    assertThat(pay.calls).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  void itIsNotSentToAnotherOfTheDestinationsUrls() {
+    start();
+    for (List<String> urls : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      group.destinations = List.of(group.destinations.getFirst().withAddresses(urls));
+      group.newView();
+      emit("at " + urls.getFirst());
+    }
+    assertThat(pay.calls).hasSize(1);
+  }
+
+  @Test
+  void aDuplicateOnTheOnlyAttemptIsNoSuccessForItOrALaterEffect() {
+    start();
+    pay.instead = _ -> FakeServices.response(409, "{}");
+    emit("first");
+    emit("second");
+    assertThat(heard).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void aDuplicateOfTheOtherEffectsActionIsASuccess() {
+    start();
+    emit("first");
+    pay.instead = _ -> FakeServices.response(409, "{}");
+    emit("second");
+    assertThat(heard).containsEntry("second", "done");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 7", "7, 8", "8, 8"})
+  void anActionThatWasDoneIsNotWithdrawn(int firstLevel, int nextLevel) {
+    group.featureLevel = firstLevel;
+    start();
+    emit("first");
+    group.featureLevel = nextLevel;
+    pause(true);
+    emit("second");
+    cancel("second");
+    pause(false);
+    assertThat(heard).containsEntry("second", "done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoCancelledEffectsAreBothWithdrawnAndFreeTheKey(boolean wereTried) {
+    start();
+    pay.down = true;
+    pause(!wereTried);
+    emit("first");
+    emit("second");
+    cancel("first", "second");
+    pay.down = false;
+    pause(false);
+    group.runSeconds(10);
+    emit("third", "key", "another body");
+    assertThat(heard)
+        .isEqualTo(Map.of("first", "withdrawn", "second", "withdrawn", "third", "done"));
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  @Test
+  void anOperatorIsToldThatTheOtherEffectMayHaveActed() {
+    start();
+    emit("first");
+    pause(true);
+    List<EffectId> ids = List.of(emit("second"), emit("alone", "another key", "body"));
+    var listed =
+        (GroupReply.Effects) group.ask(new GroupRequest.ListEffects("pay", false, null, 10));
+    assertThat(listed.effects())
+        .extracting(EffectReport::mayHaveActed)
+        .containsExactly(true, false);
+
+    ids.forEach(
+        id ->
+            group.ask(
+                new GroupRequest.ResolveEffect(
+                    id, new ServiceAnswer(false, 400, new byte[0]), null, 0)));
+    assertThat(heard).isEqualTo(Map.of("first", "done", "alone", "refused"));
+  }
+
+  private void startAfterLevel4() {
+    EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED);
+    writer.featureLevel(FeatureLevel.LOGGED_CALLS);
+    group.commit = (int) group.append(Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
+    start();
+  }
+
+  @Test
+  void aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims() {
+    startAfterLevel4();
+    emit("fresh", "fresh", "body");
+    pay.instead = _ -> FakeServices.response(200, "{}", "idempotent-replayed", "true");
+    emit("replayed");
+    assertThat(heard).containsOnlyKeys("fresh");
+    group.runSeconds(200);
+    emit("later", "later", "body");
+    assertThat(heard).containsKey("later");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: key-chosen-before-an-upgrade-has-no-claim")
+  void norIsOneThatTheProviderDoesNotMark() {
+    startAfterLevel4();
+    pay.instead = _ -> FakeServices.response(200, "{\"charge\":1}");
+    emit("refund");
+    assertThat(heard).isEmpty();
+  }
+
+  /** Pairs of effects, under outages, lost answers, pauses, cancellations and fail-overs. */
+  @RepeatedTest(20)
+  void theProviderActsOnceForEachKeyAndNeverBeforeAWithdrawal(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    Map<String, Long> actedMillis = new HashMap<>();
+    List<String> broken = new ArrayList<>();
+    start();
+    pay.instead =
+        key -> {
+          if (group.wallMillis - actedMillis.computeIfAbsent(key, _ -> group.wallMillis)
+              > 100_000) {
+            broken.add(key + " acted twice");
+          }
+          return random.nextInt(3) == 0 ? FakeServices.TIMED_OUT : null;
+        };
+    app.onOutcome =
+        (_, outcome) -> {
+          String key = '"' + outcome.context() + '"';
+          if (outcome.withdrawn() == actedMillis.containsKey(key)) {
+            broken.add(key + " has a false outcome");
+          }
+        };
+    for (int step = 0; step < 60; step++) {
+      String key = "k" + random.nextInt(8);
+      String name = key + random.nextInt(2);
+      switch (random.nextInt(8)) {
+        case 0 -> pay.down = !pay.down;
+        case 1 -> group.ask(new GroupRequest.SetPaused("pay", random.nextBoolean()));
+        case 2 -> group.newView();
+        case 3, 4 -> app.run(tx -> tx.cancel(name));
+        default ->
+            app.run(
+                tx ->
+                    tx.emit(
+                        Effect.call("pay", "", key)
+                            .withIdempotencyKey(key)
+                            .named(name)
+                            .then(Scripted.OUTCOME, key)));
+      }
+      group.run(Duration.ofMillis(random.nextBoolean() ? 10 : 5_000));
+    }
+    assertThat(actedMillis).isNotEmpty();
+    assertThat(broken).isEmpty();
+  }
+}

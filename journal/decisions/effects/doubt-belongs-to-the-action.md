@@ -1,0 +1,22 @@
+# Doubt belongs to the action
+
+Status: in force.
+
+**Problem.** Effects with one chosen key are one action, but each judged it by its own attempts. One was [retried past the key's life](../../bugs/effects/shared-key-is-retried-past-its-lifetime.md), and one [withdrawn though paid](../../bugs/effects/shared-key-is-withdrawn-though-paid.md).
+
+The key's row now has the first time, the account, and the *holders*: the effects that may have acted. It is asked before each call, doubtful verdict, withdrawal and operator's look. An effect logs none of this, and keeps only the doubt of its own attempts.
+
+| Before a withdrawal | Result |
+|---|---|
+| Claim the key | The second of two cancelled effects finds the first's claim, and is sent. Used only below level 8. |
+| Read the row | The same, if both had met a refused connection. |
+| **Give the key back** | Chosen. If no holder is left, the effect is withdrawn and the key is free, even for another call. |
+
+- A cancelled effect that finds a holder is sent only if one is still there when it claims. That claim pins the row, because its release may be delivered again. A release waits until the cancellation has committed, for the same reason.
+- A sole holder's time is that of its mark, which is renewed while no attempt has acted. So a long outage does not age a key that was never sent. `repeat` starts the time again.
+- The account is stored apart, as 31 bits salted with the address. Within the call's hash it would have made every stored claim another call's.
+- A row names eight holders at most, and is pinned beyond that.
+
+**Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once the group and every heard peer are at level 8. Nodes that share no group do not hear each other, so a claim that gets no answer is also tried in the old form. That delays such a call by 4 s until the key's group has been upgraded.
+
+**Cost.** Generated keys pay nothing. A chosen key's withdrawal costs a round trip, and a commit if it had been claimed. A retry after an attempt that did nothing rewrites the row.

@@ -1,0 +1,49 @@
+package dev.semel.outbox;
+
+import dev.semel.outbox.effect.ChosenKeys;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupRequest.ClaimKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An effect's report, before the group of its chosen key has been asked.
+ *
+ * @param question null if no answer could change the report
+ */
+public record ListedEffect(EffectReport report, @Nullable ClaimKey question, ChosenKeys keys) {
+  public ListedEffect masked(UnaryOperator<byte[]> mask) {
+    return new ListedEffect(report.masked(mask), question, keys);
+  }
+
+  /** Passes on the reports, in order, once every question has its answer. */
+  public static void complete(List<ListedEffect> listed, Consumer<List<EffectReport>> then) {
+    List<EffectReport> reports =
+        new ArrayList<>(listed.stream().map(ListedEffect::report).toList());
+    AtomicInteger left = new AtomicInteger(1);
+    Runnable onAnswer =
+        () -> {
+          if (left.decrementAndGet() == 0) {
+            then.accept(reports);
+          }
+        };
+    for (int i = 0; i < listed.size(); i++) {
+      int index = i;
+      ListedEffect each = listed.get(i);
+      if (each.question != null) {
+        left.incrementAndGet();
+        each.keys.mayBeShared(
+            each.question,
+            shared -> {
+              reports.set(index, shared ? each.report.inDoubt() : each.report);
+              onAnswer.run();
+            });
+      }
+    }
+    onAnswer.run();
+  }
+}
