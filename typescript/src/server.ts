@@ -2,6 +2,7 @@ import { createHash, timingSafeEqual } from "node:crypto";
 import { once } from "node:events";
 import http from "node:http";
 import https from "node:https";
+import { setImmediate } from "node:timers/promises";
 import type { Application } from "./application.js";
 import { messageOf } from "./errors.js";
 
@@ -18,11 +19,30 @@ export interface ServeOptions {
 /** Longer than a node keeps an idle connection, so that it is always the node that closes one. */
 const KEEP_ALIVE_MILLIS = 600_000;
 
+/** A busy worker looks at its connections this often, and drops the runs that a node has given up. */
+const DEAF_MILLIS = 20;
+
 /** Starts a worker, which runs the application's handlers for a cluster. It holds no state. */
 export async function serve(app: Application, options: ServeOptions): Promise<http.Server> {
   const tokens = [options.token ?? ""].flat().map((token) => token.trim());
   if (tokens.length === 0 || tokens.includes("")) throw new TypeError("a worker needs the token of its cluster");
   const expected = tokens.map((token) => digestOf(`Bearer ${token}`));
+
+  // Requests take turns, so that a burst makes only the last ones late.
+  let turn = Promise.resolve();
+  let listenedAt = 0;
+  const answer = async (body: string, response: http.ServerResponse) => {
+    let answers = "";
+    for (const line of body.split("\n")) {
+      if (performance.now() - listenedAt > DEAF_MILLIS) {
+        await setImmediate();
+        listenedAt = performance.now();
+      }
+      if (!response.req.socket.writable) return;
+      if (line !== "") answers += `${app.answer(line)}\n`;
+    }
+    response.setHeader("content-type", "application/jsonl").end(answers);
+  };
 
   const listener: http.RequestListener = (request, response) => {
     const given = digestOf(request.headers.authorization ?? "");
@@ -36,12 +56,11 @@ export async function serve(app: Application, options: ServeOptions): Promise<ht
       body += chunk;
     });
     request.on("end", () => {
-      try {
-        const answers = body.split("\n").flatMap((line) => (line === "" ? [] : `${app.answer(line)}\n`));
-        response.setHeader("content-type", "application/jsonl").end(answers.join(""));
-      } catch (thrown) {
-        response.writeHead(400).end(`a line is not a run: ${messageOf(thrown)}\n`);
-      }
+      turn = turn
+        .then(() => answer(body, response))
+        .catch((thrown) => {
+          response.writeHead(400).end(`a line is not a run: ${messageOf(thrown)}\n`);
+        });
     });
   };
   const server = options.tls ? https.createServer(options.tls, listener) : http.createServer(listener);

@@ -33,6 +33,12 @@ class WorkerRunsTest {
 
   @Test
   void aQueryThatCommandsKeepOvertakingTakesATurn() {
+    for (int i = 0; i < 3; i++) {
+      group.ask(group.command("add", "1"));
+      while (!worker.asked.isEmpty()) {
+        answer(worker.asked.remove());
+      }
+    }
     var latest = group.submit(TestGroup.get("latest"));
     for (int round = 0; round < 200 && !latest.isDone(); round++) {
       var _ = group.submit(group.command("add", "1"));

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -15,6 +14,11 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -40,22 +44,45 @@ public final class JsonDocument {
   private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
   private final boolean isUtf8;
-  private JsonNode root;
+
+  /** The objects and lists whose ends have not been read. */
+  private final Set<JsonNode> unfinished = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private JsonNode root = NODES.missingNode();
 
   /** Bytes that are not one JSON value give a document with no fields. */
   public JsonDocument(byte[] json) {
+    this(json, false);
+  }
+
+  private JsonDocument(byte[] json, boolean isCut) {
     isUtf8 = ByteBufUtil.isText(Unpooled.wrappedBuffer(json), UTF_8);
     try (JsonParser in = PARSERS.createParser(json)) {
-      root = in.nextToken() == null ? NODES.missingNode() : read(in);
+      if (in.nextToken() != null) {
+        read(in, whole -> root = whole);
+      }
       root = in.nextToken() == null ? root : NODES.missingNode();
     } catch (IOException notJson) {
-      root = NODES.missingNode();
+      root = isCut && !unfinished.isEmpty() ? root : NODES.missingNode();
     }
+  }
+
+  /** The fields that are whole in the first bytes of a longer document. */
+  public static JsonDocument ofStart(byte[] json) {
+    int end = json.length;
+    // A number may have lost digits.
+    while (end > 0 && "0123456789+-.eE".indexOf(json[end - 1]) >= 0) {
+      end--;
+    }
+    return new JsonDocument(Arrays.copyOf(json, end), true);
   }
 
   public JsonNode value(String field) {
     JsonNode value = root.at(pointer(field));
-    if (value.isMissingNode()) {
+    if (unfinished.contains(value.isMissingNode() ? root : value)) {
+      throw new IllegalArgumentException(
+          "it is too long, and was cut before the end of its field " + field);
+    } else if (value.isMissingNode()) {
       throw new IllegalArgumentException(
           root.isMissingNode() ? "it is not JSON" : "it has no field " + field);
     } else if (!isUtf8 && value.toString().indexOf(UNDECODABLE) >= 0) {
@@ -128,26 +155,27 @@ public final class JsonDocument {
     return JsonPointer.compile(field.equals(".") ? "" : "/" + escaped);
   }
 
-  private static JsonNode read(JsonParser in) throws IOException {
-    return switch (in.currentToken()) {
-      case START_OBJECT -> {
-        ObjectNode object = NODES.objectNode();
-        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-          in.nextToken();
-          object.set(name, read(in));
-        }
-        yield object;
+  private void read(JsonParser in, Consumer<JsonNode> place) throws IOException {
+    JsonNode node =
+        switch (in.currentToken()) {
+          case START_OBJECT -> NODES.objectNode();
+          case START_ARRAY -> NODES.arrayNode();
+          case VALUE_STRING -> NODES.textNode(in.getText());
+          case VALUE_NULL -> NODES.nullNode();
+          default -> NODES.rawValueNode(new RawValue(in.getText()));
+        };
+    place.accept(node);
+    if (node.isContainerNode()) {
+      unfinished.add(node);
+      while (!in.nextValue().isStructEnd()) {
+        String name = in.currentName();
+        read(
+            in,
+            node instanceof ObjectNode object
+                ? it -> object.set(name, it)
+                : ((ArrayNode) node)::add);
       }
-      case START_ARRAY -> {
-        ArrayNode list = NODES.arrayNode();
-        while (in.nextToken() != JsonToken.END_ARRAY) {
-          list.add(read(in));
-        }
-        yield list;
-      }
-      case VALUE_STRING -> NODES.textNode(in.getText());
-      case VALUE_NULL -> NODES.nullNode();
-      default -> NODES.rawValueNode(new RawValue(in.getText()));
-    };
+      unfinished.remove(node);
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.server.webhooks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.semel.server.apps.outbox.TransactFields;
 import dev.semel.server.settings.SettingsTable;
@@ -46,11 +47,9 @@ record EventRoute(
     String app = table.text("app");
     if (!input.isEmpty()) {
       try {
-        JsonDocument sample = new JsonDocument(input.getBytes(UTF_8));
-        var _ = sample.value(".");
-        fill.keySet().forEach(place -> sample.set(place, JsonNodeFactory.instance.objectNode()));
+        JsonNode sample = sampleOf(input, fill);
         if (app.equals("outbox")) {
-          TransactFields.check(sample.value("."));
+          TransactFields.check(sample);
         }
       } catch (IllegalArgumentException e) {
         throw table.bad(
@@ -69,6 +68,14 @@ record EventRoute(
         table.text("key"),
         input,
         fill);
+  }
+
+  /** The input with an empty object in each place to fill. */
+  private static JsonNode sampleOf(String input, Map<String, String> fill) {
+    JsonDocument sample = new JsonDocument(input.getBytes(UTF_8));
+    var _ = sample.value(".");
+    fill.keySet().forEach(place -> sample.set(place, JsonNodeFactory.instance.objectNode()));
+    return sample.value(".");
   }
 
   private static String fieldIn(SettingsTable table) {
@@ -127,6 +134,9 @@ record EventRoute(
     }
     JsonDocument filled = new JsonDocument(input.getBytes(UTF_8));
     fill.forEach((place, source) -> filled.set(place, event.json().value(source)));
+    if (app.equals("outbox")) {
+      TransactFields.checkFilled(filled.value("."), sampleOf(input, fill));
+    }
     return filled.bytes();
   }
 }

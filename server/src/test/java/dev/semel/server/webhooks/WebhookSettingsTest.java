@@ -195,6 +195,20 @@ class WebhookSettingsTest {
         .contains("M\uFFFDller");
   }
 
+  @ParameterizedTest
+  @CsvSource({"expectedVersion, \"\"", "effects.0.notAfter, null", "schedule.t.at, 20400101"})
+  void aFillDropsNoGuardOfTheOutbox(String place, String value) throws IOException {
+    WebhookSettings webhook =
+        read(
+            "scheme = 'stripe', secret = 's', app = 'outbox', key = 'k', "
+                + "input = '{\"effects\": [{\"idempotencyKey\": null}]}', fill = { '"
+                + place
+                + "' = 'v' }");
+    assertThatThrownBy(() -> webhook.commandFor(request("{\"id\":1,\"v\":" + value + "}")))
+        .hasMessageContaining(place + " would be");
+    assertThat(webhook.commandFor(request("{\"id\":1,\"v\":1800000000}"))).isNotNull();
+  }
+
   private static String adyensEvent(String words) {
     return """
         {"live": "false", "notificationItems": [{"NotificationRequestItem": {"eventCode": "%s",

@@ -7,6 +7,7 @@ import dev.semel.api.Transaction;
 import dev.semel.app.ShapeRules;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
+import dev.semel.server.template.JsonDocument;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -65,7 +66,12 @@ final class Chains {
     }
     List<ChainedCall> taken = outcome.succeeded() ? followers.then() : followers.otherwise();
     List<ChainedCall> skipped = outcome.succeeded() ? followers.otherwise() : followers.then();
-    follow(tx, outcome.context(), taken, skipped, () -> outcome.body(byte[].class));
+    follow(tx, outcome.context(), taken, skipped, () -> documentOf(outcome));
+  }
+
+  private static JsonDocument documentOf(Outcome outcome) {
+    byte[] body = outcome.body(byte[].class);
+    return outcome.truncated() ? JsonDocument.ofStart(body) : new JsonDocument(body);
   }
 
   private void follow(
@@ -73,7 +79,7 @@ final class Chains {
       String prefix,
       List<ChainedCall> taken,
       List<ChainedCall> skipped,
-      Supplier<byte[]> answer) {
+      Supplier<JsonDocument> answer) {
     for (ChainedCall call : ChainedCall.withFollowers(skipped)) {
       if (call.name() != null) {
         end(tx, call.name(), OutcomeReport.SKIPPED);
@@ -96,7 +102,7 @@ final class Chains {
             tx,
             Objects.requireNonNull(call.name()),
             OutcomeReport.unfit(String.valueOf(unfit.getMessage())));
-        follow(tx, place, call.onRefusal(), call.onSuccess(), () -> new byte[0]);
+        follow(tx, place, call.onRefusal(), call.onSuccess(), () -> new JsonDocument(new byte[0]));
         continue;
       }
       emit(tx, place, call);

@@ -28,19 +28,17 @@ final class Fills {
 
   /** The call with a made-up value in each place, to check before any answer has come. */
   static ChainedCall sample(ChainedCall call) {
-    return fill(call, SAMPLE, _ -> ".");
+    return call.isFilled() ? fill(call, new JsonDocument(SAMPLE), _ -> ".") : call;
   }
 
   /** Throws an {@link IllegalArgumentException} if the answer does not fit. */
-  static ChainedCall from(ChainedCall call, byte[] answer) {
+  static ChainedCall from(ChainedCall call, JsonDocument answer) {
     return fill(call, answer, field -> field);
   }
 
-  private static ChainedCall fill(ChainedCall call, byte[] json, UnaryOperator<String> source) {
-    if (!call.isFilled()) {
-      return call;
-    }
-    JsonDocument answer = new JsonDocument(json);
+  private static ChainedCall fill(
+      ChainedCall call, JsonDocument answer, UnaryOperator<String> source) {
+
     String path = requireNonNullElse(call.path(), "");
     Map<String, String> segments = new HashMap<>();
     Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);

@@ -184,9 +184,25 @@ final class WorkerClient {
       private final int mostLines;
       private int requests;
 
+      /**
+       * A worker may run all its lines in turn, and those under way must end within one timeout.
+       */
+      private int linesAtOnce;
+
       Lane(int mostRequests, int mostLines) {
         this.mostRequests = mostRequests;
         this.mostLines = mostLines;
+        linesAtOnce = mostLines;
+      }
+
+      void onEnded(long tookNanos) {
+        requests--;
+        long timeoutNanos = settings.timeout().toNanos();
+        if (tookNanos < timeoutNanos / 8) {
+          linesAtOnce = Math.min(linesAtOnce + 1, mostLines);
+        } else if (tookNanos > timeoutNanos / 4) {
+          linesAtOnce = Math.max(linesAtOnce / 2, 1);
+        }
       }
 
       void add(Line line) {
@@ -218,7 +234,7 @@ final class WorkerClient {
           lines.add(queue.remove());
           bytes += lines.getLast().json.length;
         } while (!queue.isEmpty()
-            && lines.size() < mostLines
+            && lines.size() < linesAtOnce
             && bytes + queue.element().json.length <= MOST_BYTES);
         return lines;
       }
@@ -228,6 +244,7 @@ final class WorkerClient {
     private final class Batch implements ResponseHandler {
       private final List<Line> lines;
       private final Lane lane;
+      private final long sentNanos = System.nanoTime();
 
       Batch(List<Line> lines, Lane lane) {
         this.lines = lines;
@@ -250,7 +267,7 @@ final class WorkerClient {
 
       @Override
       public void onResponse(HttpResponse response) {
-        lane.requests--;
+        lane.onEnded(System.nanoTime() - sentNanos);
         // This charset keeps every byte as it is.
         List<String> answers = new String(response.body(), ISO_8859_1).lines().toList();
         if (response.status() == 401) {
@@ -274,7 +291,7 @@ final class WorkerClient {
 
       @Override
       public void onFailure(HttpFailure failure) {
-        lane.requests--;
+        lane.onEnded(System.nanoTime() - sentNanos);
         String why = String.valueOf(failure.getMessage());
         switch (failure.kind()) {
           case BROKEN, INVALID -> repeatSingly(why);

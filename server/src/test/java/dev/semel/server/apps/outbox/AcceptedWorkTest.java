@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The outbox finishes what it has accepted, and refuses at once what it could not finish. */
@@ -133,6 +134,21 @@ class AcceptedWorkTest {
     assertThatThrownBy(() -> mixed.call("shop", "/charges").succeed(200, Map.of("id", "c1")))
         .hasMessageContaining("/captures");
     assertThat(mixed.calls()).map(Call::path).containsExactly("/charges");
+  }
+
+  @Test
+  void aFillTakesTheFieldsThatAreWholeInAnAnswerThatWasCut() {
+    var captures =
+        Stream.of("charge.id", "charge", "charge.cents")
+            .map(
+                field ->
+                    Map.of("name", field, "destination", "shop", "fill", Map.of("body.of", field)))
+            .toList();
+    transact(Map.of("effects", List.of(Map.of("destination", "shop", "then", captures))));
+    semel.call("shop", "").succeedTruncated(200, "{\"charge\":{\"id\":\"c1\",\"cents\":45");
+    assertThat(semel.calls()).map(Call::text).containsExactly("{\"of\":\"c1\"}");
+    assertThat(semel.query(KEY, "outcome", Map.of("name", "charge.cents")).json())
+        .contains("was cut");
   }
 
   private void scheduleWrites(int count) {

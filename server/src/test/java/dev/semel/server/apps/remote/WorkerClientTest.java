@@ -8,6 +8,7 @@ import dev.semel.http.Tls;
 import dev.semel.http.Transport;
 import dev.semel.server.destinations.Secrets;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,24 +16,35 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerClientTest {
+  private final EventLoopGroup loops = Transport.loops("worker", 1);
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
+  private final Queue<String> requests = new ConcurrentLinkedQueue<>();
+  private HttpServer worker;
+  private WorkerClient client;
+
   /** The worker answers no request that has a slow line, however often that is retried. */
-  @ParameterizedTest
-  @ValueSource(strings = {"report", "take"})
-  void quickRunsAreAnsweredBesideSlowOnes(String quickHandler) throws Exception {
-    HttpServer worker =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
+  @BeforeEach
+  void start() throws IOException {
+    worker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
     worker.createContext(
         "/",
         exchange -> {
           byte[] lines = exchange.getRequestBody().readAllBytes();
+          requests.add(new String(lines, UTF_8));
           if (!new String(lines, UTF_8).contains("slow")) {
             exchange.sendResponseHeaders(200, lines.length);
             exchange.getResponseBody().write(lines);
@@ -40,40 +52,56 @@ class WorkerClientTest {
           }
         });
     worker.start();
-    EventLoopGroup loops = Transport.loops("worker", 1);
-    try {
-      URI url = URI.create("http://127.0.0.1:" + worker.getAddress().getPort());
-      WorkerClient client =
-          new WorkerClient(
-              new RemoteSettings(
-                  "shop", url, "token", Duration.ofMillis(200), new Tls(null, null, null)),
-              new Secrets(Path.of(""), Map.of()),
-              List.of(loops.next()));
-      Set<String> answered = ConcurrentHashMap.newKeySet();
-      for (int round = 0; round < 50 && answered.size() < 10; round++) {
-        CountDownLatch ended = new CountDownLatch(30);
-        loops.execute(
-            () -> {
-              for (int i = 0; i < 30; i++) {
-                String key = (i < 20 ? "slow" : "quick") + i;
-                client.post(
-                    i < 20 ? "report" : quickHandler,
-                    key,
-                    key.getBytes(UTF_8),
-                    answer -> {
-                      if (answer != null) {
-                        answered.add(new String(answer, UTF_8));
-                      }
-                      ended.countDown();
-                    });
-              }
-            });
-        ended.await();
-      }
-      assertThat(answered).hasSize(10).allMatch(it -> it.startsWith("quick"));
-    } finally {
-      worker.stop(0);
-      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    URI url = URI.create("http://127.0.0.1:" + worker.getAddress().getPort());
+    client =
+        new WorkerClient(
+            new RemoteSettings(
+                "shop", url, "token", Duration.ofMillis(200), new Tls(null, null, null)),
+            new Secrets(Path.of(""), Map.of()),
+            List.of(loops.next()));
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    worker.stop(0);
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"report", "take"})
+  void quickRunsAreAnsweredBesideSlowOnes(String quickHandler) throws InterruptedException {
+    for (int round = 0; round < 50 && answered.size() < 10; round++) {
+      post(30, i -> i < 20 ? "report" : quickHandler, i -> (i < 20 ? "slow" : "quick") + i);
     }
+    assertThat(answered).hasSize(10).allMatch(it -> it.startsWith("quick"));
+  }
+
+  @Test
+  void requestsShrinkOnceTheyHaveTimedOut() throws InterruptedException {
+    post(1024, _ -> "bill", i -> "slow" + i);
+    post(128, _ -> "remind", i -> "slow again" + i);
+    assertThat(requests).noneMatch(it -> it.contains("again") && it.lines().count() > 64);
+  }
+
+  /** Posts lines in one turn of the loop, and waits until each has ended. */
+  private void post(int count, IntFunction<String> handler, IntFunction<String> key)
+      throws InterruptedException {
+    CountDownLatch ended = new CountDownLatch(count);
+    loops.execute(
+        () -> {
+          for (int i = 0; i < count; i++) {
+            client.post(
+                handler.apply(i),
+                key.apply(i),
+                key.apply(i).getBytes(UTF_8),
+                answer -> {
+                  if (answer != null) {
+                    answered.add(new String(answer, UTF_8));
+                  }
+                  ended.countDown();
+                });
+          }
+        });
+    ended.await();
   }
 }
