@@ -131,7 +131,7 @@ public final class Engine {
       GroupChanges changes = applier.checkpoint(entries.subList(0, count), mostBytes);
       if (changes != null) {
         return new Applied(count, changes, Feed.isRead(applier.metadata()));
-      } else if (count == 1) {
+      } else if (applier.needsSplit()) {
         return new Applied(0, applier.splitPages(mostBytes), false);
       }
       count = Math.max(1, (int) (applier.metadata().op() - storedOp) / 2);
@@ -247,7 +247,7 @@ public final class Engine {
             outbox,
             timers,
             IdempotencyRecord::asPurged,
-            messages::oldestSeconds,
+            messages,
             applier.table(SystemTable.PURGES));
     HandlerRunner runner =
         new HandlerRunner(

@@ -113,6 +113,46 @@ class PageRewriteTest {
     assertThat(rows.largestWriteBytes).isLessThan(MEMORY_BYTES / 16);
   }
 
+  @Test
+  void closesInAScatteredOrderDoNotRewriteAWholePageEach() {
+    int effects = 4096;
+    int effectBytes = 500;
+    group.checkpoint();
+    for (int part = 0; part < 16; part++) {
+      rows.apply(
+          List.of(
+              entry(
+                  writer ->
+                      LongStream.range(0, effects / 16)
+                          .forEach(_ -> writer.emit(PAY, effect(effectBytes))))));
+    }
+    rows.apply(List.of(entry(_ -> {})));
+    List<Entry> left =
+        entries(
+            LongStream.rangeClosed(1, 128)
+                .<Consumer<EntryWriter>>mapToObj(
+                    first ->
+                        writer ->
+                            LongStream.range(0, effects / 128)
+                                .forEach(i -> writer.close(PAY, first + 128 * i)))
+                .toList());
+
+    long writtenBytes = 0;
+    while (!left.isEmpty()) {
+      Engine.Applied applied =
+          Engine.apply(rows, left.subList(0, Math.min(left.size(), 4)), 1 << 19);
+      rows.write(applied.changes());
+      writtenBytes +=
+          applied.changes().permanent().stream()
+              .mapToLong(it -> it.value() == null ? 0 : it.value().length)
+              .sum();
+      left = left.subList(applied.count(), left.size());
+    }
+
+    assertThat(openSequences()).isEmpty();
+    assertThat(writtenBytes).isLessThan(8L * effects * effectBytes);
+  }
+
   /** Stores a small effect, a document and another small effect for each order. */
   private void storeOrders(int documentBytes) {
     group.checkpoint();

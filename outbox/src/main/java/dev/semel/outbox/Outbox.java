@@ -1,6 +1,7 @@
 package dev.semel.outbox;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
@@ -11,6 +12,7 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.send.EndedCalls;
 import dev.semel.outbox.withdraw.Cancellations;
+import dev.semel.outbox.withdraw.EffectPass;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.expiry.WaitingEffects;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +147,25 @@ public final class Outbox {
 
   public Cancellations cancellations() {
     return cancellations;
+  }
+
+  /** Starts to cancel the calls that a test picks, and to mark them as orphans. */
+  public EffectPass orphanAll(Predicate<EffectRow> isPurged, Runnable onRead) {
+    return cancellations
+        .passes()
+        .start((_, _, row) -> !row.isOrphan() && isPurged.test(row), this::orphan, onRead);
+  }
+
+  private void orphan(int destination, long sequence, Runnable then) {
+    destinations.cancel(
+        destination,
+        sequence,
+        () -> {
+          Stream.of(queues)
+              .filter(it -> it.number() == destination)
+              .forEach(it -> it.orphan(sequence));
+          then.run();
+        });
   }
 
   public RestoreDoubts doubts() {

@@ -18,6 +18,11 @@ public record Erasure(long wallMillis, byte[] family) {
 
   private static final int SYSTEM = 3;
 
+  /** No row's key starts so. Its erasure covers only permanent rows, as those of effects are. */
+  public static byte[] noFamily() {
+    return new byte[] {(byte) 0xFF};
+  }
+
   /** The group's oldest ones. It may wait for a disk. */
   public static List<Erasure> oldestIn(Rows rows, int limit) {
     return rows.scan(new byte[] {SYSTEM, TABLE}, new byte[] {SYSTEM, TABLE + 1}, limit).stream()

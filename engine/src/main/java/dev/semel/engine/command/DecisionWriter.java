@@ -91,6 +91,9 @@ record DecisionWriter(
     for (int i = 0; i < fields.size(); i++) {
       Emitted effect = decision.effects().get(i);
       Fields<EffectField> own = run.withOrigin(fields.get(i));
+      if (kept.isWholeKey() && !run.followsUnknownNames()) {
+        own = own.with(EffectField.MANY_NAMES, 1);
+      }
       EffectRow row =
           new EffectRow(commandId, run.appKey, effect.intent(), EffectProgress.PLAIN)
               .withFields(

@@ -259,6 +259,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
           ? new NeedsRow(missing)
           : new Threw(
               new NotReady("the handler names other records on disk each time that it runs"));
+    } else if (pins != null && pins.outlast(restarts.wholeKeyBucket()) && followsUnknownNames()) {
+      return new NeedsRow(pins.coverWholeKey(appKey, primary.clock, restarts::onWholeKeyPinned));
     }
     return end;
   }
@@ -339,6 +341,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   @Nullable Pins pins() {
     return pins;
+  }
+
+  boolean followsUnknownNames() {
+    return parent != null && KeptNames.areUnknown(parent);
   }
 
   boolean beginsChain() {

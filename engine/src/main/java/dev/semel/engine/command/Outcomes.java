@@ -164,7 +164,7 @@ final class Outcomes {
       Restarts restarts,
       Ending ending) {
     Purge purge = runs.purgeOf(row.appKey());
-    if (purge != null && purge.orphans(row)) {
+    if (row.isOrphan() || (purge != null && purge.orphans(row))) {
       if (chain != null) {
         chain.onHandled();
       }

@@ -10,11 +10,15 @@ import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowListings;
 import dev.semel.primary.state.RowRef;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Pins {
   /** Covers the differences between the members' clocks. */
   private static final Duration MARGIN = Duration.ofSeconds(10);
+
+  /** The run that follows the pinning of a whole key counts its delays from a later time. */
+  private static final Duration SLACK = Duration.ofMinutes(10);
 
   private static final byte[] EMPTY = new byte[0];
 
@@ -73,6 +80,9 @@ final class Pins {
           found.pins.put(pending.find(key), pending.find(appKey.pinOf(key)));
         }
       }
+      if (KeptNames.areUnknown(parent)) {
+        return found;
+      }
     }
     return found.pins.isEmpty() ? null : found;
   }
@@ -116,6 +126,80 @@ final class Pins {
         pending.write(pin, EMPTY, bucket);
         log.sealIfFull();
       }
+    }
+  }
+
+  boolean outlast(long otherBucket) {
+    return bucket > otherBucket;
+  }
+
+  /**
+   * Starts to pin all of a key's records, and returns a signal for when that has stopped. {@code
+   * onDone} gets their bucket first, unless the log has run out of room.
+   */
+  RowRef coverWholeKey(AppKey appKey, GroupClock clock, LongConsumer onDone) {
+    long until = clock.bucketFor(SLACK.plusSeconds(bucket - clock.seconds()));
+    WholeKey job = new WholeKey(appKey, until, onDone);
+    // The caller has yet to wait for the signal.
+    RowRef start = pending.newSignal();
+    pending.whenLoaded(start, List.of(), job, null);
+    pending.raise(start);
+    return job.stopped;
+  }
+
+  /** It takes a few records at a time, since a key can have more than fit in memory. */
+  private final class WholeKey implements Runnable {
+    private static final int NAMES_PER_LISTING = 1000;
+    private static final int RECORDS_AT_ONCE = 4;
+
+    final RowRef stopped = pending.newSignal();
+    private final AppKey appKey;
+    private final long until;
+    private final LongConsumer onDone;
+    private final ArrayDeque<byte[]> listed = new ArrayDeque<>();
+    private @Nullable String after;
+
+    WholeKey(AppKey appKey, long until, LongConsumer onDone) {
+      this.until = until;
+      this.appKey = appKey;
+      this.onDone = onDone;
+    }
+
+    @Override
+    public void run() {
+      while (log.hasRoom()) {
+        Pins some = new Pins(log, pending, watermark, until);
+        if (listed.isEmpty()) {
+          RowListings.Listed page =
+              pending.listings().records(appKey, "", after, NAMES_PER_LISTING);
+          if (waitsFor(page.sources())) {
+            return;
+          } else if (!listed.addAll(page.keys())) {
+            onDone.accept(until);
+            break;
+          }
+          after = AppKey.nameOf(listed.getLast());
+        }
+        listed.stream()
+            .limit(RECORDS_AT_ONCE)
+            .forEach(key -> some.pins.put(pending.find(key), pending.find(appKey.pinOf(key))));
+        List<RowRef> rows = new ArrayList<>();
+        some.addRowsTo(rows);
+        if (waitsFor(rows)) {
+          return;
+        }
+        some.write();
+        some.pins.forEach((_, _) -> listed.remove());
+      }
+      pending.raise(stopped);
+    }
+
+    private boolean waitsFor(List<RowRef> rows) {
+      RowRef missing = rows.stream().filter(it -> !it.isLoaded()).findFirst().orElse(null);
+      if (missing != null) {
+        pending.whenLoaded(missing, rows, this, null);
+      }
+      return missing != null;
     }
   }
 

@@ -37,6 +37,17 @@ final class Restarts {
 
   private WorkerRuns.@Nullable Visit visit;
 
+  private long wholeKeyBucket;
+
+  /** The bucket until which every record of the key has been pinned for these runs, or 0. */
+  long wholeKeyBucket() {
+    return wholeKeyBucket;
+  }
+
+  void onWholeKeyPinned(long bucket) {
+    wholeKeyBucket = bucket;
+  }
+
   /** What these runs have asked of a worker so far. */
   WorkerRuns.Visit visit() {
     if (visit == null) {

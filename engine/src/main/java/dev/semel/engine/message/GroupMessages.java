@@ -26,6 +26,7 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,7 @@ public final class GroupMessages {
         new MessageTable(group, index.ordered(SystemTable.MESSAGES.key().toArray()), log, clock);
     sender = new NoticeSender(ports, log);
     outgoing = new OutgoingMessages(ports, limits, counters, memory, log, table, sender);
-    incoming = new IncomingMessages(ports, limits, memory, index.ordered(receipts), sender);
+    incoming = new IncomingMessages(ports, limits, memory, log, index.ordered(receipts), sender);
     operations = new MessageOperations(ports, log, clock, watermark, table, outgoing, this::counts);
     watermark.add(table);
     inUse = log.groupFields().number(GroupField.USES_MESSAGES) != 0;
@@ -102,9 +103,10 @@ public final class GroupMessages {
     return incoming;
   }
 
-  /** No open message's command ran before this group time. */
-  public long oldestSeconds() {
-    return table.oldestSeconds();
+  /** Starts to mark the messages that a test picks as orphans. One pass runs at a time. */
+  public OrphanPass orphanAll(Predicate<EffectRow> isPurged, Runnable onRead) {
+    incoming.onPurged();
+    return outgoing.orphanAll(isPurged, onRead);
   }
 
   public MessageOperations operations() {

@@ -3,6 +3,7 @@ package dev.semel.engine.message;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
+import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.effect.ServiceAnswer;
@@ -11,7 +12,9 @@ import dev.semel.format.message.Ticket;
 import dev.semel.primary.due.OrderedRows;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.MemoryBudget;
+import dev.semel.rows.Erasure;
 import dev.semel.rows.Row;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -43,6 +46,9 @@ public final class IncomingMessages {
     final int answerBytes;
     boolean isReading;
 
+    /** Whether its key may have been purged since. A receipt does not say whose it is. */
+    boolean mayBeOrphan;
+
     /** When its sender was last told of it, and the log's tip then. */
     long toldNanos;
 
@@ -61,6 +67,7 @@ public final class IncomingMessages {
 
   private final PrimaryPorts ports;
   private final MemoryBudget memory;
+  private final DecisionLog log;
   private final OrderedRows rows;
   private final NoticeSender sender;
   private final long mostQueuedBytes;
@@ -82,10 +89,12 @@ public final class IncomingMessages {
       PrimaryPorts ports,
       Limits limits,
       MemoryBudget memory,
+      DecisionLog log,
       OrderedRows rows,
       NoticeSender sender) {
     this.ports = ports;
     this.memory = memory;
+    this.log = log;
     this.rows = rows;
     this.sender = sender;
     mostQueuedBytes = limits.uncommittedBytes();
@@ -136,7 +145,8 @@ public final class IncomingMessages {
         ROWS_PER_LOAD,
         page -> {
           for (Row row : page.rows()) {
-            keep(Ticket.ofReceipt(row.key()), answerIn(row));
+            keep(Ticket.ofReceipt(row.key()), answerIn(row)).mayBeOrphan =
+                log.groupFields().number(GroupField.LAST_ERASURE) != 0;
           }
           byte[] next = page.next();
           if (next != null) {
@@ -213,7 +223,15 @@ public final class IncomingMessages {
     if (receipt != null) {
       receiptBytes -= receipt.heapBytes();
       rows.delete(ticket.receiptKey());
+      if (receipt.mayBeOrphan) {
+        log.requestErasure(Erasure.noFamily());
+      }
     }
+  }
+
+  /** Has the stores erase again when any of the present receipts goes. */
+  void onPurged() {
+    receipts.values().forEach(receipt -> receipt.mayBeOrphan = true);
   }
 
   /** A closing is sent only once, so the senders are asked about the receipts that stay. */

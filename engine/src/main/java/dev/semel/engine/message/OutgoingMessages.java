@@ -19,6 +19,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.MemoryBudget;
+import dev.semel.rows.Erasure;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -65,6 +66,9 @@ public final class OutgoingMessages {
 
   private final RetrySweeps sweeps;
   private long closedNanos;
+
+  /** Picks the orphans of the pass that is under way, which may move to rows that it has passed. */
+  private Predicate<EffectRow> isPurged = _ -> false;
 
   private Predicate<String> isJar = _ -> false;
 
@@ -140,7 +144,8 @@ public final class OutgoingMessages {
   }
 
   /** Stores a new message, and delivers it unless others wait before it. */
-  void add(MessageRow row, @Nullable LiveChain chain) {
+  void add(MessageRow given, @Nullable LiveChain chain) {
+    MessageRow row = marked(given);
     table.insert(row);
     MessageStream stream = streamTo(row.id().targetGroup());
     if (stream.backlog == null && !tryLoad(row, chain)) {
@@ -149,7 +154,11 @@ public final class OutgoingMessages {
   }
 
   /** Changes or deletes a stored message, which leaves memory. */
-  void replace(MessageRow row, @Nullable MessageRow next) {
+  void replace(MessageRow row, @Nullable MessageRow given) {
+    MessageRow next = given == null ? null : marked(given);
+    if (row.effect().isOrphan() && (next == null || next.state() == MessageState.REFUSED)) {
+      log.requestErasure(Erasure.noFamily());
+    }
     table.delete(row);
     if (next != null) {
       table.insert(next);
@@ -159,6 +168,26 @@ public final class OutgoingMessages {
       sender.send(row.id().targetGroup(), new Notice.Closed(ticketOf(row, lineageOf(row))));
     }
     drop(row);
+  }
+
+  OrphanPass orphanAll(Predicate<EffectRow> test, Runnable onRead) {
+    isPurged = test;
+    return new OrphanPass(log, table, this::orphan, onRead, () -> isPurged = _ -> false);
+  }
+
+  private void orphan(MessageRow row) {
+    if (!row.effect().isOrphan() && isPurged.test(row.effect())) {
+      replace(row, row);
+      MessageStream stream = streamTo(row.id().targetGroup());
+      if (row.state() == MessageState.WAITING
+          && (stream.backlog == null || Arrays.compareUnsigned(row.key(), stream.backlog) < 0)) {
+        stream.backlog = row.key();
+      }
+    }
+  }
+
+  private MessageRow marked(MessageRow row) {
+    return row.effect().isOrphan() || isPurged.test(row.effect()) ? row.orphaned() : row;
   }
 
   /** The table has been counted, and may have messages in this state for this group. */

@@ -49,7 +49,7 @@ public record Purge(AppKey appKey, long id, Set<RowKey> kept, boolean isSwept) {
 
   /** Whether one of the key's calls or messages is from before it, so that no handler follows. */
   public boolean orphans(EffectRow effect) {
-    return effect.commandId() <= id && effect.fields().number(EffectField.AFTER_PURGE) != id;
+    return effect.commandId() <= id && effect.fields().number(EffectField.AFTER_PURGE) < id;
   }
 
   Purge swept() {

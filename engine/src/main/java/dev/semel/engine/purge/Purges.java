@@ -1,16 +1,21 @@
 package dev.semel.engine.purge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.app.Decision.Touched;
+import dev.semel.engine.message.GroupMessages;
+import dev.semel.engine.message.OrphanPass;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.AppKey;
-import dev.semel.format.CommandId;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectName;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.withdraw.EffectPass;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
@@ -29,7 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +42,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A group's purges. One row commits with the handler's decision, and from then on hides the key's
  * other rows and keeps its handlers from writing. Once a checkpoint has stored all of those rows, a
- * <i>sweep</i> lists and removes them. The purge's row stays until the key's earlier effects have
- * closed.
+ * <i>sweep</i> lists and removes them. A <i>pass</i> then marks the key's earlier calls and
+ * messages as orphans, in their own rows, and the purge's row goes. So a purge never waits for an
+ * effect.
  */
 public final class Purges {
   /** No more are taken while this many have a row, since a new primary must load them all. */
   private static final int MOST_PURGES = 10_000;
 
   private static final int SWEEPS_AT_ONCE = 8;
+
+  private record Pass(List<Purge> purges, EffectPass calls, OrphanPass messages) {}
 
   private final Rows rows;
   private final PrimaryPorts ports;
@@ -54,7 +62,7 @@ public final class Purges {
   private final Outbox outbox;
   private final TimerTable timers;
   private final UnaryOperator<byte[]> blankAnswer;
-  private final LongSupplier oldestMessageSeconds;
+  private final GroupMessages messages;
 
   /** By the key's prefix. */
   private final Map<RowKey, Purge> latest = new HashMap<>();
@@ -64,7 +72,12 @@ public final class Purges {
 
   private final ArrayDeque<Sweep> unstarted = new ArrayDeque<>();
   private final List<Sweep> started = new ArrayList<>();
+
+  /** By ID, those that wait for the next pass, and those whose rows only remain to be deleted. */
   private final TreeMap<Long, Purge> swept = new TreeMap<>();
+
+  private final TreeMap<Long, Purge> passed = new TreeMap<>();
+  private @Nullable Pass pass;
   private long checkpointOp;
 
   /** {@link GroupField#LAST_ERASURE} as of the last tick; or 0. */
@@ -81,7 +94,7 @@ public final class Purges {
       Outbox outbox,
       TimerTable timers,
       UnaryOperator<byte[]> blankAnswer,
-      LongSupplier oldestMessageSeconds,
+      GroupMessages messages,
       List<Row> inherited) {
     this.rows = rows;
     this.ports = ports;
@@ -91,7 +104,7 @@ public final class Purges {
     this.outbox = outbox;
     this.timers = timers;
     this.blankAnswer = blankAnswer;
-    this.oldestMessageSeconds = oldestMessageSeconds;
+    this.messages = messages;
     inherited.forEach(row -> keep(Purge.decode(row)));
   }
 
@@ -105,7 +118,7 @@ public final class Purges {
       return "a key can be purged only once every node of its group has been upgraded";
     }
     return latest.size() >= MOST_PURGES || outbox.cancellations().isFull()
-        ? "too many purges of this group wait for the disk, or for earlier effects to close"
+        ? "too many purges of this group wait for the disk"
         : null;
   }
 
@@ -164,14 +177,41 @@ public final class Purges {
         started.add(unstarted.remove());
       }
     } while (started.removeIf(Sweep::advance));
-    while (!swept.isEmpty()
+    advancePass();
+    // A primary of an earlier level knows an orphan only by its purge's row.
+    while (!passed.isEmpty()
         && log.hasRoomForFreeing()
-        && CommandId.seconds(swept.firstKey())
-            < Math.min(outbox.watermarkLimitSeconds(), oldestMessageSeconds.getAsLong())) {
-      Purge purge = swept.pollFirstEntry().getValue();
+        && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+      Purge purge = passed.pollFirstEntry().getValue();
       latest.remove(new RowKey(purge.appKey().prefix()));
       log.entry().delete(purge.rowKey(), Row.PERMANENT);
       requestErasure(purge.appKey());
+    }
+  }
+
+  private void advancePass() {
+    if (pass == null && !swept.isEmpty()) {
+      Map<RowKey, Purge> byKey = new HashMap<>();
+      swept.values().forEach(purge -> byKey.put(new RowKey(purge.appKey().prefix()), purge));
+      Predicate<EffectRow> isPurged =
+          row -> {
+            Purge purge = byKey.get(new RowKey(row.appKey().prefix()));
+            return purge != null && purge.orphans(row);
+          };
+      pass =
+          new Pass(
+              List.copyOf(swept.values()),
+              outbox.orphanAll(isPurged, this::advance),
+              messages.orphanAll(isPurged, this::advance));
+      swept.clear();
+    }
+    if (pass != null && pass.calls.advance() && pass.messages.advance()) {
+      for (Purge purge : pass.purges) {
+        if (requireNonNull(of(purge.appKey())).id() == purge.id()) {
+          passed.put(purge.id(), purge);
+        }
+      }
+      pass = null;
     }
   }
 
@@ -184,6 +224,7 @@ public final class Purges {
     Purge earlier = latest.put(new RowKey(purge.appKey().prefix()), purge);
     if (earlier != null) {
       swept.remove(earlier.id());
+      passed.remove(earlier.id());
     }
     if (purge.isSwept()) {
       swept.put(purge.id(), purge);

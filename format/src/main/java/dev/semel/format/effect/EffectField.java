@@ -34,6 +34,8 @@ public enum EffectField implements Fields.Field {
   AFTER_PURGE(37),
   /** 1 once its key has been purged, so that nothing of it is kept when it closes. */
   ORPHAN(48),
+  /** 1 if it lacks {@link #KEPT} because its chain has used too many names, and not for its age. */
+  MANY_NAMES(49),
   ;
 
   private final int tag;

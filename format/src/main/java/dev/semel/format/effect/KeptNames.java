@@ -31,6 +31,11 @@ public final class KeptNames {
     return new KeptNames(effect.fields().bytes(EffectField.KEPT));
   }
 
+  /** Whether an effect's chain may have begun below feature level 6, with any number of names. */
+  public static boolean areUnknown(EffectRow effect) {
+    return of(effect).isWholeKey() && effect.fields().number(EffectField.MANY_NAMES) == 0;
+  }
+
   public boolean isWholeKey() {
     return encoded.length == 0;
   }

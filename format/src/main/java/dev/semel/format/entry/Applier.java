@@ -69,6 +69,8 @@ public final class Applier {
   /** Whether the entry that is being read has today's layout, and not that of the group's level. */
   private boolean isTagged;
 
+  private boolean needsSplit;
+
   /** Starts from what the rows reflect. */
   public Applier(Rows rows) {
     this(rows, GroupMetadata.read(rows));
@@ -92,7 +94,7 @@ public final class Applier {
   /**
    * Takes the place of {@link #add} for a checkpoint, and returns what the store must do. It
    * returns null if that comes to more than {@code mostBytes}. What one entry itself holds is
-   * bounded, and always fits; if it gets null, its pages need {@link #splitPages}.
+   * bounded, and always fits; but see {@link #needsSplit}.
    */
   public @Nullable GroupChanges checkpoint(List<Entry> entries, long mostBytes) {
     LongPredicate fits = bytes -> bytes + answeredBytes <= mostBytes || entries.size() == 1;
@@ -112,6 +114,7 @@ public final class Applier {
     long bytesLeft = mostBytes;
     for (PageChanges pages : pageChanges(recent, changes)) {
       if (!pages.rewrite(packed == null, bytesLeft)) {
+        needsSplit = true;
         return null;
       }
       bytesLeft -= pages.sharedBytes();
@@ -122,8 +125,16 @@ public final class Applier {
   }
 
   /**
-   * After a {@link #checkpoint} of one entry has given up, returns about {@code mostBytes} of
-   * changes that leave every effect as it is stored, and that entry less to rewrite.
+   * Whether a {@link #checkpoint} has given up only because of the other effects in the pages that
+   * it touches. Taking fewer entries would rewrite the same pages for each few.
+   */
+  public boolean needsSplit() {
+    return needsSplit;
+  }
+
+  /**
+   * If it {@link #needsSplit}, returns about {@code mostBytes} of changes that leave every effect
+   * as it is stored, and those entries less to rewrite.
    */
   public GroupChanges splitPages(long mostBytes) {
     List<Change> changes = new ArrayList<>();

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * and may rewrite a whole page, so the pages' bytes are counted as they are made.
  */
 final class PageChanges {
+  /** Changes that are scattered once mostly go on so, and each would rewrite the page's rest. */
+  private static final int LEAST_PARTS = 8;
+
   private final AppliedDestination applied;
   private final PageCursor pages;
   private final @Nullable EffectPage recent;
@@ -133,8 +136,10 @@ final class PageChanges {
   private void split(EffectPage page) {
     if (isShared(page)) {
       long[] sequences = page.sequences();
+      int mostInAPart = Math.ceilDiv(sequences.length, LEAST_PARTS);
       for (int i = 0; i < sequences.length; i++) {
-        if (i > 0 && applied.touches(sequences[i]) != applied.touches(sequences[i - 1])) {
+        if (i % mostInAPart == 0
+            || applied.touches(sequences[i]) != applied.touches(sequences[i - 1])) {
           writer.endPage();
         }
         writer.add(sequences[i], page.row(i));

@@ -56,6 +56,23 @@ public record MessageRow(
     return new MessageRow(id, target, effect.with(progress), ruling, why);
   }
 
+  /** Its row once its sender has been purged. Of a refusal, only the names and the status stay. */
+  public MessageRow orphaned() {
+    EffectRow marked = effect.withFields(effect.fields().with(EffectField.ORPHAN, 1));
+    ServiceAnswer answer = answer();
+    if (answer != null && state() == MessageState.REFUSED) {
+      byte[] none = new byte[0];
+      marked =
+          new EffectRow(
+                  effect.commandId(),
+                  effect.appKey(),
+                  new Intent("", "", effect.intent().path(), none),
+                  new EffectProgress.Answered(new ServiceAnswer(false, answer.status(), none)))
+              .withFields(marked.fields());
+    }
+    return new MessageRow(id, target, marked, ruling, failure);
+  }
+
   public byte[] key() {
     return id.rowKey(state());
   }

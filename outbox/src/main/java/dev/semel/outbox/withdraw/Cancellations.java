@@ -7,9 +7,9 @@ import dev.semel.base.ByteWriter;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectName;
 import dev.semel.format.entry.EntryWriter;
-import dev.semel.format.page.EffectScan;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.withdraw.EffectPass.Target;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.rows.Row;
@@ -17,6 +17,7 @@ import dev.semel.rows.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +47,6 @@ public final class Cancellations {
     /** Notes in the effect's row that it is cancelled, if it is open, and runs {@code then}. */
     void cancel(int destination, long sequence, Runnable then);
   }
-
-  private record Target(int destination, long sequence) {}
 
   private static final class Request {
     final EffectName name;
@@ -81,7 +80,12 @@ public final class Cancellations {
   private final SequencedSet<EffectName> unstarted = new LinkedHashSet<>();
   private final List<Request> started = new ArrayList<>();
   private int cancelling;
-  private boolean isScanning;
+
+  /** The requests for whole keys that wait for the next pass, and those of the present one. */
+  private final Map<EffectName, Request> nextKeys = new LinkedHashMap<>();
+
+  private Map<EffectName, Request> keysOfPass = Map.of();
+  private @Nullable EffectPass pass;
   private long passOp;
 
   public Cancellations(
@@ -137,8 +141,17 @@ public final class Cancellations {
   }
 
   private void keep(EffectName name, List<Long> issued) {
-    latest.put(name, new Request(name, issued));
-    unstarted.add(name);
+    Request request = new Request(name, issued);
+    latest.put(name, request);
+    if (name.isWholeKey()) {
+      nextKeys.put(name, request);
+    } else {
+      unstarted.add(name);
+    }
+  }
+
+  public EffectPass.Factory passes() {
+    return new EffectPass.Factory(rows, ports, log, queues);
   }
 
   public boolean isEmpty() {
@@ -163,6 +176,7 @@ public final class Cancellations {
   /** Goes on as far as the log has room. Call it only between two decisions. */
   public void advance() {
     while (!isEmpty() && log.hasRoom()) {
+      advancePass();
       while (started.size() < AT_ONCE && !unstarted.isEmpty()) {
         start(requireNonNull(latest.get(unstarted.removeFirst())));
       }
@@ -172,18 +186,34 @@ public final class Cancellations {
     }
   }
 
+  private void advancePass() {
+    if (pass == null && !nextKeys.isEmpty()) {
+      Map<EffectName, Request> keys = new LinkedHashMap<>(nextKeys);
+      nextKeys.clear();
+      keysOfPass = keys;
+      EffectPass.Test isCovered =
+          (destination, sequence, row) -> {
+            Request request = keys.get(EffectName.ofWholeKey(row.appKey()));
+            return request != null && request.covers(destination, sequence);
+          };
+      pass = passes().start(isCovered, queues::cancel, log::requestFlush);
+    }
+    if (pass != null && pass.advance()) {
+      started.addAll(keysOfPass.values()); // All that is left is to delete their rows.
+      keysOfPass = Map.of();
+      pass = null;
+    }
+  }
+
   /**
    * An effect that is not in memory now has been checkpointed, together with the row of its name.
    */
   private void start(Request request) {
-    for (OpenEffect effect :
-        request.name.isWholeKey()
-            ? queues.inMemory().filter(it -> request.name.hasKeyOf(it.row())).toList()
-            : named.get(request.name)) {
+    for (OpenEffect effect : named.get(request.name)) {
       request.targets.add(new Target(effect.destination(), effect.sequence));
     }
     if (queues.anyStored()) {
-      request.cursor = request.name.isWholeKey() ? EffectScan.start() : request.name.prefix();
+      request.cursor = request.name.prefix();
     }
     started.add(request);
   }
@@ -195,12 +225,12 @@ public final class Cancellations {
     }
     while (!request.targets.isEmpty() && cancelling < AT_ONCE && log.hasRoom()) {
       Target target = request.targets.remove();
-      if (request.covers(target.destination, target.sequence)) {
+      if (request.covers(target.destination(), target.sequence())) {
         cancelling++;
         request.underWay++;
         queues.cancel(
-            target.destination,
-            target.sequence,
+            target.destination(),
+            target.sequence(),
             () -> {
               cancelling--;
               request.underWay--;
@@ -208,9 +238,6 @@ public final class Cancellations {
       }
     }
     if (!request.targets.isEmpty() || request.underWay > 0) {
-      return false;
-    } else if (request.cursor != null && request.name.isWholeKey()) {
-      scanEffects(request, request.cursor);
       return false;
     } else if (request.cursor != null) {
       readNames(request, request.cursor);
@@ -220,29 +247,6 @@ public final class Cancellations {
     log.entry().delete(request.name.cancellationKey(), Row.PERMANENT);
     log.sealIfFull();
     return true;
-  }
-
-  /** No index finds a call that has no name. One scan at a time leaves the readers to others. */
-  private void scanEffects(Request request, byte[] from) {
-    if (isScanning) {
-      return;
-    }
-    isScanning = true;
-    request.underWay++;
-    ports.background(
-        () ->
-            EffectScan.read(
-                rows,
-                from,
-                (destination, sequence, row) ->
-                    request.name.hasKeyOf(row) ? new Target(destination, sequence) : null),
-        page -> {
-          request.targets.addAll(page.found());
-          request.cursor = page.next();
-          request.underWay--;
-          isScanning = false;
-          log.requestFlush();
-        });
   }
 
   private void readNames(Request request, byte[] from) {

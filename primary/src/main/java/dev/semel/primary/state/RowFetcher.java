@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,8 @@ final class RowFetcher {
   }
 
   /** Work that starts afresh once its row is loaded. Only a client's can be given up. */
-  private record Wait(Runnable again, RowIndex.Pin pin, @Nullable Consumer<GroupReply> client) {}
+  private record Wait(
+      Runnable again, List<RowRef> kept, RowIndex.Pin pin, @Nullable Consumer<GroupReply> client) {}
 
   /** A row on its way from the disk, which nothing writes until the fetch has ended. */
   private static final class Fetch {
@@ -151,7 +154,9 @@ final class RowFetcher {
   void await(RowRef ref, List<RowRef> keep, Runnable again, @Nullable Consumer<GroupReply> client) {
     Fetch fetch = fetchOf(ref);
     boolean isSignal = ref.key[0] == SIGNAL;
-    fetch.waits.add(new Wait(again, index.pin(isSignal ? List.of() : keep), client));
+    // What the caller is loading comes soon, while any other signal may take long.
+    List<RowRef> kept = isSignal && !fetch.started ? List.of() : keep;
+    fetch.waits.add(new Wait(again, kept, index.pin(kept), client));
     waitingClients += client == null ? 0 : 1;
     if (isSignal) {
       return;
@@ -164,6 +169,15 @@ final class RowFetcher {
     if (batches == 0 || Math.max(awaited.size(), ahead.size()) >= ROWS_WORTH_A_BATCH) {
       startBatches();
     }
+  }
+
+  /** Those that came by {@link #expect}, among the rows that waiting work keeps. */
+  Set<RowRef> keptSignals() {
+    return Stream.concat(
+            ready.stream(), fetching.values().stream().flatMap(it -> it.waits.stream()))
+        .flatMap(wait -> wait.kept.stream())
+        .filter(ref -> ref.key[0] == SIGNAL)
+        .collect(Collectors.toSet());
   }
 
   boolean hasReady() {

@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ public final class RowListings {
   /** A run that needs several ranges, or other rows too, finds the first again for this long. */
   private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Beyond this size, a range is kept only until the work that waited for it has had its turn. */
+  /** Beyond this size, a range is kept only while a run that has read it waits. */
   private static final long KEPT_BYTES = 2 << 20;
 
   /**
@@ -69,6 +71,9 @@ public final class RowListings {
   private final Supplier<@Nullable InheritedRows> inherited;
   private final MemoryAccount memory;
 
+  /** Beyond this size, even the runs that wait lose their ranges. */
+  private final long mostNeededBytes;
+
   /** By their first keys. No two overlap. */
   private final TreeMap<byte[], Kept> kept = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -98,6 +103,7 @@ public final class RowListings {
     this.refs = refs;
     this.inherited = inherited;
     memory = new MemoryAccount(budget);
+    mostNeededBytes = budget.bytes() / 2;
   }
 
   /**
@@ -149,7 +155,11 @@ public final class RowListings {
     storedOp = nowStoredOp;
     if (!kept.isEmpty()) {
       long keepNanos = heapBytes() > KEPT_BYTES && !fetcher.hasReady() ? 0 : KEEP_NANOS;
-      kept.values().removeIf(it -> it.ref.loaded && nowNanos - it.usedNanos >= keepNanos);
+      Predicate<Kept> isOld = it -> it.ref.loaded && nowNanos - it.usedNanos >= keepNanos;
+      if (kept.values().stream().anyMatch(isOld)) {
+        Set<RowRef> needed = heapBytes() > mostNeededBytes ? Set.of() : fetcher.keptSignals();
+        kept.values().removeIf(isOld.and(it -> !needed.contains(it.ref)));
+      }
       memory.set(heapBytes());
     }
   }

@@ -1,0 +1,262 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Application;
+import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.RowKey;
+import dev.semel.format.SystemTable;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.Intent;
+import dev.semel.format.page.EffectPage;
+import dev.semel.format.page.RecentEffects;
+import dev.semel.primary.report.MessageCounts;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of the calls and messages that a purged key has left. */
+class OrphansTest {
+  private static final String MARKER = "Mulberry";
+
+  private final LoneGroup lone = new LoneGroup();
+  private final TestGroup group = lone.group;
+  private final FakeServices.Service pay = group.services.get("pay");
+  private final List<String> heard = new ArrayList<>();
+  private boolean isMended;
+
+  OrphansTest() {
+    lone.app.onOutcome = (_, outcome) -> heard.add(outcome.context());
+  }
+
+  private int rowsOf(SystemTable table) {
+    return group.rows.rows.subMap(table.key().toArray(), table.endKey()).size();
+  }
+
+  /** Every stored value, unpacked. */
+  private List<String> stored() {
+    return RecentEffects.withPagesSplit(List.copyOf(group.rows.rows.values())).stream()
+        .map(
+            row -> {
+              if (!RowKey.isPage(row.key())) {
+                return new String(row.value(), ISO_8859_1);
+              }
+              Intent intent = new EffectPage(row).row(0).intent();
+              return intent.head() + intent.context() + new String(intent.body(), ISO_8859_1);
+            })
+        .toList();
+  }
+
+  private void refuseOnceMended(Transaction tx) {
+    assertThat(isMended).as(tx.key()).isTrue();
+    throw Refusal.conflict("no " + MARKER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRowKeepsAMarkerThatWasInEveryKindOfValue(boolean refusalsComeLate) {
+    group.applications =
+        List.of(
+            lone.app,
+            new Application() {
+              @Override
+              public String name() {
+                return "crm";
+              }
+
+              @Override
+              public void register(Registry registry, Settings settings) {
+                registry.command(
+                    "note",
+                    String.class,
+                    Set.of(),
+                    (tx, _) -> {
+                      refuseOnceMended(tx);
+                      return 0;
+                    });
+              }
+            });
+    group.limits = group.limits.withLittleMemory(4);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    isMended = !refusalsComeLate;
+    pay.delayMillis = _ -> isMended ? 0 : 7000;
+    pay.instead =
+        _ ->
+            FakeServices.response(
+                402, "{\"error\":\"" + MARKER + "\"}", "idempotent-replayed", "true");
+    Effect asks = Effect.send("shop", "ann", "run", lone.app.command(_ -> MARKER).body());
+    lone.run("bob", tx -> tx.emit(asks));
+    lone.run(
+        "ann",
+        tx -> {
+          tx.put("address", MARKER);
+          tx.put("visit", MARKER, Duration.ofDays(1));
+          tx.schedule("t", Duration.ofDays(1), "run", ('"' + MARKER + '"').getBytes(ISO_8859_1));
+          for (int i = 0; i < 6; i++) {
+            Effect call = Effect.call("pay", "/" + MARKER, MARKER);
+            Effect message = Effect.send("crm", "books", "note", MARKER);
+            List.of(
+                    call,
+                    message,
+                    call.then(Scripted.OUTCOME, MARKER),
+                    message.then(Scripted.OUTCOME, MARKER))
+                .forEach(tx::emit);
+          }
+        });
+    lone.runSeconds(2);
+    lone.run("ann", Transaction::purge);
+    heard.clear();
+    assertThat(stored()).anyMatch(it -> it.contains(MARKER));
+    lone.runSeconds(3);
+    assertThat(rowsOf(SystemTable.PURGES)).isZero();
+    int erasures = rowsOf(SystemTable.ERASURES);
+
+    lone.runSeconds(3);
+    group.newView();
+    isMended = true;
+    lone.runSeconds(60);
+
+    assertThat(heard).isEmpty();
+    assertThat(lone.messages().refused()).isEqualTo(6);
+    assertThat(group.report("pay").refused()).isPositive();
+    assertThat(stored()).noneMatch(it -> it.contains(MARKER));
+    assertThat(rowsOf(SystemTable.ERASURES) > erasures).isEqualTo(refusalsComeLate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ann", "bob"})
+  void aMessageOrAReceiptThatClosesLongAfterThePurgeIsErasedThen(String purged) {
+    group.newView();
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    lone.run("cat", tx -> tx.emit(Effect.call("pay", "/a", 1).then(Scripted.OUTCOME, "")));
+    Effect message = lone.message("bob", _ -> lone.hearsItself = false);
+    lone.run("ann", tx -> tx.emit(message));
+    lone.run(purged, Transaction::purge);
+    lone.runSeconds(5);
+    int erasures = rowsOf(SystemTable.ERASURES);
+
+    lone.hearsItself = true;
+    lone.runSeconds(2);
+
+    assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
+    assertThat(rowsOf(SystemTable.ERASURES)).isGreaterThan(erasures);
+  }
+
+  @Test
+  void moreOutcomeHandlersPurgeThanAGroupCanTrackAtOnce() {
+    group.newView();
+    lone.app.onOutcome = (tx, _) -> tx.purge();
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    for (int i = 0; i < 10_050; i++) {
+      Effect call = Effect.call("pay", "/forget", i).then(Scripted.OUTCOME, "");
+      lone.run("customer" + i, tx -> tx.emit(call));
+    }
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    lone.runSeconds(10);
+
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(rowsOf(SystemTable.PURGES)).isZero();
+  }
+
+  @Test
+  void manyPurgesShareTheirPassesOverABacklog() {
+    group.limits = group.limits.withLittleMemory(4);
+    group.newView();
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    lone.run(
+        "ann", tx -> IntStream.range(0, 60).forEach(i -> tx.emit(Effect.call("pay", "/a", i))));
+    lone.runSeconds(1);
+    List<byte[]> scans = new ArrayList<>();
+    group.rows.beforeScan = scans::add;
+    for (int i = 0; i < 100; i++) {
+      var _ =
+          group.submit(
+              lone.app.command(
+                  "customer" + i,
+                  tx -> {
+                    tx.purge();
+                    return 0;
+                  }));
+    }
+    lone.runSeconds(2);
+
+    assertThat(rowsOf(SystemTable.PURGES) + rowsOf(SystemTable.CANCELLATIONS)).isZero();
+    assertThat(scans)
+        .filteredOn(it -> Arrays.equals(it, RowKey.ofEffect(0, 0)))
+        .hasSizeBetween(1, 50);
+  }
+
+  @Test
+  void theSlowPassOfOnePurgeSparesWhatTheNextPurgeOfItsChainEmits() {
+    group.newView();
+    lone.hearsItself = false;
+    Effect message = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "own");
+    lone.run("cat", tx -> tx.emit(lone.message("bob", _ -> {})));
+    lone.app.onOutcome =
+        (tx, outcome) -> {
+          heard.add(outcome.context());
+          if (outcome.context().equals("first")) {
+            tx.emit(message);
+            tx.purge();
+          }
+        };
+    pay.delayMillis = _ -> 1000;
+    lone.run(
+        "ann",
+        tx -> {
+          tx.emit(Effect.call("pay", "/forget", 1).then(Scripted.OUTCOME, "first"));
+          tx.purge();
+        });
+    // Reads go one by one until the sweep has ended. The next one is the pass's, and is held.
+    List<Runnable> reads = new ArrayList<>();
+    group.heldReads = reads;
+    for (group.checkpoint(); rowsOf(SystemTable.ERASURES) == 0; group.checkpoint()) {
+      reads.removeFirst().run();
+      group.drain();
+    }
+    group.heldReads = null;
+    group.runSeconds(2);
+    assertThat(heard).containsOnly("first");
+    reads.getFirst().run();
+    group.drain();
+    lone.hearsItself = true;
+    lone.runSeconds(3);
+
+    assertThat(heard).containsOnly("first", "own");
+  }
+
+  @Test
+  void aPurgesRowStaysUntilEveryMemberKnowsOrphansByTheirMarks() {
+    group.featureLevel = FeatureLevel.CALL_SHAPES;
+    group.newView();
+    lone.hearsItself = false;
+    Effect message = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "old");
+    lone.run("ann", tx -> tx.emit(message));
+    lone.run("ann", Transaction::purge);
+    lone.runSeconds(2);
+    Effect later = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "new");
+    lone.run("ann", tx -> tx.emit(later));
+    assertThat(rowsOf(SystemTable.PURGES)).isOne();
+
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
+    group.newView();
+    lone.runSeconds(2);
+    assertThat(rowsOf(SystemTable.PURGES)).isZero();
+    lone.hearsItself = true;
+    lone.runSeconds(2);
+    assertThat(heard).containsOnly("new");
+  }
+}
