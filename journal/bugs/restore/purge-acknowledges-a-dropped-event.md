@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A record has a kind: stored, purged or dropped. A dropped one is a 409 with no op, which no handler can produce, so no bytes change. A purge keeps it dropped and removes only its fingerprint. Keeping every 409, as first proposed, would have kept handlers' own conflicts with their text. The 410 now says "has been answered", since the purged answer may have been a refusal.
 
-A primary of level 7 answers 422 to a command whose dropped record has no fingerprint, where it would have answered 410. Neither runs the command.
+Below feature level 8 the fingerprint stays too, since a primary of level 7 would answer 422 without it.
 
 **Test.** `AnswerKindsTest.whatARestoreHasDroppedStaysDroppedAfterAPurge`.

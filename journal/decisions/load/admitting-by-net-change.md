@@ -23,4 +23,4 @@ Giving all timers the outcomes' room was rejected, since one that repeats itself
 | Raise the ceiling by 64 for each hop | Outcome handlers obey no quota, and can take the table past every ceiling. Not built. |
 | Count each hop, and give it 4,096 places whatever the total | The deepest message always runs, and a tree that never ends stays bounded. Chosen. |
 
-That alone was too slow. With a table of 256 and one place a hop, 72 of a tree's 1,024 leaves had run after 60 s, because a deep message that had failed once kept its hop's place until the sweep had passed all the others. So each hop got a sweep of its own, which starts at its first stuck message. Those sweeps do not rest after a failure, and end once no message has closed for ten minutes.
+That alone was too slow. With a table of 256 and one place a hop, 72 of a tree's 1,024 leaves had run after 60 s, because a deep message that had failed once kept its hop's place until the sweep had passed all the others. So each hop got a sweep of its own, which starts at its first stuck message. While some retries succeed, those that meet a full table cost no rest. Otherwise the usual 50 failures a second hold, so a table that is full because a group is down costs little.

@@ -246,7 +246,7 @@ public final class Engine {
             pending,
             outbox,
             timers,
-            IdempotencyRecord::asPurged,
+            value -> IdempotencyRecord.asPurged(value, log.featureLevel()),
             messages,
             applier.table(SystemTable.PURGES));
     HandlerRunner runner =

@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Transaction;
 import dev.semel.primary.report.TimerReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -82,6 +83,31 @@ class DeferredTimersTest {
     assertThat(IntStream.range(0, keys).mapToObj(i -> fired("sale" + i)))
         .containsOnly("open close");
     assertThat(group.primary.report().timers().pending()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneKeysManyTimersHoldUpNoOthersWhileTheyWaitForARead(boolean isPurged) {
+    long dueMillis = group.wallMillis + 1000;
+    for (int i = 0; i < 600; i++) {
+      schedule("busy", "t" + (1000 + i), dueMillis);
+    }
+    schedule("other", "own", dueMillis + 100);
+    lone.run("other", tx -> tx.put("fired", ""));
+    if (isPurged) {
+      lone.run("busy", Transaction::purge);
+    }
+    group.run(Duration.ofMillis(500));
+    List<Runnable> reads = new ArrayList<>();
+    group.heldReads = reads;
+    group.rows.cold = () -> true;
+    group.runSeconds(1);
+    assertThat(fired("other")).isEqualTo("own");
+
+    group.heldReads = null;
+    reads.forEach(Runnable::run);
+    lone.runSeconds(3);
+    assertThat(fired("busy").split(" ")).isSorted().hasSize(isPurged ? 1 : 600);
   }
 
   @ParameterizedTest

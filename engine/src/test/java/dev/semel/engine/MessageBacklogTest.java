@@ -6,6 +6,7 @@ import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.port.ArchiveProgress;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,27 @@ class MessageBacklogTest {
     group.rows.beforeScan = scans::add;
     group.ask(new GroupRequest.ListMessages(MessageState.WAITING, null, 1));
     assertThat(scans.size()).isBetween(1, 2);
+  }
+
+  @Test
+  void aListWaitsUntilANewPrimaryHasCountedItsMessages() {
+    group.newView();
+    lone.hearsItself = false;
+    Effect message = lone.message("bob", _ -> {});
+    lone.run("ann", tx -> tx.emit(message));
+    List<Runnable> reads = new ArrayList<>();
+    group.heldReads = reads;
+    group.newView(0);
+    while (group.primary.attachment() == null && !reads.isEmpty()) {
+      reads.removeFirst().run();
+      group.drain();
+    }
+    group.heldReads = null;
+    var reply = group.submit(new GroupRequest.ListMessages(MessageState.WAITING, null, 1));
+    group.runSeconds(1);
+    reads.forEach(Runnable::run);
+    group.runSeconds(1);
+    assertThat(((GroupReply.MessageList) reply.getNow(null)).counts().waiting()).isOne();
   }
 
   @Test

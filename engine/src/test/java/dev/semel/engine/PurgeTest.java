@@ -86,6 +86,24 @@ class PurgeTest {
   }
 
   @Test
+  void aListLeavesOutThePurgingRunsRecordsThatHaveExpired() {
+    group.newView();
+    app.run(
+        tx -> {
+          tx.purge();
+          tx.put("brief", 1, Duration.ofSeconds(1));
+        });
+    for (int second = 0; second < 10; second++) {
+      group.ask(app.command("bob", _ -> 0));
+      group.runSeconds(1);
+    }
+    GroupRequest both =
+        app.query(
+            (it, _) -> List.of(it.get("brief", Integer.class).isPresent(), it.names("", null, 9)));
+    assertThat(TestGroup.body(group.ask(both))).isEqualTo("[false,[]]");
+  }
+
+  @Test
   void aLaterCommandWaitsForTheSweepAndIsNotSwept() {
     group.newView();
     app.run(PurgeTest::fill);

@@ -520,7 +520,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected List<String> storedNames(String prefix, @Nullable String after, int limit) {
     if (purge != null && !purge.isSwept()) {
-      return purge.keptNames();
+      return purge.keptNames().stream()
+          .filter(name -> name.startsWith(prefix))
+          .filter(name -> rows.read(rows.findOther(appKey.record(name))) != null)
+          .toList();
     }
     return rows.names(appKey, prefix, after, limit);
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.base.Backoff;
+import dev.semel.engine.purge.Purge;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
@@ -149,6 +150,8 @@ public final class Timers {
     ArrayDeque<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
     if (earlier == null) {
       firing.run();
+    } else if (earlier.size() >= MOST_WAITING / 2) { // One key leaves room for the others.
+      queue.defer(row, List.of(), "it waits for its key's earlier timers");
     } else {
       earlier.add(firing);
       waitingCount++;
@@ -247,6 +250,11 @@ public final class Timers {
         } else {
           postpone(lack.detail());
         }
+        return;
+      }
+      Purge purge = runs.purgeOf(appKey);
+      if (purge != null && !purge.isSwept()) { // That takes too long to hold a place for.
+        defer("its key is being purged");
         return;
       }
       String backlog = BacklogQuotas.overQuota(outbox, declared.destinations());

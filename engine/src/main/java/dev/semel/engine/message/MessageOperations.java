@@ -66,12 +66,9 @@ public final class MessageOperations {
     byte[] prefix = request.state().key().toArray();
     MessageId after = request.after();
     reading.add(then);
-    listFrom(
-        after == null ? prefix : RowKey.after(after.rowKey(request.state())),
-        RowKey.afterAll(prefix),
-        request,
-        new ArrayList<>(),
-        then);
+    byte[] from = after == null ? prefix : RowKey.after(after.rowKey(request.state()));
+    table.whenCounted(
+        () -> listFrom(from, RowKey.afterAll(prefix), request, new ArrayList<>(), then));
   }
 
   public void change(GroupRequest.ChangeMessage change, Consumer<GroupReply> then) {

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ final class MessageTable implements Waiting {
   private final Int2IntOpenHashMap byHop = new Int2IntOpenHashMap();
   private final Long2IntRBTreeMap openByCommand = new Long2IntRBTreeMap();
   private final LongSet unanswered = new LongOpenHashSet();
+  private final ArrayDeque<Runnable> awaitingCounts = new ArrayDeque<>(0);
   private long lastSequence;
   private long size;
   private boolean counted = true;
@@ -83,8 +85,20 @@ final class MessageTable implements Waiting {
             for (MessageState state : MessageState.values()) {
               targetsIn(state).keySet().forEach((int target) -> hasBacklog.accept(state, target));
             }
+            while (!awaitingCounts.isEmpty()) {
+              awaitingCounts.remove().run();
+            }
           }
         });
+  }
+
+  /** Runs this once the counts are whole, which may be at once. */
+  void whenCounted(Runnable then) {
+    if (counted) {
+      then.run();
+    } else {
+      awaitingCounts.add(then);
+    }
   }
 
   boolean isCounted() {

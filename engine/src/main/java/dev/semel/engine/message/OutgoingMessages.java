@@ -41,8 +41,8 @@ public final class OutgoingMessages {
 
   static final String FULL = "the command sends messages, and its group keeps too many already";
 
-  /** A full table counts as draining for this long after a message has closed: a few sweeps. */
-  private static final long DRAINING_NANOS = TimeUnit.MINUTES.toNanos(10);
+  /** Retries that meet a full table cost no rest for this long after one has succeeded. */
+  private static final long DRAINING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final PrimaryPorts ports;
   private final Counters counters;
@@ -125,7 +125,7 @@ public final class OutgoingMessages {
         || row.effect().intent().hasHandler()
         || row.ruling() == MessageRow.Ruling.CANCELLED) {
       counters.count(Counters.Event.MESSAGE_CLOSED);
-      closedNanos = ports.nanos();
+      closedNanos = row.state() == MessageState.STUCK ? ports.nanos() : closedNanos;
       replace(row, null);
     } else {
       replace(row, row.with(new EffectProgress.Answered(message.answer()), ""));
@@ -257,9 +257,11 @@ public final class OutgoingMessages {
   private void fail(MessageRow row, EffectProgress progress, String why) {
     String reason = Notice.shortened(why);
     MessageRow next = row.with(progress, reason);
-    if (reason.equals(FULL) && ports.nanos() - closedNanos < DRAINING_NANOS) {
+    if (reason.equals(FULL)) {
       sweeps.hurry(next);
-    } else if (row.state() != MessageState.WAITING) {
+    }
+    boolean isDraining = reason.equals(FULL) && ports.nanos() - closedNanos < DRAINING_NANOS;
+    if (row.state() != MessageState.WAITING && !isDraining) {
       sweeps.onRetryFailed();
     }
     // A new reason is not worth a second copy of the input on a full disk.

@@ -3,10 +3,12 @@ package dev.semel.engine.purge;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.AppKey;
 import dev.semel.format.RowKey;
+import dev.semel.format.SystemTable;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of rows that a purge removes. Each is listed from the store in its own way. */
@@ -17,6 +19,37 @@ enum KeyRows {
   ANSWERS;
 
   private static final int PAGE = 256;
+
+  /** In the order of a sweep. */
+  static final List<KeyRows> ALL =
+      Stream.concat(
+              Stream.of(SystemTable.values()).flatMap(KeyRows::sweptIn),
+              Stream.of(PERMANENT_RECORDS, EXPIRING_RECORDS, ANSWERS))
+          .toList();
+
+  /** It has no default, so that a new table must say what a purge does to it. */
+  private static Stream<KeyRows> sweptIn(SystemTable table) {
+    return switch (table) {
+      case TIMERS -> Stream.of(TIMERS);
+      // Only a timer's row holds data, and that goes with the row of its name.
+      case DUE -> Stream.empty();
+      // The pass for orphans deals with these, and with calls.
+      case MESSAGES, RECEIPTS -> Stream.empty();
+      // A restore's record of the calls that were made must stay, or they would be made again.
+      case LEDGER -> Stream.empty();
+      // These hold only names, numbers and hashes.
+      case BARS,
+          CHOSEN_KEYS,
+          USED_KEYS,
+          CONTACTS,
+          DUE_SUMMARIES,
+          EFFECT_NAMES,
+          CANCELLATIONS,
+          PURGES,
+          ERASURES ->
+          Stream.empty();
+    };
+  }
 
   /** It may wait for a disk. */
   KeyPage page(Rows rows, AppKey appKey, byte @Nullable [] cursor) {

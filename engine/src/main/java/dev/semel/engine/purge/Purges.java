@@ -260,7 +260,7 @@ public final class Purges {
     final long op;
 
     private final Purge purge;
-    private final ArrayDeque<KeyRows> kinds = new ArrayDeque<>(List.of(KeyRows.values()));
+    private final ArrayDeque<KeyRows> kinds = new ArrayDeque<>(KeyRows.ALL);
     private final ArrayDeque<byte[]> found = new ArrayDeque<>(0);
     private KeyRows foundKind = KeyRows.TIMERS;
     private byte @Nullable [] cursor;
