@@ -61,5 +61,5 @@ Netty's frame and HPACK readers were later replaced for messages: see [reading H
 
 ## Known limits
 
-- The server does not limit the rate of stream resets. The node's own queues bound the work that they cause.
+- At first the server [did not limit stream resets](../../bugs/network/resets-and-unfinished-heads-are-free.md). The node's own queues bound the work that they cause.
 - Header names are not checked against RFC 9113's rules; values are, for line breaks and NUL.

@@ -11,10 +11,12 @@ import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -294,6 +296,35 @@ class ServerBudgetTest extends Loopback {
 
     assertThat(rest(open(url, head + "\r\n" + head + "a:\r\n")))
         .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 431", "more than 256 header fields");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeUnfinishedHeadNeedsRoomToo(boolean http2) throws Exception {
+    URI url = serveOnOneLoop(new ServerOptions().memoryBytes(10_000), ECHO);
+    Peer hog =
+        http2 ? peer(url) : new Peer(open(url, "GET / HTTP/1.1\r\na: " + "x".repeat(15_000)));
+    if (http2) {
+      hog.write(HEADERS, 0, 1, new byte[15_000]);
+    }
+
+    assertThatThrownBy(() -> hog.await(DATA, 1))
+        .isInstanceOfAny(EOFException.class, SocketException.class);
+    assertThat(statusLine(open(url, "GET / HTTP/1.1\r\n\r\n"))).isEqualTo("HTTP/1.1 200");
+  }
+
+  @Test
+  void aClientThatOnlyResetsItsStreamsLosesItsConnection() throws Exception {
+    Peer hog = peer(serveOnOneLoop(memory(), ECHO));
+
+    assertThatThrownBy(
+            () -> {
+              for (int id = 1; id < 2_000_000; id += 2) {
+                hog.write(HEADERS, END_HEADERS, id, GET_ROOT);
+                hog.write(RST_STREAM, 0, id, CANCEL);
+              }
+            })
+        .isInstanceOf(IOException.class);
   }
 
   private static ServerOptions memory() {

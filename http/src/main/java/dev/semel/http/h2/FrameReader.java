@@ -110,6 +110,10 @@ final class FrameReader {
     }
   }
 
+  int unfinishedBlockBytes() {
+    return block.length;
+  }
+
   /** Returns how many bytes were whole frames. */
   private int readFrames(int end, Workspace work) throws Http2Exception {
     byte[] bytes = work.bytes;

@@ -144,6 +144,11 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
     return stalled;
   }
 
+  /** The size so far of the header block that awaits its continuation, or 0. */
+  public final int unfinishedBlockBytes() {
+    return reader.unfinishedBlockBytes();
+  }
+
   /** Must be called for each stream that ends. */
   public final void forget(int id) {
     Flow flow = flows.isEmpty() ? null : flows.remove(id);

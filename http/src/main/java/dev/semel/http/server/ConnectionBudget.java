@@ -47,6 +47,8 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
   private long heldBytes;
 
   private long unsentBytes;
+  private int unfinishedBytes;
+  private long unfinishedTick;
   private int requestsInHand;
   private boolean everUsed;
   private long activeTick;
@@ -94,6 +96,24 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
     }
     hold(bytes);
     return null;
+  }
+
+  /**
+   * Counts what has arrived of an unfinished head, or 0 once it has ended. Such a head cannot be
+   * refused by itself, so a large one that finds no room ends its connection, unless that is busy.
+   */
+  void onUnfinishedHead(int bytes) {
+    int counted = bytes <= SMALL_BYTES || !channel.isOpen() ? 0 : bytes;
+    if (counted == unfinishedBytes) {
+      return;
+    }
+    if (counted < unfinishedBytes || loop.admits(heldBytes + counted - unfinishedBytes, false)) {
+      unfinishedTick = unfinishedBytes == 0 ? loop.tick() : unfinishedTick;
+      release(unfinishedBytes - counted);
+      unfinishedBytes = counted;
+    } else if (!isBusy()) {
+      abort();
+    }
   }
 
   /** Returns null, or a short refusal to send if the response is large and there is no room. */
@@ -195,7 +215,9 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
       markedWrites = writes;
       markTick = loop.tick();
     }
-    if (shortOfMemory && hasStalledSince(markTick)) {
+    boolean headHasStalled =
+        unfinishedBytes > 0 && !isBusy() && hasStalledSince(Math.max(unfinishedTick, activeTick));
+    if (shortOfMemory && (hasStalledSince(markTick) || headHasStalled)) {
       abort();
     } else if (shortOfMemory && heldBytes > 0) {
       channel.pipeline().fireUserEventTriggered(ConnectionEvent.DROP_STALLED);
@@ -243,6 +265,7 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
 
   /** Requests that the handler still has stay counted, since it still holds their memory. */
   void onClosed() {
+    onUnfinishedHead(0);
     if (heldBytes > 0 && !channel.eventLoop().isShuttingDown()) {
       Runnable forget =
           () -> {

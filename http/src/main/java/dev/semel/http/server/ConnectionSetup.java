@@ -93,7 +93,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
       ChannelHandlerContext output = channel.pipeline().context(tail);
       channel
           .pipeline()
-          .addBefore(output.name(), null, new RequestDecoder())
+          .addBefore(output.name(), null, new RequestDecoder(budget()))
           .addBefore(output.name(), null, new HttpResponseEncoder())
           .addBefore(
               output.name(), null, new Http1ServerConnection(output, options, handler, budget()))

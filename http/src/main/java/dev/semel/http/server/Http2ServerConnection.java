@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The server's end of an HTTP/2 connection, from just after the client's preface. */
 final class Http2ServerConnection extends Http2Connection {
+  /** A client that resets more streams must connect again. Its open requests are still answered. */
+  private static final int MAX_RESETS_A_TICK = 4_096;
+
   private final ServerOptions options;
   private final HttpHandler handler;
   private final ConnectionBudget budget;
@@ -23,6 +26,8 @@ final class Http2ServerConnection extends Http2Connection {
   private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
 
   private int lastAcceptedId;
+  private int resets;
+  private long resetsTick;
 
   /** GOAWAY has been sent: no stream is accepted, and the connection closes with the last one. */
   private boolean draining;
@@ -121,6 +126,17 @@ final class Http2ServerConnection extends Http2Connection {
     if (stream != null) {
       end(stream);
     }
+    resets = resetsTick == budget.tick() ? resets + 1 : 1;
+    resetsTick = budget.tick();
+    if (resets > MAX_RESETS_A_TICK) {
+      drain();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    budget.onUnfinishedHead(unfinishedBlockBytes());
   }
 
   private List<Stream> openStreams() {
@@ -160,7 +176,13 @@ final class Http2ServerConnection extends Http2Connection {
       writer.close();
     } else if (event != ConnectionEvent.DRAIN) {
       super.userEventTriggered(context, event);
-    } else if (!draining) {
+    } else {
+      drain();
+    }
+  }
+
+  private void drain() {
+    if (!draining) {
       draining = true;
       writer.goAway(lastAcceptedId, Http2Error.NO_ERROR);
       if (streams.isEmpty()) {
