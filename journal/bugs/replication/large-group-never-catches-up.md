@@ -13,7 +13,7 @@ nothing.
 behind it are sent again. It is pinned only for its files, most of which another member has already given. So the log is needed only from then on.
 
 **What is left.** If a group rewrites permanent rows faster than they travel, or the rows to be sent again outgrow half of the memory for kept log,
-the snapshot is pinned early and needs the log as before.
+the snapshot is pinned early and needs the log as before. That is [open](../replication/group-outruns-its-snapshot.md).
 
 **Cost.** A new chunk message and a new item, for receivers of feature level 4.
 

@@ -193,6 +193,16 @@ class BadLinkScriptsTest {
 
   @Test
   void aGroupIsCopiedThoughItWritesMoreMeanwhileThanItsPrimaryCanKeep() {
+    copyUnderWrites(500 * MILLI);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: group-outruns-its-snapshot")
+  void andThoughItRewritesItsRowsFasterThanTheyTravel() {
+    copyUnderWrites(50 * MILLI);
+  }
+
+  private static void copyUnderWrites(long gapNanos) {
     int records = 200;
     ScriptedCluster semel = new ScriptedCluster(5, 1, settings(40_000, 8_000, 20_000));
     IntStream.range(0, records).forEach(key -> semel.overwrite(0, "key " + key, RECORD_BYTES));
@@ -201,10 +211,10 @@ class BadLinkScriptsTest {
     emptied.wipe();
     emptied.start();
 
-    // One copy takes 20 s, in which clients overwrite twice as much as is kept of the log.
-    for (int step = 0; step < 90; step++) {
+    // One copy takes 20 s, in which clients overwrite at least twice as much as is kept of the log.
+    for (int step = 0; step < 45 * SECOND / gapNanos; step++) {
       semel.overwrite(0, "key " + step * 37 % records, RECORD_BYTES);
-      semel.run(500 * MILLI);
+      semel.run(gapNanos);
     }
     assertThat(status(semel.primary(0), 0).orElseThrow().epoch()).isEqualTo(1);
     assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isOne();
