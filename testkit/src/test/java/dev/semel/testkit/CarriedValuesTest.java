@@ -62,6 +62,7 @@ class CarriedValuesTest {
   void zerosAndCarriedFieldsArrive(Way way) {
     assertArrives(way, new Charge(0, false, List.of(), null));
     assertArrives(way, new Invoice(1000, Map.of("taxCents", 190)));
+    assertArrives(way, new Invoice(1000, Map.of("others", Map.of("taxCents", 190))));
   }
 
   @ParameterizedTest

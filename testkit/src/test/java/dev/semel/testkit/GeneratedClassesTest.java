@@ -18,14 +18,16 @@ class GeneratedClassesTest {
 
   @BeforeAll
   static void generate(@TempDir Path folder) throws Exception {
-    cases = RandomClasses.generate(Long.getLong("seed", 1), 100, folder);
+    cases = RandomClasses.generate(Long.getLong("seed", 1), 60, folder);
   }
 
   @ParameterizedTest
   @EnumSource(Way.class)
   void aValueArrivesEqual(Way way) {
     for (Object[] values : cases) {
-      assertThat(Courier.carry(way, values[0], values[0].getClass())).contains(values[0]);
+      for (Object value : List.of(values[0], values[2])) {
+        assertThat(Courier.carry(way, value, value.getClass())).contains(value);
+      }
     }
   }
 

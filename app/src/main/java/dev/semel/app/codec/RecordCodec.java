@@ -151,7 +151,11 @@ final class RecordCodec implements ValueCodec {
       case UNWRAPPED -> ((RecordCodec) codec)::writeFields;
       case REST ->
           (map, out) -> {
-            ((Containers.Entries) codec).writeFields(map, new HashSet<>(names), out);
+            Set<String> taken = new HashSet<>(names);
+            if (!out.isStored) {
+              taken.add(field.name()); // Its reader would take that field for the whole map.
+            }
+            ((Containers.Entries) codec).writeFields(map, taken, out);
             if (out.isStored) {
               writeFormerNames((Map<?, ?>) map, out);
             }

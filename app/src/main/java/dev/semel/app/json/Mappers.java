@@ -96,8 +96,12 @@ final class Mappers {
 
   /** A binder that gives no primitive that nobody wrote. */
   private static Binder strict(JsonSource source, JsonMapper.Builder rules) {
-    return new Binder(
-        source, rules.enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build());
+    JsonMapper mapper = rules.enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+    mapper.setConfig(
+        mapper
+            .getDeserializationConfig()
+            .withInsertedAnnotationIntrospector(new NamelessParts.Names()));
+    return new Binder(source, mapper);
   }
 
   private static JsonMapper.Builder common(JsonSource source, ValueAnnotations annotations) {
@@ -145,6 +149,7 @@ final class Mappers {
         DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE, source.isPickedFrom());
     // A record may hold an input that an earlier release took, and must read as it did then.
     if (source != JsonSource.RECORD) {
+      builder.addModule(moduleOf(new NamelessParts()));
       for (Class<?> date : List.of(Date.class, Calendar.class)) {
         builder.withConfigOverride(
             date, config -> config.setFormat(JsonFormat.Value.forLeniency(false)));

@@ -48,7 +48,7 @@ public final class RequiredFields extends ValueAnnotations {
             Boolean.TRUE.equals(super.hasRequiredMarker(member))
                 || !(isOptional(component)
                     || isIgnored(component)
-                    || hasNoName(member)
+                    || NamelessParts.isOne(member)
                     || (source.isOwn() && isLeftOutIfNull(component))));
   }
 

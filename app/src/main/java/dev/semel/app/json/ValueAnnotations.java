@@ -1,16 +1,12 @@
 package dev.semel.app.json;
 
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
-import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedConstructor;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.AnnotatedWithParams;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
@@ -47,22 +43,6 @@ class ValueAnnotations extends JacksonAnnotationIntrospector {
             && creator.getParameterCount() == 1
             && creator.getRawParameterType(0) == components[0].getType();
     return isCanonical ? null : JsonCreator.Mode.DISABLED;
-  }
-
-  /**
-   * Jackson would drop a field that has the name of the map which is to carry it. So the map gets a
-   * name that no JSON can hold. So does an unwrapped part, which may have a field of its own name.
-   */
-  @Override
-  public @Nullable PropertyName findNameForDeserialization(Annotated annotated) {
-    return annotated instanceof AnnotatedParameter parameter && hasNoName(parameter)
-        ? new PropertyName(Character.MIN_SURROGATE + Integer.toString(parameter.getIndex()))
-        : super.findNameForDeserialization(annotated);
-  }
-
-  final boolean hasNoName(AnnotatedMember member) {
-    return member.hasAnnotation(JsonAnySetter.class)
-        || findUnwrappingNameTransformer(member) != null;
   }
 
   /** A sealed type lists its subtypes itself. */

@@ -197,6 +197,12 @@ class NothingIsDroppedTest {
         .isEqualTo(new First("ada", Map.of()));
     assertThat(Codecs.readInput(json("{'owner':'ada','x':1}"), First.class).others)
         .containsOnlyKeys("x");
+    First first = new First("ada", Map.of("x", 1));
+    byte[] reply = Codecs.writeMessage(first);
+    assertThat(reply).isEqualTo(json("{'owner':'ada','others':{'x':1}}"));
+    assertThat(
+            List.of(Codecs.readInput(reply, First.class), Codecs.readCarried(reply, First.class)))
+        .containsOnly(first);
   }
 
   @Test
