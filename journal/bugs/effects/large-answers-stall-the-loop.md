@@ -16,6 +16,8 @@ No socket is paused, since an idle connection whose close went unseen would leav
 
 The same run then kept its primary and handled all 5,000, in 37 s on four busy cores, with a `timeout` of 120 s.
 
-**Limits.** A call's `timeout` runs while its answer waits to be read. Netty still reads a socket to its end at once if the server has closed it.
+**Timeouts.** At first a call timed out while its answer only waited to be read. An HTTP/1.1 call now outlasts its `timeout` for as long as the limit keeps cutting its reads short.
+
+**Limits.** Netty still reads a socket to its end at once if the server has closed it.
 
 **Test.** `ResponseBurstTest`.

@@ -2,6 +2,7 @@ package dev.semel.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
@@ -21,6 +22,8 @@ class ResponseBurstTest extends Loopback {
   private static final int CALLS = 400;
   private static final String BODY = "x".repeat(40_000);
 
+  private long timeoutMillis = WAIT;
+
   @Test
   void theLoopRunsItsTasksBeforeItHasReadThemAll() throws Exception {
     assertThat(answeredInTheFirstTurn(false)).isLessThan(CALLS * 2 / 3);
@@ -29,6 +32,12 @@ class ResponseBurstTest extends Loopback {
   @Test
   void eachIsWholeAlthoughItsServerHasClosed() throws Exception {
     assertThat(answeredInTheFirstTurn(true)).isPositive();
+  }
+
+  @Test
+  void noneTimesOutWhileItOnlyWaitsToBeRead() throws Exception {
+    timeoutMillis = 3_000;
+    assertThat(answeredInTheFirstTurn(false)).isLessThan(CALLS);
   }
 
   private long answeredInTheFirstTurn(boolean closes) throws Exception {
@@ -43,7 +52,7 @@ class ResponseBurstTest extends Loopback {
               url(listener.getLocalPort()),
               new ClientOptions().http2(false).maxConnections(CALLS));
       for (int i = 0; i < CALLS; i++) {
-        responses.add(client.send(post(new byte[0]), WAIT));
+        responses.add(client.send(post(new byte[0]), timeoutMillis));
         sockets.add(listener.accept());
         var request =
             new BufferedReader(new InputStreamReader(sockets.get(i).getInputStream(), US_ASCII));
@@ -60,6 +69,10 @@ class ResponseBurstTest extends Loopback {
             written.acquireUninterruptibly();
           });
       blocked.acquire();
+      if (timeoutMillis < WAIT) {
+        assumeTrue(responses.stream().noneMatch(CompletableFuture::isDone), "too slow a machine");
+        Thread.sleep(timeoutMillis + 100);
+      }
       byte[] answer =
           ("HTTP/1.1 200 OK\r\ncontent-length: " + BODY.length() + "\r\n\r\n" + BODY)
               .getBytes(US_ASCII);

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** The client's end of an HTTP/1.1 connection: one request at a time, kept alive between them. */
 final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject>
     implements ClientConnection {
+  /** A socket that has input is read again within this time, unless the loop stands still. */
+  private static final long NEXT_READ_NANOS = 100_000_000;
+
   /** The client closes an idle connection after this long. See also {@link IdleLimit}. */
   static final int IDLE_SECONDS = 3;
 
@@ -78,6 +81,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private final IdleLimit idleLimit;
   private final IdleTime idle;
   private final TimeoutAlarm alarm;
+
+  /** Whether {@link ResponseReads} may have left input unread since the alarm last rang. */
+  private boolean heldBack;
 
   private boolean ready;
   private boolean retired;
@@ -275,6 +281,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
    */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    heldBack |= ResponseReads.holdBack(channel);
     Exchange exchange = current;
     if (exchange == null || !answered) {
       return;
@@ -291,7 +298,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   /** Closing the connection is the only way to withdraw a request in HTTP/1.1. */
   private void expire(long nowNanos) {
-    if (current != null && nowNanos - current.timeoutAtNanos() >= 0) {
+    if (heldBack && !writing) {
+      // A response that only waits for this loop to read it is not late.
+      heldBack = false;
+      alarm.cover(nowNanos + NEXT_READ_NANOS);
+    } else if (current != null && nowNanos - current.timeoutAtNanos() >= 0) {
       close(Kind.TIMEOUT, HttpFailure.noResponse(origin, current.timeoutMillis));
     } else if (current != null) {
       alarm.cover(current.timeoutAtNanos());

@@ -4,6 +4,7 @@ import dev.semel.http.ThreadBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
@@ -35,6 +36,12 @@ final class ResponseReads implements RecvByteBufAllocator {
   @Override
   public ExtendedHandle newHandle() {
     return new Reads((ExtendedHandle) usual.newHandle());
+  }
+
+  /** Whether the limit may have cut this channel's present reading short. */
+  static boolean holdBack(Channel channel) {
+    RecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+    return allocator instanceof ResponseReads reads && !reads.hasRoom();
   }
 
   private boolean hasRoom() {
