@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** Such a checkpoint splits the pages instead, into at least eight parts, so later entries find small ones. Sorting the deadlines otherwise would have needed a new format, and left other orders as they were. The rest of a backlog that has been split compresses less well. A drain in order shares few pages, and splits none.
 
-**Test.** `PageRewriteTest.closesInAScatteredOrderDoNotRewriteAWholePageEach`: closing 2 MB of effects writes 7 MB.
+**Test.** `PageRewriteTest.closesInAScatteredOrderDoNotRewriteAWholePageEach`: closing 2 MB of effects writes 7 MB, where it wrote 50 MB.

@@ -41,9 +41,6 @@ public final class OutgoingMessages {
 
   static final String FULL = "the command sends messages, and its group keeps too many already";
 
-  /** Retries that meet a full table cost no rest for this long after one has succeeded. */
-  private static final long DRAINING_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final PrimaryPorts ports;
   private final Counters counters;
   private final MemoryBudget memory;
@@ -65,7 +62,6 @@ public final class OutgoingMessages {
   private long heapBytes;
 
   private final RetrySweeps sweeps;
-  private long closedNanos;
 
   /** Picks the orphans of the pass that is under way, which may move to rows that it has passed. */
   private Predicate<EffectRow> isPurged = _ -> false;
@@ -89,7 +85,6 @@ public final class OutgoingMessages {
     window = Math.min(LARGEST_WINDOW, limits.window());
     doubtedSequence = log.groupFields().number(GroupField.DOUBTED_MESSAGES);
     restart = FullRestart.of(log.groupFields());
-    closedNanos = ports.nanos();
     sweeps =
         new RetrySweeps(
             ports,
@@ -121,11 +116,13 @@ public final class OutgoingMessages {
   /** Ends a message, in the same entry as what its handler has just decided. */
   public void close(OpenMessage message) {
     MessageRow row = message.row();
+    if (row.state() != MessageState.WAITING) {
+      sweeps.onRetrySucceeded();
+    }
     if (message.answer().succeeded()
         || row.effect().intent().hasHandler()
         || row.ruling() == MessageRow.Ruling.CANCELLED) {
       counters.count(Counters.Event.MESSAGE_CLOSED);
-      closedNanos = row.state() == MessageState.STUCK ? ports.nanos() : closedNanos;
       replace(row, null);
     } else {
       replace(row, row.with(new EffectProgress.Answered(message.answer()), ""));
@@ -260,9 +257,8 @@ public final class OutgoingMessages {
     if (reason.equals(FULL)) {
       sweeps.hurry(next);
     }
-    boolean isDraining = reason.equals(FULL) && ports.nanos() - closedNanos < DRAINING_NANOS;
-    if (row.state() != MessageState.WAITING && !isDraining) {
-      sweeps.onRetryFailed();
+    if (row.state() != MessageState.WAITING) {
+      sweeps.onRetryFailed(reason.equals(FULL));
     }
     // A new reason is not worth a second copy of the input on a full disk.
     if (next.state() == row.state() && (reason.equals(row.failure()) || ports.shortOfRoom())) {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * make room, then do not wait for a pass over all the others.
  */
 final class RetrySweeps {
-  private static final int ROWS_A_TICK = 256;
+  /** Between these, a tick reads as many rows as retries have lately succeeded. */
+  private static final int LEAST_ROWS_A_TICK = 256;
+
+  private static final int MOST_ROWS_A_TICK = 8192;
   private static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
@@ -28,6 +31,9 @@ final class RetrySweeps {
   private static final long FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Retries that meet a full table cost no rest for this long after one has succeeded. */
+  private static final long DRAINING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Where the messages go. */
   interface Windows {
@@ -53,12 +59,17 @@ final class RetrySweeps {
   private final SequencedMap<Range, Sweep> sweeps = new LinkedHashMap<>();
 
   private long restEndNanos;
+  private long succeededNanos;
+
+  /** It loses an eighth at each tick. */
+  private int recentSuccesses;
 
   RetrySweeps(PrimaryPorts ports, MessageTable table, Windows windows) {
     this.ports = ports;
     this.table = table;
     this.windows = windows;
     restEndNanos = ports.nanos();
+    succeededNanos = restEndNanos;
   }
 
   /** The table has a message in this state for this group. */
@@ -77,15 +88,27 @@ final class RetrySweeps {
     }
   }
 
-  void onRetryFailed() {
+  void onRetrySucceeded() {
+    succeededNanos = ports.nanos();
+    recentSuccesses++;
+  }
+
+  void onRetryFailed(boolean foundTableFull) {
     long nowNanos = ports.nanos();
+    if (foundTableFull && nowNanos - succeededNanos < DRAINING_NANOS) {
+      return;
+    }
     restEndNanos =
         nowNanos
             + Math.min(LONGEST_REST_NANOS, Math.max(0, restEndNanos - nowNanos) + FAILURE_NANOS);
   }
 
   void tick(long nowNanos) {
-    int rows = table.isCounted() && nowNanos - restEndNanos >= 0 ? ROWS_A_TICK : 0;
+    int rows =
+        table.isCounted() && nowNanos - restEndNanos >= 0
+            ? Math.clamp(recentSuccesses, LEAST_ROWS_A_TICK, MOST_ROWS_A_TICK)
+            : 0;
+    recentSuccesses -= Math.ceilDiv(recentSuccesses, 8);
     // The extra turn lets another sweep be first for a window at the next tick.
     for (int turns = sweeps.size() + 1; turns > 0 && rows > 0 && !sweeps.isEmpty(); turns--) {
       Sweep sweep = sweeps.pollFirstEntry().getValue();
