@@ -8,6 +8,6 @@ Status: open.
 
 **Fix.** The entry that leaves level 3 or 4 notes it. For twice `key-lifetime`, a first attempt with an unshared chosen key is then unknown if its reply has `idempotent-replayed: true`. Other rules for replays do not count, since those of Adyen and PayPal match every success.
 
-**What is left.** A provider that replays with no such header and compares no bodies, and a cluster that another build has already taken past level 4. There a replay looks just like a first answer, so only holding every chosen key for its lifetime would help.
+**What is left.** A provider that replays with no such header and compares no bodies, as in the run that found this, and a cluster that another build has already taken past level 4. There a replay looks just like a first answer, so only holding every chosen key for its lifetime would help.
 
 **Test.** `SharedKeyTest.aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims`. Expected to fail: `norIsOneThatTheProviderDoesNotMark`.

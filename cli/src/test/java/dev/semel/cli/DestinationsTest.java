@@ -103,8 +103,9 @@ class DestinationsTest extends ProcessTest {
     assertThat(metrics()).contains("semel_destination_effects_undeclared{destination=\"sms\"} 2.0");
     assertThat(semel("effects", "list", "--stuck", "--destination=sms").succeeded().out())
         .contains(givenUp, "declares no destination");
-    assertThat(semel("effects", "resolve", givenUp, "--refused").succeeded().out())
-        .contains("has not acted");
+    // Until the restart is released, a lost history may have sent it.
+    semel("effects", "resolve", givenUp, "--refused").exitedWith(2);
+    semel("effects", "resolve", givenUp, "--refused", "--expect=waiting").succeeded();
     awaitOutcome("given-up", "refused");
     assertThat(actions).containsExactly("/new");
 

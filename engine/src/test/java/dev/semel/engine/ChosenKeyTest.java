@@ -158,7 +158,7 @@ class ChosenKeyTest {
     fails.set(true);
     group.runSeconds(1);
     group.claimAnswers = Runnable::run;
-    answers.getFirst().run();
+    answers.forEach(Runnable::run);
     group.runSeconds(5);
     assertThat(pay.sent).isEmpty();
 

@@ -11,6 +11,7 @@ import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.Result;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -115,6 +116,53 @@ class SharedKeyTest {
     group.runSeconds(20);
     emit("second");
     assertThat(heard).isEqualTo(Map.of("first", "done", "second", "done"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEffectThatWaitsUntilTheOthersClaimHasEndedIsNotSent(boolean wasTried) {
+    start();
+    emit("first");
+    pay.down = true;
+    pause(!wasTried);
+    emitWithNoHandler();
+    outwaitTheClaim();
+    assertThat(pay.actions).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: waiting-effect-outlasts-a-later-claim")
+  void norIsOneThatTheOtherHasOvertaken() {
+    start();
+    pay.instead =
+        _ ->
+            pay.calls.size() == 1
+                ? new Result.Response(429, _ -> null, new byte[0], false, 60_000)
+                : null;
+    emitWithNoHandler();
+    emit("second");
+    outwaitTheClaim();
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  /** One with a handler would keep the rows of this group, which also has the claim. */
+  private void emitWithNoHandler() {
+    app.run(tx -> tx.emit(Effect.call("pay", "", "body").withIdempotencyKey("key")));
+    group.runSeconds(1);
+  }
+
+  private void outwaitTheClaim() {
+    pause(true);
+    for (int i = 0; i < 8; i++) {
+      group.runSeconds(60);
+      app.run(tx -> tx.put("a", 1));
+      group.checkpoint();
+    }
+    group.newView();
+    pay.down = false;
+    pause(false);
+    group.runSeconds(10);
   }
 
   @Test

@@ -30,6 +30,7 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.state.DecisionLog;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -63,6 +64,7 @@ public final class DestinationQueue {
   private final StoredEffects stored;
   private final StoredCommands storedCommands;
   private final ProgressLog progress;
+  private final ChosenKeys keys;
   private final QueueStatus status;
   private final OperatorControls controls;
   private final EffectLoader loader;
@@ -94,6 +96,7 @@ public final class DestinationQueue {
     this.stored = parts.stored;
     this.storedCommands = parts.storedCommands;
     this.progress = parts.progress;
+    this.keys = new ChosenKeys(ports, log, destinationState, progress);
     EffectReports reports = new EffectReports(view, parts);
     loader = new EffectLoader(view, parts);
     status = new QueueStatus(view, parts, reports);
@@ -222,6 +225,13 @@ public final class DestinationQueue {
       dispatcher.awaitFirstMark(effect);
     } else {
       ready.addFresh(effect);
+      if (effect.choosesKey) {
+        keys.lookAhead(
+            effect,
+            then ->
+                loader.fetch(
+                    sequence, () -> Optional.ofNullable(table.get(sequence)).ifPresent(then)));
+      }
     }
     return effect;
   }
@@ -271,10 +281,10 @@ public final class DestinationQueue {
             then.accept(false);
             return;
           }
-          new ChosenKeys(ports, log, destinationState)
-              .mayBeShared(
-                  ChosenKeys.question(destinationState.channel(), sequence, effect.row()),
-                  shared -> loader.fetch(sequence, () -> then.accept(shared)));
+          boolean wasShared = keys.wasSharedToItsEnd(effect.row());
+          keys.mayBeShared(
+              ChosenKeys.question(destinationState.channel(), sequence, effect.row()),
+              shared -> loader.fetch(sequence, () -> then.accept(shared || wasShared)));
         });
   }
 

@@ -17,6 +17,8 @@ public enum EffectField implements Fields.Field {
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */
   DOUBTS_CLEARED(8),
+  /** The wall time at which its chosen key expires, once another effect is known to hold it. */
+  SHARED_KEY_END(40),
   /** The hops of the message whose command began this chain, if one did. */
   HOPS(16),
   /** 1 if a timer's command began this chain. */

@@ -3,6 +3,7 @@ package dev.semel.outbox.effect;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
 import dev.semel.format.FeatureLevel;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Claims the keys that handlers choose. A provider takes any call with a known key for a repeat, so
  * a different call must not be sent with it, and an equal call's effect may have acted already.
  */
-public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState destinationState) {
+public record ChosenKeys(
+    PrimaryPorts ports, DecisionLog log, DestinationState destinationState, ProgressLog progress) {
   /** Begins the reason of an effect that is unknown because of its key. */
   private static final String TAKEN = "it was not sent, because its idempotency key belongs to";
 
@@ -119,6 +121,54 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
         });
   }
 
+  /**
+   * Reads the key of an effect that must wait, since another effect's claim may end before this
+   * one's turn comes. {@code fetch} gives the effect again if it is still open.
+   */
+  public void lookAhead(OpenEffect effect, Consumer<Consumer<OpenEffect>> fetch) {
+    if (!knowsPurposes()) {
+      return;
+    }
+    ports.claim(
+        question(destinationState.channel(), effect.sequence, effect.row()),
+        reply -> {
+          if (!log.isStopped()
+              && reply instanceof Claimed claimed
+              && claimed.standing() == Standing.SHARED) {
+            fetch.accept(open -> logEnd(open, claimed.expiresMillis()));
+          }
+        });
+  }
+
+  /** Once the key has expired, a missing claim may only have ended, and proves nothing. */
+  public boolean wasSharedToItsEnd(EffectRow row) {
+    long endMillis = row.fields().number(EffectField.SHARED_KEY_END);
+    return endMillis != 0
+        && row.repeats() == 0
+        && endMillis <= destinationState.time().likelyMillis();
+  }
+
+  private void hear(OpenEffect effect, Claimed claimed) {
+    if (wasSharedToItsEnd(effect.row())) {
+      effect.key().onAnswer(true, effect.row().fields().number(EffectField.SHARED_KEY_END));
+      return;
+    }
+    boolean shared = claimed.standing() == Standing.SHARED;
+    effect.key().onAnswer(shared, claimed.expiresMillis());
+    logEnd(effect, shared ? claimed.expiresMillis() : 0);
+  }
+
+  private void logEnd(OpenEffect effect, long endMillis) {
+    EffectRow row = effect.row();
+    if (endMillis != Long.MAX_VALUE
+        && endMillis != row.fields().number(EffectField.SHARED_KEY_END)
+        && row.repeats() == 0
+        && !effect.isAnswered()) {
+      progress.amend(
+          effect, row.withFields(row.fields().with(EffectField.SHARED_KEY_END, endMillis)));
+    }
+  }
+
   private boolean knowsPurposes() {
     return Math.min(log.featureLevel(), ports.peersLevel()) >= FeatureLevel.RECORDED_DOUBTS;
   }
@@ -135,7 +185,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
         null,
         claimed -> {
           if (claimed != null) {
-            effect.key().onAnswer(claimed.standing() == Standing.SHARED, claimed.expiresMillis());
+            hear(effect, claimed);
           }
           then.accept(claimed);
         });

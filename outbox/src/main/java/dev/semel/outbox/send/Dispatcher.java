@@ -129,7 +129,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.table = table;
     this.ended = ended;
     this.restartCheck = restartCheck;
-    this.chosenKeys = new ChosenKeys(ports, log, destinationState);
+    this.chosenKeys = new ChosenKeys(ports, log, destinationState, progress);
     this.counts = table.counts();
 
     this.heldUntilNanos = ports.nanos();
@@ -358,7 +358,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     } else if (hazard != null) {
       accept(effect.sequence, new Result.Unsent(hazard, effect.isActionInDoubt()));
     } else if (!log.mayLeave(effect.op())) {
-      accept(effect.sequence, new Result.Unsent("it waits for the archive", false));
+      accept(effect.sequence, new Result.Unsent("it waits for the log or the archive", false));
     } else {
       call(effect);
     }

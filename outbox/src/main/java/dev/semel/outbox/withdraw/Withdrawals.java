@@ -158,7 +158,7 @@ public record Withdrawals(
   public boolean releaseKey(OpenEffect effect, Consumer<Boolean> then) {
     boolean isFinal = log.mayLeave(effect.op());
     if (isFinal) {
-      new ChosenKeys(ports, log, destinationState).release(effect, then);
+      new ChosenKeys(ports, log, destinationState, progress).release(effect, then);
     }
     return isFinal;
   }
