@@ -287,6 +287,11 @@ public final class Host implements AutoCloseable {
     return store.groupBytes();
   }
 
+  /** See {@link MemberClocks#likeliestMillis}. */
+  public long likeliestMillis() {
+    return cluster.clocks().likeliestMillis();
+  }
+
   public Hearing hearing() {
     return cluster.hearing;
   }

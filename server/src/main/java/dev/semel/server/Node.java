@@ -333,7 +333,12 @@ public final class Node implements AutoCloseable {
             .healthPaths(AdminRoutes.HEALTH, AdminRoutes.LIVE, AdminRoutes.READY)
             .tls(credentials == null ? null : credentials.serverTls(self.id())),
         monitor.watch(router, survey));
-    new WebhookPort(budget, threads, tokens, monitor).open(options, api);
+    new WebhookPort(budget, threads, tokens, monitor).open(options, api, this::wallMillis);
+  }
+
+  private long wallMillis() {
+    Host host = supervisor.host();
+    return host == null ? System.currentTimeMillis() : host.likeliestMillis();
   }
 
   private NodeStatus status() {

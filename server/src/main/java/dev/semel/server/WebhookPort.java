@@ -15,20 +15,22 @@ import dev.semel.server.monitor.Monitor;
 import dev.semel.server.webhooks.Webhooks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Serves the webhooks, and nothing else, with a port, a thread and a budget of their own. */
 record WebhookPort(Budget budget, Threads threads, Tokens tokens, Monitor monitor) {
   private static final Duration SECRETS_PERIOD = Duration.ofSeconds(1);
 
   /** Does nothing unless the cluster file gives this node an address for them. */
-  void open(NodeOptions options, Api api) throws IOException {
+  void open(NodeOptions options, Api api, LongSupplier wallMillis) throws IOException {
     Webhooks webhooks = options.file().webhooks();
     Address address = webhooks.addresses().get(options.id());
     if (address == null) {
       return;
     }
     Secrets secrets = new Secrets(options.file().folder(), System.getenv());
-    WebhookRoutes routes = new WebhookRoutes(webhooks.all(), secrets, api, tokens::forPeers);
+    WebhookRoutes routes =
+        new WebhookRoutes(webhooks.all(), secrets, api, tokens::forPeers, wallMillis);
     Router router = new Router(Tokens.NONE);
     routes.addTo(router);
     router.add(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * This node's wall clock, and its peers' as their heartbeats show them. It gives each group the
@@ -70,6 +71,25 @@ public final class MemberClocks {
 
   public long ownMillis() {
     return wallMillis.getAsLong();
+  }
+
+  /**
+   * This node's time, unless most of the clocks that it hears lie far to one side. Then it is their
+   * median.
+   */
+  public long likeliestMillis() {
+    long now = monotonicMillis();
+    long own = ownMillis();
+    long[] clocks =
+        LongStream.concat(
+                LongStream.of(own),
+                peers.values().stream()
+                    .filter(it -> it.countsAt(now, own))
+                    .mapToLong(it -> it.clockAt(now)))
+            .sorted()
+            .toArray();
+    long median = Math.clamp(own, clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
+    return Math.abs(median - own) <= TOLERANCE_MILLIS ? own : median;
   }
 
   /** Takes the wall time at which a peer sent a heartbeat that has just arrived. */

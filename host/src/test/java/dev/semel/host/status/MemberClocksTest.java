@@ -147,6 +147,14 @@ class MemberClocksTest {
     return clocks.agreedAmong(MEMBERS);
   }
 
+  @Test
+  void aNodeWithAWrongClockJudgesSignaturesByTheOthers() {
+    run(DAY, DAY, 0L, 0L, 0L);
+    assertThat(clocks.likeliestMillis()).isBetween(trueMillis - 1, trueMillis);
+    run(0, -DAY, null, null, null);
+    assertThat(clocks.likeliestMillis()).isEqualTo(trueMillis);
+  }
+
   private void run(long own, Long... peers) {
     ownError = own;
     for (int beat = 0; beat < 200; beat++) {

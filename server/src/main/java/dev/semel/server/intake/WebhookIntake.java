@@ -18,10 +18,10 @@ import dev.semel.server.webhooks.Verifier;
 import dev.semel.server.webhooks.WebhookSettings;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +56,7 @@ final class WebhookIntake {
   private final Api api;
   private final Supplier<@Nullable String> token;
   private final Counter results;
+  private final LongSupplier wallMillis;
   private final Map<Result, LogLimiter> warnings = new EnumMap<>(Result.class);
   private int underWay;
 
@@ -64,7 +65,9 @@ final class WebhookIntake {
       Verifier verifier,
       Api api,
       Supplier<@Nullable String> token,
-      Counter results) {
+      Counter results,
+      LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.settings = settings;
     this.verifier = verifier;
     this.api = api;
@@ -76,7 +79,7 @@ final class WebhookIntake {
   }
 
   void take(HttpRequest request, Responder out) {
-    String whyNot = verifier.whyNot(request, Instant.now().getEpochSecond());
+    String whyNot = verifier.whyNot(request, wallMillis.getAsLong() / 1000);
     if (whyNot != null) {
       out.respond(turnAway(Result.UNVERIFIED, Problem.UNAUTHORIZED, whyNot));
       return;

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,12 +36,20 @@ public final class WebhookRoutes {
           .withoutExemplars()
           .build();
 
-  /** {@code token} gives what this node shows when it forwards an event. */
+  /**
+   * {@code token} gives what this node shows when it forwards an event, and {@code wallMillis} the
+   * time by which signatures expire.
+   */
   public WebhookRoutes(
-      List<WebhookSettings> all, Secrets secrets, Api api, Supplier<@Nullable String> token) {
+      List<WebhookSettings> all,
+      Secrets secrets,
+      Api api,
+      Supplier<@Nullable String> token,
+      LongSupplier wallMillis) {
     for (WebhookSettings each : all) {
       intakes.put(
-          each.name(), new WebhookIntake(each, new Verifier(each, secrets), api, token, results));
+          each.name(),
+          new WebhookIntake(each, new Verifier(each, secrets), api, token, results, wallMillis));
     }
   }
 

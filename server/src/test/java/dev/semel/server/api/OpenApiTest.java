@@ -46,7 +46,7 @@ class OpenApiTest {
   void describesExactlyTheRoutesAndWhoMayUseThem() {
     Router router = new Router(Tokens.NONE);
     new Api(null, null).addTo(router);
-    new WebhookRoutes(List.of(), null, null, null).addTo(router);
+    new WebhookRoutes(List.of(), null, null, null, null).addTo(router);
     new DeploymentRoutes(null, null, null).addTo(router);
     new ReleaseRoutes(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
