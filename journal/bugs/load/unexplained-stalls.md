@@ -22,6 +22,15 @@ So want of processor time is enough to silence groups. In five runs on 16 cores,
 
 Three later runs on 16 cores logged every safepoint through a silence and a return. The longest took 49 and 73 ms, and 141 ms while the host withheld a tenth of the cores, mostly in reaching it. No node logged a stall, and none of the three stalls came back.
 
+A model then followed a report of groups that were silent for 15 to 23 s after planned hand-overs. It ran up to seven nodes with 16 groups, no optimising compiler, and faults, on four cores that were 1% idle. Each run lasted 120 s.
+
+| Run | Times that a group showed no view to its clients for over 3 s | The longest | In that time |
+|---|---|---|---|
+| With TLS | 111 | 36 s | The group had a primary that ran outcome handlers for 13 s before the hand-over, and one again 10 s after it. Most requests got no answer, and even a 429 took up to 10 s. |
+| Without | 45 | 16 s | Refusals mostly came within 2.4 s, and 286 of them were 429, "more requests than its node can serve". |
+
+So the longest of them began before its hand-over, and TLS is not their only cause. Why a starved primary can refuse so much and answer nothing was not traced. Nothing ties these to the stalls at the peak.
+
 **Why it stays open.** Since then, 15 machines have taken 145 million orders in 30 minutes with no refusal. Their longest wait, 2.3 s, came at a hand-over. But the stalls were rare, so their absence closes nothing.
 The [miscompiled branch](compiler-takes-the-wrong-branch.md) could have struck any of those builds, and nothing ties it to them.
 
