@@ -39,6 +39,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages among three groups, whose batches a test can lose, hold and repeat. */
 class MessagesTest {
@@ -415,6 +416,56 @@ class MessagesTest {
     send("pay", 1);
     run(1000);
     assertThat(target.services.get("pay").sent).hasSize(2);
+  }
+
+  /** Runs a message to its end, and returns an op at which its sender still had it open. */
+  private int runAMessageAfterASnapshot() {
+    deaf.add(1);
+    send("add", 1);
+    int snapshot = groups.get(0).commit;
+    deaf.clear();
+    run(2000);
+    assertThat(counts(1).receipts()).isZero();
+    return snapshot;
+  }
+
+  @Test
+  void aMessageIsHeldIfItsSenderRestartsFromDisksOlderThanItsTargets() {
+    groups.get(0).restartAll(runAMessageAfterASnapshot());
+    run(2000);
+
+    assertThat(counts(0).unknown()).isEqualTo(1);
+    assertThat(groups.get(1).warnings).anyMatch(it -> it.contains("group 0 has restarted"));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: snapshots-of-different-moments")
+  void aMessageIsHeldThoughItsSenderRestartsAgainBeforeItIsHeard() {
+    int snapshot = runAMessageAfterASnapshot();
+    deaf.add(1);
+    groups.get(0).restartAll(snapshot);
+    for (int i = 0; i < 30; i++) {
+      groups.get(0).restartAll(groups.get(0).commit);
+    }
+    travelling.clear();
+    deaf.clear();
+    run(2000);
+
+    assertThat(counts(0).unknown()).isEqualTo(1);
+  }
+
+  @Test
+  void lateBatchesFromBeforeASoundRestartShowNoLoss() {
+    runAMessageAfterASnapshot();
+    List<Batch> late = List.copyOf(delivered);
+    groups.forEach(it -> it.restartAll(it.commit));
+    send("add", 1);
+    travelling.addAll(late);
+    run(2000);
+
+    assertThat(groups)
+        .allMatch(
+            it -> it.warnings.stream().noneMatch(line -> line.contains("has restarted from")));
   }
 
   private void runWithCheckpoints(int seconds) {

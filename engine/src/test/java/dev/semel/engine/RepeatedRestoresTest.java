@@ -12,6 +12,7 @@ import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.EffectReport;
@@ -487,5 +488,61 @@ class RepeatedRestoresTest {
     resume();
 
     assertThat(pay.actions).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aReceiverThatHasLostItsStoreGetsNoNewEffect(boolean isHalted, boolean incomplete) {
+    start(DestinationKind.FENCED);
+    app.run(tx -> tx.emit(call(1)));
+    pay.store = "empty";
+    if (isHalted) {
+      group.newView();
+    }
+
+    (incomplete ? archive().incomplete() : archive().at(moment())).run();
+    resume();
+    app.run(tx -> tx.emit(call(2)));
+    group.runSeconds(5);
+
+    assertThat(pay.actions).containsExactly("1");
+  }
+
+  @Test
+  void aClusterThatCannotArchiveDoesNotLiftItsView() {
+    start(DestinationKind.FENCED);
+    AtomicInteger sealedOp = new AtomicInteger(Integer.MAX_VALUE);
+    group.archive =
+        () ->
+            new ArchiveProgress(
+                ArchiveProgress.Use.EFFECTS_WAIT,
+                1,
+                true,
+                Math.min(group.commit, sealedOp.get()),
+                false,
+                false);
+    group.isArchived = false;
+    pay.down = true;
+    archive().run();
+    group.runSeconds(1);
+    sealedOp.set(group.commit);
+    long successorsView = 7L << 40;
+    pay.fence = successorsView;
+
+    pay.down = false;
+    group.runSeconds(20);
+
+    assertThat(pay.fence).isEqualTo(successorsView);
+  }
+
+  @Test
+  void heldTwinsDoNotShutOutTheRetriesThatTheReleaseWaitsFor() {
+    group.destinations = List.of(Destination.fenced("pay").withBacklogQuota(1));
+    group.newView();
+    archive().incomplete().run();
+
+    app.run(tx -> tx.emit(call(1)));
+    assertThat(app.run(tx -> tx.emit(call(2)))).isInstanceOf(GroupReply.Done.class);
+    assertThat(group.unknownEffects()).isEqualTo(2);
   }
 }

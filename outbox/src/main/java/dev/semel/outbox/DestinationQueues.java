@@ -187,7 +187,7 @@ public final class DestinationQueues {
   }
 
   /**
-   * A receiver that may yet show that the archive was incomplete gets no effect until it has
+   * A receiver that may yet show a loss, its own or the archive's, gets no effect until it has
    * answered.
    */
   public void release(Predicate<String> named) {

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 final class BacklogQuotas {
   private BacklogQuotas() {}
 
-  /** Why one of the command's destinations can take no more, or null. */
+  /**
+   * Why one of the command's destinations can take no more, or null. One that is held until
+   * clients' retries are over has no quota, since they could otherwise never be.
+   */
   static @Nullable String overQuota(Outbox outbox, List<String> destinations) {
     for (String destination : destinations) {
       DestinationQueue queue = outbox.queue(destination);
@@ -17,7 +20,7 @@ final class BacklogQuotas {
         return "this group keeps too many refusals of "
             + destination
             + " that no operator has discarded";
-      } else if (queue != null && queue.isOverQuota()) {
+      } else if (queue != null && queue.isOverQuota() && !queue.record().holds().awaitRetries()) {
         return "too many effects of this group wait for " + destination;
       }
     }

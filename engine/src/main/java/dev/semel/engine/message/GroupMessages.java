@@ -235,9 +235,17 @@ public final class GroupMessages {
     NoticeBatch batch = NoticeBatch.decode(next.batch());
     // So a restore to any time that keeps what follows from this batch also keeps what caused it.
     log.advanceHybridClock(batch.hybrid());
-    Contact contact = Contact.decode(pending.read(row));
-    if (batch.op() > contact.heardOp()) {
-      pending.write(row, new Contact(batch.op(), contact.hasGap()).encode(), Row.PERMANENT);
+    Contact before = Contact.decode(pending.read(row));
+    Contact contact = before.after(batch.op(), batch.restartOp());
+    if (!contact.equals(before)) {
+      pending.write(row, contact.encode(), Row.PERMANENT);
+    }
+    if (contact.restartHasGap() && contact.restartOp() != before.restartOp()) {
+      ports.warn(
+          ("group %d has restarted from disks that lack entries which group %d has heard of, so messages between them may have lost their runs;"
+                  + " compare their keys' records, and see `semel messages list`")
+              .formatted(next.group(), group.group()),
+          null);
     }
     for (Notice notice : batch.notices()) {
       switch (notice) {

@@ -181,6 +181,11 @@ public final class IncomingMessages {
       String why =
           "it may have run before a restore, whose archive lacked the end of its sender's log";
       sender.send(ticket.group(), new Notice.Failure(ticket, why, true));
+    } else if (contact.restartHasGap()
+        && message.predatesRestart()
+        && message.handling() != Notice.Handling.RUN_IN_DOUBT) {
+      String why = "it may have run before its sender's group restarted from older disks";
+      sender.send(ticket.group(), new Notice.Failure(ticket, why, true));
     } else if (admittedBytes < mostQueuedBytes && admitted.putIfAbsent(ticket, message) == null) {
       admittedBytes += OBJECT_BYTES + message.input().length;
       queue.add(message);

@@ -4,6 +4,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.message.Contact;
 import dev.semel.format.message.Ticket;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,9 @@ import java.util.List;
  *     unanswered
  * @param hybrid the sender's hybrid clock, which is at or above that of every entry behind the
  *     notices
+ * @param restartOp see {@link Contact#restartOp}
  */
-record NoticeBatch(long op, long hybrid, List<Notice> notices) {
+record NoticeBatch(long op, long hybrid, long restartOp, List<Notice> notices) {
   private static final Notice.Handling[] HANDLINGS = Notice.Handling.values();
 
   /**
@@ -28,19 +30,34 @@ record NoticeBatch(long op, long hybrid, List<Notice> notices) {
   /** In the same way, this says that a jar reads the reply to the message after it. */
   private static final Ticket OF_JAR = new Ticket(0, 0, 1);
 
+  /**
+   * In the same way, a first notice with this ticket has the op of the sender's restart as its
+   * text.
+   */
+  private static final Ticket OF_RESTART = new Ticket(0, 0, 2);
+
   /** {@code notices} are what {@link #write} has made. */
-  static byte[] encode(long op, long hybrid, ByteWriter notices) {
-    ByteWriter out = new ByteWriter(notices.size() + 20).varint(op).int64(hybrid);
+  static byte[] encode(long op, long hybrid, long restartOp, ByteWriter notices) {
+    ByteWriter out = new ByteWriter(notices.size() + 56).varint(op).int64(hybrid);
+    write(new Notice.Failure(OF_RESTART, Long.toString(restartOp), false), out);
     return out.raw(notices.array(), 0, notices.size()).toArray();
   }
 
   static NoticeBatch decode(byte[] batch) {
     ByteReader in = new ByteReader(batch);
-    NoticeBatch decoded = new NoticeBatch(in.varint(), in.int64(), new ArrayList<>(4));
+    long op = in.varint();
+    long hybrid = in.int64();
+    long restartOp = Contact.UNKNOWN;
+    List<Notice> notices = new ArrayList<>(4);
     while (in.hasMore()) {
-      decoded.notices.add(read(in, "", false));
+      Notice notice = read(in, "", false);
+      if (notice instanceof Notice.Failure failure && failure.ticket().equals(OF_RESTART)) {
+        restartOp = Long.parseLong(failure.why());
+      } else {
+        notices.add(notice);
+      }
     }
-    return decoded;
+    return new NoticeBatch(op, hybrid, restartOp, notices);
   }
 
   static void write(Notice notice, ByteWriter out) {

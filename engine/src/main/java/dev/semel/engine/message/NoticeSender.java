@@ -1,6 +1,7 @@
 package dev.semel.engine.message;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.format.entry.FullRestart;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -27,6 +28,7 @@ final class NoticeSender {
 
   private final PrimaryPorts ports;
   private final DecisionLog log;
+  private final long restartOp;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
 
   /** By group, the notices that may leave. */
@@ -47,6 +49,7 @@ final class NoticeSender {
   NoticeSender(PrimaryPorts ports, DecisionLog log) {
     this.ports = ports;
     this.log = log;
+    restartOp = FullRestart.of(log.groupFields()).op();
     lingeredNanos = ports.nanos();
   }
 
@@ -124,7 +127,7 @@ final class NoticeSender {
     if (notices != null) {
       ports.post(
           group,
-          NoticeBatch.encode(releasedOp, log.hybridClock(), notices),
+          NoticeBatch.encode(releasedOp, log.hybridClock(), restartOp, notices),
           unanswered.remove(group));
     }
   }

@@ -186,6 +186,7 @@ final class HistoryStart {
     Holds holds = held(old.withAddress(address), /* asksReceiver= */ false).holds();
     // A twin waits as an inherited effect does, until the old cluster's calls have ended.
     return old.blank()
+        .withReceiver(new ReceiverRecord(old.receiver().store(), 0, 0, 0))
         .withLease(leaseMillis(old, ledger))
         .withTimeout(ledger.destinations().longest(old.name(), CallRecord::timeoutMillis))
         .withHolds(holds.without(hold -> hold == Hold.ALARM || hold == Hold.RESTART));

@@ -54,7 +54,7 @@ public record MessageCut(List<Long> wholeOps) {
         gaps.add(other);
       }
       // No batch of the old history can arrive, since its nodes are refused.
-      Contact next = new Contact(0, contact.hasGap() || isGap);
+      Contact next = Contact.unheard(contact.hasGap() || isGap);
       entry.get().put(row.key(), next.encode(), Row.PERMANENT, Row.PERMANENT);
     }
     return gaps;

@@ -161,12 +161,11 @@ public record DestinationRecord(
         : Math.max(issuedHere, fields.number(DestinationField.RECEIVER_BOUND));
   }
 
-  /** Whether its receiver has yet to confirm that a restore's archive was complete. */
+  /**
+   * Whether its receiver has yet to confirm that its store and the restored log belong together.
+   */
   public boolean awaitsReceiver() {
-    return kind == DestinationKind.FENCED
-        && isRetired()
-        && restore.isPending()
-        && mostIssued(0) != ANY_SEQUENCE;
+    return kind == DestinationKind.FENCED && isRetired() && (restore.isPending() || halted());
   }
 
   /** Ends its sequences, in a log that was this cluster's until now. See {@link #mostIssued}. */

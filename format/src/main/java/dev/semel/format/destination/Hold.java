@@ -37,7 +37,7 @@ public enum Hold {
 
   /** Its reason once an operator has released it. It then ends when the receiver has confirmed. */
   public static final String RELEASED_UNCONFIRMED =
-      "it is released, but its receiver has yet to confirm that the archive was complete";
+      "it is released, but its receiver has yet to confirm that its store fits the restored log";
 
   /** The reason of a {@link #DRILL}. */
   public static final String CALLS_NOBODY = "this cluster is a drill, and calls nobody";

@@ -43,7 +43,10 @@ public final class DestinationState {
   private long recordOp;
   private long stuckOp;
 
-  /** No call shows a lifted view until this op has committed, so later views are lifted too. */
+  /**
+   * No call shows a lifted view until this op may leave. So later views are lifted too, and a
+   * cluster that a take-over has shut out cannot rise above its successor.
+   */
   private long liftOp;
 
   private DestinationChannel channel;
@@ -309,7 +312,7 @@ public final class DestinationState {
 
   public boolean allows(ControlCall call, long nowNanos) {
     Long dueNanos = controlDueNanos.get(call);
-    return (dueNanos == null || nowNanos - dueNanos >= 0) && log.isCommitted(liftOp);
+    return (dueNanos == null || nowNanos - dueNanos >= 0) && (liftOp == 0 || log.mayLeave(liftOp));
   }
 
   /** Ends those waits, because an operator wants calls made now. */

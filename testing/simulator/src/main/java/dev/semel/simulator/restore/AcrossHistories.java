@@ -31,14 +31,23 @@ final class AcrossHistories implements Checker {
   private final Set<EffectId> dropped = new HashSet<>();
   private final Set<Integer> failedAfterActing = new HashSet<>();
 
-  /** The intents that were sent while the archive could lose their entries. */
-  private final Set<Integer> unarchived = new HashSet<>();
-
   /** The effect that the latest restore lists as succeeded, for each intent. */
   private final Map<Integer, EffectId> listedSuccesses = new HashMap<>();
 
   private final Set<EffectId> inventions = new LinkedHashSet<>();
+  private final Set<EffectId> sentUnarchived = new HashSet<>();
   private boolean archiving = true;
+
+  /**
+   * The calls whose entries the archive has lost when it was put back, so that no restore can list
+   * them.
+   */
+  private final Set<EffectId> lost = new HashSet<>();
+
+  void onArchivePutBack() {
+    lost.addAll(sentUnarchived);
+    archiving = true;
+  }
 
   void setArchiving(boolean keepsAll) {
     archiving = keepsAll;
@@ -50,7 +59,7 @@ final class AcrossHistories implements Checker {
       senders.add(new Sender(sent.id().cluster(), sent.id().group()));
 
       if (!archiving) {
-        unarchived.add(sent.intent());
+        sentUnarchived.add(sent.id());
       }
     } else if (event instanceof Event.Acted acted) {
       ObservedCall call = acted.call();
@@ -114,7 +123,8 @@ final class AcrossHistories implements Checker {
    * handler runs again then, so the restore can only list that action.
    */
   private boolean isOfAnotherBranch(ObservedCall call) {
-    return dropped.contains(call.id()) && !failedAfterActing.contains(call.intent());
+    return (dropped.contains(call.id()) || lost.contains(call.id()))
+        && !failedAfterActing.contains(call.intent());
   }
 
   /** Compares what the last history says of each order with what the services did. */
@@ -141,8 +151,8 @@ final class AcrossHistories implements Checker {
         // An incomplete archive may hold a command and lack its later calls, so it cannot list
         // them.
         if (order.state == Order.State.DROPPED
-            && !unarchived.contains(intent)
             && acted != null
+            && !sentUnarchived.contains(acted.call().id())
             && !exported.contains(intent)) {
           throw new Violation("a dropped command's actions are listed", what);
         } else if (order.state == Order.State.SETTLED

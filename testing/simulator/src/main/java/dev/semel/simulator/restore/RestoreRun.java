@@ -288,7 +288,7 @@ public final class RestoreRun {
     world.trace(() -> "FAULT the cluster is lost, and the archive's storage is put back");
     cluster.machines().forEach(Machine::destroy);
     putBack.run();
-    checker.setArchiving(true);
+    checker.onArchivePutBack();
     orders.forEach(order -> order.mayBeLost = true);
     hidesLoss = true;
     hasLostEnd = true;
