@@ -19,6 +19,7 @@ import dev.semel.format.effect.UsedKeys;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.entry.EffectStep;
 import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
 import dev.semel.rows.Rows;
@@ -70,7 +71,7 @@ final class RestoreLedger {
     boolean isMoved;
 
     /**
-     * Whether a later history may have made it under another ID, so that an operator gave its
+     * Whether another history may have made it under another ID, so that an operator gave its
      * answer.
      */
     boolean mayBeCopied;
@@ -185,6 +186,7 @@ final class RestoreLedger {
   void bridgeGap(Rows checkpoint, GroupMetadata metadata) {
     List<AppliedDestination> before = destinations.of(history);
     add(List.of(), metadata);
+    RestoreDoubts doubts = RestoreDoubts.of(metadata);
     for (int number = 1; number <= metadata.destinations().size(); number++) {
       AppliedDestination destination = metadata.destinations().get(number - 1);
       DestinationRecord record = destination.record();
@@ -198,9 +200,13 @@ final class RestoreLedger {
           if (sequence >= from) {
             reportUnseen(record, number, next, sequence);
             next = Math.max(next, sequence + 1);
-            follow(
-                callOf(record, number, sequence),
-                new EffectStep(number, sequence, sequence > known, page.row(i), null));
+            Call call = callOf(record, number, sequence);
+            EffectRow row = page.row(i);
+            follow(call, new EffectStep(number, sequence, sequence > known, row, null));
+            // The gap hides whether a twin was sent, or began with its answer or its hold.
+            boolean mayBeTwin = sequence > known && doubts.covers(row);
+            call.mayBeCopied |= mayBeTwin && !isSendable(row.progress());
+            call.mayHaveLeft |= row.repeats() > 0;
           }
         }
       }
