@@ -182,7 +182,7 @@ final class DestinationsCommand {
       @Option(
               names = "--without-receivers",
               description =
-                  "After a restore: do not wait for fenced receivers to confirm that the archive was complete.")
+                  "After a restore: free the other destinations before fenced receivers confirm that the archive was complete.")
           boolean withoutReceivers)
       throws IOException, InterruptedException {
     if (all == (name != null)) {
