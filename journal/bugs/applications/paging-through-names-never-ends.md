@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** Each new page restarts the run. Beyond 2 MiB, the ranges that it had read were dropped while it waited for the next, and reading them again counted against the handler.
 
-**Fix.** A waiting run keeps its ranges, up to half of the node's memory budget for a group. It also keeps its records while it waits for a range, as it does while it waits for a record.
+**Fix.** A waiting run keeps its ranges, up to half of the node's memory budget for a group. It also keeps its records while it waits for a range, as it does while it waits for a record. Since each page costs a new run, a run that lists over 100,000 names gets 413.
 
 **Test.** `PagingThroughNamesTest`.

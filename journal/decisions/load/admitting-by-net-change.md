@@ -25,4 +25,4 @@ Giving all timers the outcomes' room was rejected, since one that repeats itself
 
 That alone was too slow. With a table of 256 and one place a hop, 72 of a tree's 1,024 leaves had run after 60 s, because a deep message that had failed once kept its hop's place until the sweep had passed all the others. So each hop got a sweep of its own, which starts at its first stuck message. While some retries succeed, those that meet a full table cost no rest. Otherwise the usual 50 failures a second hold, so a table that is full because a group is down costs little.
 
-On real nodes a million stuck messages then drained at only 1,700 a second, since all sweeps shared 256 rows a tick. That number now grows with the retries that succeed.
+On real nodes a million stuck messages then drained at only 1,700 a second, since all sweeps shared 256 rows a tick. That number now grows with the retries that succeed, and the same tree ends within about two minutes on four cores.

@@ -419,7 +419,7 @@ public final class Outbox {
     return Stream.of(queues).mapToLong(DestinationQueue::mostOpenWithHandler).sum();
   }
 
-  public long watermarkLimitSeconds() {
+  private long watermarkLimitSeconds() {
     return Stream.of(queues)
         .mapToLong(DestinationQueue::watermarkLimitSeconds)
         .min()

@@ -29,10 +29,6 @@ public record EffectName(String app, String key, String name) {
     return name.isEmpty();
   }
 
-  public boolean hasKeyOf(EffectRow row) {
-    return key.equals(row.appKey().key()) && app.equals(row.appKey().app());
-  }
-
   public static EffectName ofCancellation(byte[] rowKey) {
     ByteReader in = new ByteReader(rowKey);
     in.skip(SystemTable.CANCELLATIONS.key().size());
