@@ -2,10 +2,12 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.Release;
@@ -149,5 +151,46 @@ class FullRestartTest {
         .isInstanceOf(GroupReply.Failure.class);
     assertThat(group.ask(new GroupRequest.ResolveEffect(held.id(), refusal, held.state(), 0)))
         .isInstanceOf(GroupReply.Effects.class);
+  }
+
+  @Test
+  void aSecondRestartFreesNoCallOfATimerThatAnOldChainsMessageSets() {
+    Scripted app = new Scripted(group);
+    group.post = (batch, _) -> group.tasks().add(() -> group.primary.receive(0, batch));
+    byte[] call =
+        app.command(
+                tx -> {
+                  tx.emit(Effect.call("pay", "", "text"));
+                  return 0;
+                })
+            .body();
+    byte[] remind =
+        app.command(
+                tx -> {
+                  tx.schedule("remind", Duration.ofSeconds(30), "run", call);
+                  return 0;
+                })
+            .body();
+    app.onOutcome = (tx, _) -> tx.emit(Effect.send("shop", "bob", "run", remind));
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    var booked =
+        (GroupReply.Done)
+            app.run(tx -> tx.emit(Effect.call("pay", "", "book").then(Scripted.OUTCOME, "")));
+    group.freeze(Duration.ofSeconds(60));
+    for (int restarts = 0; restarts < 2; restarts++) {
+      group.restartAll(group.commit);
+      app.run(tx -> tx.put("a", 1));
+      group.runSeconds(1);
+    }
+    group.ask(
+        new GroupRequest.ResolveEffect(
+            booked.effects().getFirst(), FakeServices.OK, EffectReport.State.WAITING, 0));
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(40);
+    assertThat(pay.calls).isEmpty();
+    group.release();
+    group.runSeconds(2);
+    assertThat(pay.calls).containsExactly("\"text\"");
   }
 }

@@ -299,8 +299,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   }
 
   /** Makes this the run of a message's command. */
-  void receives(int messageHops, boolean predatesRestart) {
-    restartMillis = predatesRestart ? Math.max(1, timers.restart().wallMillis()) : 0;
+  void receives(int messageHops, int restartLead) {
+    restartMillis = timers.restart().millisOfLead(restartLead);
     hops = messageHops;
   }
 

@@ -117,7 +117,7 @@ record MessageRuns(
             restarts);
     run.handlesMessage(message.jarReadsReply());
     run.continuesTrace(message.trace());
-    run.receives(message.hops(), message.predatesRestart());
+    run.receives(message.hops(), message.restartLead());
     if (message.handling() != Notice.Handling.RUN) {
       run.mayHaveTwin(runs.twins().since(outbox.doubts().partingMillis(), rootOf(message)));
     }

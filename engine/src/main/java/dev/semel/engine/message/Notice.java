@@ -29,8 +29,8 @@ public sealed interface Notice {
    * @param root with the ticket's call, it names the message in every history
    * @param forked as in {@link dev.semel.format.effect.Lineage}
    * @param hops 1, and 1 more for each message whose command has led to this one
-   * @param predatesRestart whether a history that was lost when every member restarted may have
-   *     sent it
+   * @param restartLead since when a history that was lost when every member restarted may have sent
+   *     it, as {@link dev.semel.format.entry.FullRestart#leadOf} gives it
    * @param cancelled whether an operator wants it refused, unless it has run
    * @param trace the traceparent of the command that led to it, or empty
    * @param jarReadsReply whether the sender is a jar's, and has named an outcome handler
@@ -44,7 +44,7 @@ public sealed interface Notice {
       boolean forked,
       int hops,
       Handling handling,
-      boolean predatesRestart,
+      int restartLead,
       boolean cancelled,
       String trace,
       boolean jarReadsReply)

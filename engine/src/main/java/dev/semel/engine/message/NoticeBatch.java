@@ -74,7 +74,7 @@ record NoticeBatch(long op, long hybrid, long restartOp, List<Notice> notices) {
         out.int8(0).bytes(message.target().prefix()).text(message.command()).bytes(message.input());
         out.int64(message.root()).bool(message.forked()).varint(message.hops());
         out.int8(message.handling().ordinal())
-            .bool(message.predatesRestart())
+            .int8(message.restartLead())
             .bool(message.cancelled());
       }
       case Notice.Answer answer -> writeAnswer(answer.answer(), out.int8(1));
@@ -107,7 +107,7 @@ record NoticeBatch(long op, long hybrid, long restartOp, List<Notice> notices) {
               in.bool(),
               in.varint32(),
               in.oneOf(HANDLINGS),
-              in.bool(),
+              in.int8(),
               in.bool(),
               trace,
               jarReadsReply);

@@ -363,7 +363,7 @@ public final class OutgoingMessages {
         lineage.forked(),
         row.hop(),
         handlingOf(row),
-        restart.earliestMillis(effect) != 0,
+        restart.leadOf(effect),
         row.ruling() == MessageRow.Ruling.CANCELLED,
         effect.fields().text(EffectField.TRACE),
         effect.intent().hasHandler() && isJar.test(effect.appKey().app()));

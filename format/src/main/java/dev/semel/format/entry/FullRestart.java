@@ -59,6 +59,21 @@ public record FullRestart(
         : effect.fields().number(EffectField.RESTART_MILLIS);
   }
 
+  /**
+   * {@link #earliestMillis} in one byte, for a message's target: 0 if that is, and else 1 plus the
+   * number of bits in the seconds by which it precedes this restart. Level 7 reads it as a flag.
+   */
+  public int leadOf(EffectRow message) {
+    long millis = earliestMillis(message);
+    long seconds = Math.ceilDiv(Math.max(0, wallMillis - millis), 1000);
+    return millis == 0 ? 0 : 1 + Long.SIZE - Long.numberOfLeadingZeros(seconds);
+  }
+
+  /** The earliest time that a {@link #leadOf} can stand for, or 0. */
+  public long millisOfLead(int lead) {
+    return lead == 0 ? 0 : Math.max(1, wallMillis - ((1L << (lead - 1)) - 1) * 1000);
+  }
+
   static void noteIn(GroupMetadata metadata) {
     FullRestart last = of(metadata.fields);
     boolean keepsLast = last.op > 0 && metadata.featureLevel() >= FeatureLevel.RECORDED_DOUBTS;
