@@ -18,3 +18,5 @@ A cancellation adds to the set in the entry that logs it, because the sweep that
 A stopped call says nothing of the service, so it is not counted as a failure. Otherwise a pause would make its destination look unreachable.
 
 The first version gave the stop its own idea of "certainly undone", which left out effects that a restored receiver may have lost. The simulator found within 15 seeds that such an effect was sent and stopped without end.
+
+Two planted mistakes show that the new checks can fail. Seed 7 caught a stop that ignores cancellations, and seed 99 an expired lease that leaves no doubt.

@@ -18,7 +18,7 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** One destination's latest record, which may not have committed, and its last error. */
 public final class DestinationState {
@@ -53,7 +53,7 @@ public final class DestinationState {
 
   private String lastError = "";
   private Runnable onRollbackProved = () -> {};
-  private Consumer<OpenEffect> onCalledOff = _ -> {};
+  private LongConsumer onCalledOff = _ -> {};
 
   // What keyScope last made, and of which account.
   private String keyScope;
@@ -224,12 +224,12 @@ public final class DestinationState {
     hold(Hold.ALARM, why);
   }
 
-  public void whenCalledOff(Consumer<OpenEffect> action) {
+  public void whenCalledOff(LongConsumer action) {
     onCalledOff = action;
   }
 
-  void onCalledOff(OpenEffect effect) {
-    onCalledOff.accept(effect);
+  void onCalledOff(long sequence) {
+    onCalledOff.accept(sequence);
   }
 
   public void whenRollbackIsProved(Runnable action) {

@@ -135,7 +135,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.heldUntilNanos = ports.nanos();
     this.atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
     this.spooled = new SpooledAnswers(ports);
-    destinationState.whenCalledOff(this::callOff);
+    destinationState.whenCalledOff(sequence -> callOff(calling(sequence)));
   }
 
   public int inFlight() {

@@ -22,6 +22,7 @@ import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.rows.Erasure;
 import dev.semel.rows.Row;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -48,9 +49,6 @@ public record Withdrawals(
     LongSupplier reservedThrough,
     LongConsumer onWithdrawn) {
 
-  /** No row's key starts so. Its erasure covers only permanent rows, as an effect's is. */
-  private static final byte[] NO_FAMILY = {(byte) 0xFF};
-
   /** Adds an effect's rows to the entry that emits it. */
   public void onEmitted(OpenEffect effect) {
     EffectName name = EffectName.of(effect.row());
@@ -70,7 +68,7 @@ public record Withdrawals(
     if (effect.row().isCancelled()) {
       if (CommandId.seconds(effect.row().commandId())
           < log.groupFields().number(GroupField.LAST_ERASURE)) {
-        log.requestErasure(NO_FAMILY);
+        log.requestErasure(Erasure.noFamily());
       }
       return;
     }
