@@ -94,10 +94,6 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       return Objects.requireNonNull(apps.get(app)).command(name) != null;
     }
 
-    boolean exceedsTimerQuota(Decision<RowRef> decision) {
-      return timers.exceedsQuota(decision.timers());
-    }
-
     @Nullable Pins pinsOf(AppKey appKey, Decision<RowRef> decision, @Nullable EffectRow parent) {
       return Pins.find(
           log,

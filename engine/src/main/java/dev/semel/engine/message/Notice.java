@@ -48,7 +48,11 @@ public sealed interface Notice {
       boolean cancelled,
       String trace,
       boolean jarReadsReply)
-      implements Notice {}
+      implements Notice {
+    public boolean predatesRestart() {
+      return restartLead != 0;
+    }
+  }
 
   /** To the sender: the command's reply or refusal, which is final. */
   record Answer(Ticket ticket, ServiceAnswer answer) implements Notice {}
