@@ -228,7 +228,7 @@ public final class DestinationState {
     onCalledOff = action;
   }
 
-  void onCalledOff(long sequence) {
+  void callOff(long sequence) {
     onCalledOff.accept(sequence);
   }
 

@@ -474,7 +474,7 @@ public final class OpenEffect {
   /** Makes sure that a cancellation in the open entry is followed by no first call. */
   public void callOff() {
     if (isCertainlyUndone() && (stage == Stage.MARKING || stage == Stage.IN_FLIGHT)) {
-      destinationState.onCalledOff(sequence);
+      destinationState.callOff(sequence);
     }
   }
 
