@@ -1,11 +1,8 @@
 package dev.semel.cli;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.Shortfall;
-import dev.semel.backup.verify.Verification;
 import dev.semel.cli.backup.ArchiveSummary;
+import dev.semel.cli.backup.ArchiveVerification;
 import dev.semel.cli.backup.ConfiguredArchive;
 import dev.semel.cli.backup.DetachmentLine;
 import dev.semel.cli.terminal.Output;
@@ -16,15 +13,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,42 +70,7 @@ public final class BackupCommand {
               description = "Read only what a restore to the archive's end needs.")
           boolean onlyLatest)
       throws IOException {
-    Archive archive = ConfiguredArchive.open(config.read());
-    Set<String> faults = new LinkedHashSet<>();
-    List<String> gaps = new ArrayList<>();
-    long checks = 0;
-    for (String name : archive.histories()) {
-      Verification verification =
-          new Verification(
-              archive.history(name),
-              fault -> {
-                if (faults.add(fault)) {
-                  output.progress(fault);
-                }
-              });
-      try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-        timer.scheduleWithFixedDelay(
-            () ->
-                output.progress(
-                    "history %s: %,d of %,d checks"
-                        .formatted(name, verification.done(), verification.total())),
-            2,
-            2,
-            SECONDS);
-        verification.run(onlyLatest);
-      }
-      checks += verification.done();
-      verification.gaps().forEach(gap -> gaps.add("History " + name + " " + gap));
-    }
-    gaps.forEach(output::progress);
-    output.result(
-        Map.of("checks", checks, "faults", faults, "gaps", gaps),
-        faults.isEmpty()
-            ? "The archive is sound: %,d checks passed.".formatted(checks)
-                + (gaps.isEmpty() ? "" : " It has gaps, which a restore to its end does not cross.")
-            : "Faults found: %,d. A restore that needs one of those objects is refused."
-                .formatted(faults.size()));
-    return faults.isEmpty() ? 0 : 1;
+    return ArchiveVerification.run(ConfiguredArchive.open(config.read()), onlyLatest, output);
   }
 
   @Command(

@@ -122,7 +122,13 @@ final class RestoreCommand implements Callable<Integer> {
             file.detached());
     Archive archive = backup.open();
     Vault vault = plans == null ? archive.vault() : archive.vault().on(new FolderStore(plans));
-    Planner planner = new Planner(archive, backup.url(), vault, request, new SurvivingNodes(file));
+    Planner planner =
+        new Planner(
+            archive,
+            backup.url(),
+            vault,
+            request,
+            new SurvivingNodes(file, takeOver && !incomplete));
     FolderRestore.Result result =
         new FolderRestore(archive, planner, file.node(id).id(), output::progress).run(data, afresh);
     output.result(result, describe(result, backup));
@@ -170,7 +176,11 @@ final class RestoreCommand implements Callable<Integer> {
       text.append(
           result.droppedCommands() + " later commands are dropped, and their retries get 409.\n");
     }
-    if (!result.messageGaps().isEmpty()) {
+    if (!result.messageGaps().isEmpty() && result.drill() && result.whyIncomplete() == null) {
+      text.append(
+          "The old cluster was still writing, so groups %s end a moment before messages that others have heard of. --at gives a drill whose groups fit exactly.\n"
+              .formatted(result.messageGaps()));
+    } else if (!result.messageGaps().isEmpty()) {
       long sinceMillis = result.messageGapsMillis();
       text.append(
           """

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.StreamWriter;
+import dev.semel.cli.backup.ConfiguredArchive;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
 import dev.semel.http.HttpResponse;
@@ -15,6 +19,7 @@ import dev.semel.processes.JavaProcess;
 import dev.semel.processes.LocalCluster;
 import dev.semel.receiver.Outcome;
 import dev.semel.server.fixtures.FencedService;
+import dev.semel.server.restore.HistoryLines;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,6 +29,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -333,8 +339,74 @@ class RestoreCommandTest extends ProcessTest {
 
     assertThat(restoreNode(newMachines(), 1, "--take-over", "--afresh").succeeded().out())
         .contains("an earlier restore was given --incomplete");
-    semel(cluster, "backup", "status").succeeded();
+    assertThat(semel(cluster, "backup", "status").exitedWith(3).out())
+        .contains("open", "incomplete");
     semel(cluster, "backup", "verify").succeeded();
+  }
+
+  @Test
+  void theArchivesChecksFollowTheLineOfHistories() throws Exception {
+    archiveAndStop();
+    Archive archive = ConfiguredArchive.open(cluster.file());
+    String first = archive.histories().getFirst();
+    restoreNode(newMachines(), 1, "--take-over").succeeded();
+    assertThat(semel(cluster, "backup", "status").exitedWith(3).out()).contains("nothing yet");
+
+    // The second history is lost before its first checkpoint.
+    ArchivedHistory second =
+        archive.history(HistoryLines.parents(archive).keySet().iterator().next());
+    var _ = new StreamWriter(second, 1);
+    second.publish(archive.history(first).manifests().latest().description(), 0);
+    try (LocalCluster third = restore("--take-over")) {
+      third.startAll();
+      eventually(() -> semel(third, "backup", "status").succeeded());
+    }
+    semel(cluster, "backup", "verify").succeeded();
+
+    Path plan = folder.resolve("archive/restores/" + first + "/successor");
+    Files.writeString(plan, "rot", StandardOpenOption.APPEND);
+    assertThat(semel(cluster, "backup", "verify").exitedWith(1).err()).contains("successor");
+    Files.delete(plan);
+    assertThat(semel(cluster, "backup", "verify").exitedWith(1).err()).contains("successor");
+    assertThat(restoreNode(newMachines(), 1, "--take-over", "--history", first).exitedWith(1).err())
+        .contains("successor");
+  }
+
+  @Test
+  void aTakeOverIsRefusedWhileAnOldNodeRunsThatCannotBeAsked() throws Exception {
+    cluster.startAll();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    settings += "security.directory = \"certs\"\n";
+    LocalCluster next = newMachines();
+    semel(next, "certs").succeeded();
+
+    assertThat(restoreNode(next, 1, "--take-over").exitedWith(2).err()).contains("cannot be asked");
+    assertThat(semel(cluster, "backup", "status").succeeded().out()).doesNotContain("sealed");
+    restoreNode(next, 2).succeeded();
+    restoreNode(next, 1, "--take-over", "--incomplete").succeeded();
+  }
+
+  @Test
+  void aLoneBackupTellsOfADetachment() throws Exception {
+    settings = settings.replace("groups = 4", "groups = 1");
+    cluster.configure(settings, 3).startAll();
+    semel(cluster, "nodes", "drain", "3").succeeded();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    Files.move(folder.resolve("archive"), folder.resolve("away"));
+    settings = settings.replace("/archive", "/away");
+    semel(cluster, "backup", "detach").succeeded();
+    order(cluster, "a");
+    awaitActions("a");
+    cluster.node(1).close();
+    cluster.node(2).close();
+
+    eventually(
+        () ->
+            assertThatCode(
+                    () ->
+                        assertThat(restoreNode(newMachines(), 1, "--moved").succeeded().out())
+                            .contains("did not wait for it"))
+                .doesNotThrowAnyException());
   }
 
   @Test

@@ -43,6 +43,20 @@ public final class ArchivedHistory {
     return new CheckpointShelf(vault, folder + "/groups/" + group);
   }
 
+  /** Whether the group's first upload has finished, even if its checkpoints were lost since. */
+  public boolean hasHadCheckpoint(int group) throws IOException {
+    if (checkpoints(group).series().last() > 0) {
+      return true;
+    }
+    HistoryManifest manifest = manifests().latest();
+    return manifest != null && manifest.checkpoints().get(group).last() > 0;
+  }
+
+  /** Whether it has yet to get its first manifest, which comes before any checkpoint or entry. */
+  public boolean isBlank() throws IOException {
+    return manifests().last() == 0 && vault.list(folder + "/groups").isEmpty();
+  }
+
   /** A node keeps its stream across boots and disks. See {@link StreamNumbers}. */
   public Series<StreamSegment> stream(int node) {
     return new Series<>(vault, folder + "/streams/" + node, StreamSegment::readFrom);

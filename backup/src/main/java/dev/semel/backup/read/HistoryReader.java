@@ -112,7 +112,13 @@ public final class HistoryReader {
    * over the streams. It throws {@link BadArchive} if any of them is not there.
    */
   public void replay(long[] afterOps, long[] throughOps, Sink sink) throws IOException {
-    long[] reached = replayAvailable(afterOps, throughOps, sink);
+    replay(afterOps, throughOps, Runnable::run, sink);
+  }
+
+  /** The same, with readers that fetch segments ahead. */
+  public void replay(long[] afterOps, long[] throughOps, Executor readers, Sink sink)
+      throws IOException {
+    long[] reached = replayAvailable(afterOps, throughOps, readers, sink);
     for (int group = 0; group < reached.length; group++) {
       if (reached[group] < throughOps[group]) {
         throw new BadArchive(

@@ -69,7 +69,20 @@ public final class Verification {
    * @param onlyLatest to read only what a restore to the history's end needs
    */
   public void run(boolean onlyLatest) throws IOException {
+    run(onlyLatest, false);
+  }
+
+  /**
+   * The same for a history that a restore may have begun. Once that is sealed, a group whose first
+   * upload never finished is restored from where it came from, which is no fault.
+   */
+  public void run(boolean onlyLatest, boolean wasRestored) throws IOException {
     try {
+      faultOf(new Check(() -> history.shortfalls(List.of()), _ -> true)).ifPresent(faults);
+      boolean mayBeUnfinished = wasRestored && history.isSealed();
+      if (mayBeUnfinished && history.isBlank()) {
+        return;
+      }
       HistoryReader reader = new HistoryReader(history);
       HistoryManifest manifest = reader.manifest();
       List<Check> checks = new ArrayList<>();
@@ -84,6 +97,9 @@ public final class Verification {
         int group = each;
         Read ends =
             () -> {
+              if (mayBeUnfinished && !history.hasHadCheckpoint(group)) {
+                return;
+              }
               GroupEnd end = reader.end(group);
               afterOps[group] = end.latest().op();
               throughOps[group] = end.op();

@@ -3,36 +3,101 @@ package dev.semel.cli.backup;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.ArchiveStatus.State;
+import dev.semel.http.HttpResponse;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.StatusJson;
 import dev.semel.server.restore.Planner;
+import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 
-/** Reads the status of the old cluster's nodes, with the credentials of a cluster file. */
-public record SurvivingNodes(ClusterFile file) implements Planner.Survivors {
+/**
+ * Reads the status of the old cluster's nodes, with the credentials of a cluster file.
+ *
+ * @param mustHear whether to throw if a node runs, but cannot be asked
+ */
+public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Planner.Survivors {
+  private static final int PATIENCE_MILLIS = 3_000;
+
   @Override
   public List<Shortfall> ask(String history, Map<Integer, String> addresses) throws IOException {
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
-      List<CompletableFuture<Stream<Shortfall>>> answers = new ArrayList<>();
-      addresses.forEach(
-          (id, text) -> {
-            Address http = Address.parse(text);
-            answers.add(
-                admin
-                    .client()
-                    .status(new NodeEntry(id, http, http, "", NodeEntry.State.ACTIVE))
-                    .thenApply(status -> evidence(history, status))
-                    .exceptionally(_ -> Stream.of()));
-          });
-      return answers.stream().flatMap(CompletableFuture::join).toList();
+      return addresses.entrySet().stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  Math.max(1, addresses.size()),
+                  it -> statusOf(admin.client(), it.getKey(), Address.parse(it.getValue()))))
+          .flatMap(Optional::stream)
+          .flatMap(status -> evidence(history, status))
+          .toList();
+    }
+  }
+
+  private Optional<NodeStatus> statusOf(OperatorClient client, int id, Address http) {
+    NodeEntry node = new NodeEntry(id, http, http, "", NodeEntry.State.ACTIVE);
+    HttpResponse response;
+    try {
+      response = client.get(node, "/v1/status", Duration.ofMillis(PATIENCE_MILLIS)).join();
+    } catch (CompletionException failure) {
+      if (mustHear && answersHandshake(http)) {
+        throw unheard(node, OperatorClient.reason(failure));
+      }
+      return Optional.empty();
+    }
+    if (mustHear && (response.status() == 401 || response.status() == 403)) {
+      throw unheard(node, "HTTP " + response.status());
+    }
+    try {
+      return response.status() == 200
+          ? Optional.of(StatusJson.read(response.body(), NodeStatus.class))
+          : Optional.empty();
+    } catch (IllegalArgumentException anotherProgram) {
+      return Optional.empty();
+    }
+  }
+
+  private static BadSetting unheard(NodeEntry node, String why) {
+    return new BadSetting(
+        "node %d of the old cluster seems to run at %s, and may know of calls that the archive lacks, but it cannot be asked (%s). Run this with the old cluster's [security] and its files, or add --incomplete"
+            .formatted(node.id(), node.http(), why));
+  }
+
+  /**
+   * Whether anything replies to the start of a TLS handshake, as a node does with or without TLS.
+   * That a connection opens shows less: a proxy or a frozen machine accepts one too.
+   */
+  private static boolean answersHandshake(Address address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.resolve(), PATIENCE_MILLIS);
+      socket.setSoTimeout(PATIENCE_MILLIS);
+      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      engine.setUseClientMode(true);
+      ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+      engine.wrap(ByteBuffer.allocate(0), hello);
+      socket.getOutputStream().write(hello.array(), 0, hello.position());
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException silent) {
+      return false;
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
     }
   }
 
@@ -45,8 +110,20 @@ public record SurvivingNodes(ClusterFile file) implements Planner.Survivors {
         .anyMatch(archive.groups()::containsKey)) {
       return Stream.of(new Shortfall(says + "its effects do not wait for it", List.of()));
     }
-    return archive.archivedOps().isEmpty()
-        ? Stream.of()
-        : Stream.of(new Shortfall(says + "it has archived more", archive.archivedOps()));
+    List<Shortfall> all = new ArrayList<>();
+    if (!archive.ungatedOps().isEmpty()) {
+      // A replica may be stale, so an archive that goes beyond its log knows better.
+      all.add(
+          new Shortfall(
+              says + "its effects did not wait for it",
+              IntStream.range(0, status.groupCount())
+                  .mapToObj(group -> archive.ungatedOps().get(group))
+                  .map(op -> op == null ? -1 : op + 1)
+                  .toList()));
+    }
+    if (!archive.archivedOps().isEmpty()) {
+      all.add(new Shortfall(says + "it has archived more", archive.archivedOps()));
+    }
+    return all.stream();
   }
 }

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis the longest that a committed decision has waited for the archive so far
  * @param groups how many of the groups that the node leads are in each state
  * @param archivedOps how far the node believes each group to be archived; empty if it has no idea
+ * @param ungatedOps for each group with no primary whose log here says that effects do not wait,
+ *     that log's last op
  */
 public record ArchiveStatus(
     @Nullable String url,
@@ -27,13 +30,39 @@ public record ArchiveStatus(
     Map<State, Integer> groups,
     long uploadedBytes,
     long uploadedObjects,
-    List<Long> archivedOps) {
+    List<Long> archivedOps,
+    Map<Integer, Long> ungatedOps) {
   public static final ArchiveStatus NONE =
       new ArchiveStatus(null, null, null, false, 0, Map.of(), 0, 0, List.of());
 
   /** A node of an earlier release names no ops. */
   public ArchiveStatus {
     archivedOps = Objects.requireNonNullElse(archivedOps, List.of());
+    ungatedOps = Objects.requireNonNullElse(ungatedOps, Map.of());
+  }
+
+  /** A status that says nothing of groups with no primary. */
+  public ArchiveStatus(
+      @Nullable String url,
+      @Nullable String error,
+      @Nullable String upkeepError,
+      boolean sealed,
+      long lagMillis,
+      Map<State, Integer> groups,
+      long uploadedBytes,
+      long uploadedObjects,
+      List<Long> archivedOps) {
+    this(
+        url,
+        error,
+        upkeepError,
+        sealed,
+        lagMillis,
+        groups,
+        uploadedBytes,
+        uploadedObjects,
+        archivedOps,
+        Map.of());
   }
 
   /** How one group stands with the archive. */
@@ -56,13 +85,23 @@ public record ArchiveStatus(
     FORKED
   }
 
-  /** How one group that is led here stands. */
-  public record Report(State state, long lagMillis) {}
+  /** How one group stands. It has a state if it is led here, and otherwise may have an op. */
+  public record Report(@Nullable State state, long lagMillis, Map<Integer, Long> ungatedOps) {
+    public Report(State state, long lagMillis) {
+      this(state, lagMillis, Map.of());
+    }
+  }
 
   /** This status of a node's uploads, with that of the groups that the node leads. */
   public ArchiveStatus with(List<Report> reports, boolean isSealed) {
     Map<State, Integer> counts = new EnumMap<>(State.class);
-    reports.forEach(report -> counts.merge(report.state(), 1, Integer::sum));
+    Map<Integer, Long> ungated = new TreeMap<>();
+    for (Report report : reports) {
+      ungated.putAll(report.ungatedOps());
+      if (report.state() != null) {
+        counts.merge(report.state(), 1, Integer::sum);
+      }
+    }
     long lag = reports.stream().mapToLong(Report::lagMillis).max().orElse(0);
     return new ArchiveStatus(
         url,
@@ -73,7 +112,8 @@ public record ArchiveStatus(
         counts,
         uploadedBytes,
         uploadedObjects,
-        archivedOps);
+        archivedOps,
+        ungated);
   }
 
   /** Each is a clause about the node. */

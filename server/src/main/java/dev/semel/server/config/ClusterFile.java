@@ -67,6 +67,7 @@ public record ClusterFile(
   public static final int DEFAULT_GROUPS = 64;
 
   public static final String DETACHED = "detached";
+  private static final String DETACHMENT_NAME = "(?i)[0-9a-f]{12}-[0-9a-z]{1,64}";
   private static final int MAX_LOOPS = 64;
   private static final String RETENTION = "idempotency-retention";
   private static final String RESTART_WAIT = "restart-wait";
@@ -77,8 +78,10 @@ public record ClusterFile(
   /** Throws a {@link BadSetting} that names the file and the setting at fault. */
   public static ClusterFile read(Path file) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
-    SettingsTable top = new SettingsTable(parse(file), folder);
+    JsonNode tree = parse(file);
+    SettingsTable top = new SettingsTable(tree, folder);
     try {
+      refuseMisplacedDetachment(tree);
       ClusterFile read = of(top, folder);
       top.refuseUnknown();
       return read;
@@ -163,9 +166,21 @@ public record ClusterFile(
         top.has(DETACHED) ? detached(top) : null);
   }
 
+  /** A line that is appended belongs to the last table, and some tables take any name. */
+  private static void refuseMisplacedDetachment(JsonNode tree) {
+    for (Map.Entry<String, JsonNode> table : tree.properties()) {
+      if (table.getValue().findValuesAsText(DETACHED).stream()
+          .anyMatch(it -> it.strip().matches(DETACHMENT_NAME))) {
+        throw new BadSetting(
+            "the `detached` line is inside [%s], where a restore would miss it; move it to the top of the file"
+                .formatted(table.getKey()));
+      }
+    }
+  }
+
   private static String detached(SettingsTable top) {
     String name = top.text(DETACHED, "").strip().toLowerCase(Locale.ROOT);
-    if (!name.matches("[0-9a-f]{12}-[0-9a-z]{1,64}")) {
+    if (!name.matches(DETACHMENT_NAME)) {
       throw top.bad(
           DETACHED,
           "must be as `semel backup detach` wrote it: the cluster's name, a hyphen, and letters or digits");

@@ -84,7 +84,13 @@ public final class FolderRestore {
       byte[] noted = Files.exists(marker) && !afresh ? Files.readAllBytes(marker) : new byte[0];
       Claimant claimant = noted.length == 0 ? null : StatusJson.read(noted, Claimant.class);
       if (claimant == null || claimant.node != node || !planner.isFor(claimant.plan)) {
-        RestorePlan plan = planner.planFor(node, afresh, System.currentTimeMillis(), random);
+        RestorePlan plan =
+            planner.planFor(
+                node,
+                afresh,
+                System::currentTimeMillis,
+                random,
+                new TakeOverTrial(archive, folder, node, progress));
         Folders.replace(marker, new byte[0]);
         folder.deleteCurrent();
         claimant =
@@ -115,9 +121,7 @@ public final class FolderRestore {
     folder.bindTo(plan.map().cluster());
     try (FindingsFile findings = new FindingsFile(findingsFile);
         StoreFolder store = StoreFolder.open(folder.store(), BlockStore.Settings.DEFAULT, false);
-        ExecutorService workers =
-            Executors.newFixedThreadPool(
-                Math.min(16, 2 * Runtime.getRuntime().availableProcessors()));
+        ExecutorService workers = StoreBuilder.newWorkers();
         ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       StoreBuilder builder =

@@ -1,8 +1,11 @@
 package dev.semel.server.restore;
 
 import dev.semel.backup.store.BadArchive;
+import dev.semel.backup.store.Vault;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.StatusJson;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -28,6 +31,8 @@ public record RestorePlan(
     long wallMillis,
     @Nullable String whyIncomplete,
     List<Group> groups) {
+  static final String FOLDER = "restores";
+
   /**
    * Where one group's state comes from.
    *
@@ -89,8 +94,12 @@ public record RestorePlan(
 
   /** Whether every group is restored to the end of a complete archive. */
   boolean allExact() {
-    return allComplete()
-        && groups.stream().allMatch(it -> it.atMillis() == null && it.later().isEmpty());
+    return allComplete() && !hasLedger();
+  }
+
+  /** Whether the archive may hold entries that are to be dropped. */
+  boolean hasLedger() {
+    return groups.stream().anyMatch(it -> it.atMillis() != null || !it.later().isEmpty());
   }
 
   /**
@@ -118,12 +127,26 @@ public record RestorePlan(
 
   /** The folder of the archive that holds what restores have noted about a history. */
   static String folderOf(String history) {
-    return "restores/" + history;
+    return FOLDER + "/" + history;
+  }
+
+  /** The object with the plan of the take-over from a history. */
+  static String successorOf(String history) {
+    return folderOf(history) + "/successor";
+  }
+
+  static @Nullable RestorePlan find(Vault vault, String name) throws IOException {
+    byte[] json = vault.find(name);
+    return json == null ? null : StatusJson.read(json, RestorePlan.class);
+  }
+
+  static String startsOf(String history) {
+    return folderOf(history) + "/start";
   }
 
   /** The object with a group's metadata at the start of a restored history. */
   static String startOf(String history, int group) {
-    return folderOf(history) + "/start/" + group;
+    return startsOf(history) + "/" + group;
   }
 
   /** The object by which one folder takes a node's disk identity, which no second one may get. */

@@ -27,17 +27,22 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one node's empty store with its groups' first state in a new history. */
@@ -61,6 +66,11 @@ public final class StoreBuilder {
   private final Executor readers;
   private final Consumer<Finding> findings;
   private final Map<Integer, Group> groups = new TreeMap<>();
+  private final ClockLeads clockLeads;
+
+  /** False in a drill or a trial, during which the old cluster may go on writing. */
+  private final boolean isSealed;
+
   private final LongAdder bytesRead = new LongAdder();
   private volatile String stage = "checkpoints";
   private CompletableFuture<?> running = CompletableFuture.completedFuture(0);
@@ -80,6 +90,23 @@ public final class StoreBuilder {
       Executor readers,
       Consumer<Finding> findings)
       throws IOException {
+    this(archive, plan, groupsOf(node, plan), false, store, workers, readers, findings);
+  }
+
+  /** A trial writes nothing to the archive. */
+  StoreBuilder(
+      Archive archive,
+      RestorePlan plan,
+      List<Integer> numbers,
+      boolean isTrial,
+      StateStore store,
+      Executor workers,
+      Executor readers,
+      Consumer<Finding> findings)
+      throws IOException {
+    isSealed = plan.request().takeOver() && !isTrial;
+    clockLeads =
+        new ClockLeads(Objects.requireNonNullElse(plan.request().atMillis(), Long.MAX_VALUE));
     this.archive = archive;
     this.plan = plan;
     this.store = store;
@@ -95,11 +122,21 @@ public final class StoreBuilder {
                 archive.id(),
                 1)
             : Attachment.NONE;
-    for (int group = 0; group < plan.map().groups(); group++) {
-      if (plan.map().placement().get(group).contains(node)) {
-        groups.put(group, new Group(group, attachment));
-      }
+    for (int group : numbers) {
+      groups.put(group, new Group(group, attachment));
     }
+  }
+
+  static List<Integer> groupsOf(int node, RestorePlan plan) {
+    return IntStream.range(0, plan.map().groups())
+        .filter(group -> plan.map().placement().get(group).contains(node))
+        .boxed()
+        .toList();
+  }
+
+  static ExecutorService newWorkers() {
+    return Executors.newFixedThreadPool(
+        Math.min(16, 2 * Runtime.getRuntime().availableProcessors()));
   }
 
   /** How far {@link #build} has come. Any thread may ask. */
@@ -115,6 +152,7 @@ public final class StoreBuilder {
       for (int round = 0; replayRound(round); ) {
         round++;
       }
+      clockLeads.check();
       stage = "start of the new history";
       start(groups.keySet(), Group::finish);
     } finally {
@@ -152,6 +190,11 @@ public final class StoreBuilder {
         Log log = group.logs.get(round);
         after[group.number] = round == 0 ? group.metadata().op() : group.begin(log);
         through[group.number] = log.endOp();
+        Long atMillis = group.planned.atMillis();
+        // A cut that is taken from an earlier plan has been made already.
+        boolean isCutNow =
+            round == 0 && atMillis != null && atMillis.equals(plan.request().atMillis());
+        group.times = isCutNow ? clockLeads.new GroupTimes(group.metadata().time()) : null;
       }
       if (Arrays.stream(through).allMatch(op -> op == 0)) {
         continue; // It may have no manifest either.
@@ -161,12 +204,18 @@ public final class StoreBuilder {
         long[] reached = reader.replayAvailable(after, through, readers, this::add);
         applyBatch();
         await();
+        refuseGaps(
+            reader,
+            history.getKey(),
+            reached,
+            history.getValue().stream()
+                .filter(it -> reached[it.number] < through[it.number])
+                .toList());
         bridged = false;
         for (Group group : history.getValue()) {
           int number = group.number;
           after[number] = through[number];
           if (reached[number] < through[number]) {
-            group.onGap(history.getKey(), reached[number] + 1);
             after[number] = group.bridgeGap(reader, group.logs.get(round), reached[number]);
             bridged = true;
           }
@@ -176,7 +225,63 @@ public final class StoreBuilder {
     return !byHistory.isEmpty();
   }
 
+  /** An operator may do without a part of the ledger, and never without a part of the state. */
+  private static void refuseGaps(
+      HistoryReader reader, String history, long[] reached, List<Group> stopped)
+      throws IOException {
+    String lacks =
+        "history %s lacks entry %d of group %d, because the archive was out of reach then or has lost an object; %s";
+    for (Group group : stopped) {
+      if (!group.restore.hasPassedCut()) {
+        throw new BadArchive(
+            lacks.formatted(
+                history,
+                reached[group.number] + 1,
+                group.number,
+                timesAround(reader, reached, stopped)));
+      }
+    }
+    for (Group group : stopped) {
+      if (group.planned.complete()) {
+        throw new BadArchive(
+            lacks.formatted(
+                history,
+                reached[group.number] + 1,
+                group.number,
+                "it comes after the time asked for, so --incomplete --afresh can do without it, but calls that began and ended inside the gap are then listed only by their IDs"));
+      }
+    }
+  }
+
+  /** A missing entry may be of any time from that of the entry before it. */
+  private static String timesAround(HistoryReader reader, long[] reached, List<Group> stopped)
+      throws IOException {
+    long beforeMillis = Long.MAX_VALUE;
+    long afterMillis = 0;
+    for (Group group : stopped) {
+      if (!group.restore.hasPassedCut()) {
+        beforeMillis = Math.min(beforeMillis, group.metadata().time().hybridMillis() - 1);
+      }
+      afterMillis =
+          Math.max(
+              afterMillis,
+              reader.checkpoints(group.number).stream()
+                  .filter(it -> it.op() > reached[group.number])
+                  .mapToLong(ArchivedCheckpoint::wallMillis)
+                  .findFirst()
+                  .orElse(0));
+    }
+    return "with --afresh, --at can restore a time up to %s with --incomplete%s"
+        .formatted(
+            Instant.ofEpochMilli(beforeMillis),
+            afterMillis == 0 ? "" : ", or one from " + Instant.ofEpochMilli(afterMillis) + " on");
+  }
+
   private void add(StreamSegment.Run run) throws IOException {
+    ClockLeads.GroupTimes times = requireNonNull(groups.get(run.group())).times;
+    if (times != null) {
+      run.entries().forEach(times::add);
+    }
     batch.computeIfAbsent(run.group(), _ -> new ArrayList<>()).addAll(run.entries());
     long bytes = run.entries().stream().mapToLong(entry -> entry.bodyLength()).sum();
     bytesRead.add(bytes);
@@ -192,6 +297,25 @@ public final class StoreBuilder {
     batchBytes = 0;
     await();
     start(full.keySet(), group -> group.restore.add(requireNonNull(full.get(group.number))));
+  }
+
+  /**
+   * The ends of a live cluster's groups are read one after another, so one may have heard more of
+   * another than the plan holds. That shows a loss only if the archive has no more even now.
+   */
+  private List<Integer> stillEndingAsPlanned(List<Integer> numbers) throws IOException {
+    List<Integer> still = new ArrayList<>();
+    Map<String, HistoryReader> now = new TreeMap<>();
+    for (int number : numbers) {
+      Log source = plan.groups().get(number).source();
+      if (!now.containsKey(source.history())) {
+        now.put(source.history(), new HistoryReader(archive.history(source.history())));
+      }
+      if (requireNonNull(now.get(source.history())).end(number).op() <= source.endOp()) {
+        still.add(number);
+      }
+    }
+    return still;
   }
 
   private interface Work {
@@ -225,6 +349,7 @@ public final class StoreBuilder {
     final long lastHybrid;
     final Members founders;
     final GroupRestore restore;
+    ClockLeads.@Nullable GroupTimes times;
     long highestView;
     GroupRestore.@Nullable Result result;
 
@@ -291,22 +416,6 @@ public final class StoreBuilder {
       return Math.min(op, log.endOp());
     }
 
-    /** An operator may do without a part of the ledger, and never without a part of the state. */
-    void onGap(String history, long op) throws BadArchive {
-      boolean inLedger = restore.hasPassedCut();
-      if (!inLedger || planned.complete()) {
-        throw new BadArchive(
-            "history %s lacks entry %d of group %d, because the archive was out of reach then or has lost an object; %s"
-                .formatted(
-                    history,
-                    op,
-                    number,
-                    inLedger
-                        ? "it comes after the time asked for, so --incomplete --afresh can do without it, but calls that began and ended inside the gap are then listed only by their IDs"
-                        : "--at and --afresh can restore another time"));
-      }
-    }
-
     /**
      * Reads the first checkpoint after a gap into the ledger, and returns the op to go on after.
      */
@@ -346,7 +455,8 @@ public final class StoreBuilder {
             archive.vault().get(RestorePlan.startOf(history, number)));
       }
       result = restore.finish();
-      plan.checkMessageGaps(number, result.messageGaps());
+      plan.checkMessageGaps(
+          number, isSealed ? result.messageGaps() : stillEndingAsPlanned(result.messageGaps()));
       GroupMetadata metadata = metadata();
       int last = Members.epochOf(Math.max(highestView, result.highestView()));
       Members members =
@@ -355,7 +465,7 @@ public final class StoreBuilder {
           number,
           new Checkpoint(metadata.op(), members.foundingView(), members),
           new GroupChanges(List.of(), List.of(), metadata.watermarkSeconds()));
-      if (!plan.map().drill()) {
+      if (isSealed) {
         archive.vault().put(RestorePlan.startOf(plan.map().cluster(), number), metadata.encode());
       }
     }

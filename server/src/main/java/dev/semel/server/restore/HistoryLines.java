@@ -1,0 +1,108 @@
+package dev.semel.server.restore;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.store.BadArchive;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads how take-overs have led from one history of an archive to the next. */
+public final class HistoryLines {
+  private HistoryLines() {}
+
+  /** One history of a line. The first has no plan. */
+  record Step(String history, @Nullable RestorePlan plan) {}
+
+  /** The parent of each history that a take-over has begun. */
+  public static Map<String, String> parents(Archive archive) throws IOException {
+    Map<String, String> parents = new TreeMap<>();
+    for (String parent : archive.vault().list(RestorePlan.FOLDER)) {
+      RestorePlan plan = RestorePlan.find(archive.vault(), RestorePlan.successorOf(parent));
+      if (plan != null) {
+        parents.put(plan.map().cluster(), parent);
+      }
+    }
+    return parents;
+  }
+
+  /** Whether a take-over has built any group of this history. */
+  public static boolean wasRestored(Archive archive, String history) throws IOException {
+    return !archive.vault().list(RestorePlan.startsOf(history)).isEmpty();
+  }
+
+  /** Reads all that restores have stored for later ones, and names each object at fault. */
+  public static void verify(Archive archive, Consumer<String> faults) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String history : archive.vault().list(RestorePlan.FOLDER)) {
+      names.add(RestorePlan.successorOf(history));
+      String starts = RestorePlan.startsOf(history);
+      archive.vault().list(starts).forEach(group -> names.add(starts + "/" + group));
+    }
+    for (String name : names) {
+      try {
+        var _ = archive.vault().find(name);
+      } catch (BadArchive fault) {
+        faults.accept(String.valueOf(fault.getMessage()));
+      }
+    }
+    try {
+      checkPlans(archive);
+    } catch (BadArchive fault) {
+      faults.accept(String.valueOf(fault.getMessage()));
+    }
+  }
+
+  /** Without its plan, a history would pass for another cluster, and its calls be made again. */
+  private static void checkPlans(Archive archive) throws IOException {
+    Map<String, String> parents = parents(archive);
+    for (String history : archive.histories()) {
+      if (!parents.containsKey(history) && wasRestored(archive, history)) {
+        throw BadArchive.object(
+            RestorePlan.successorOf("*"), "that began history " + history + " is missing");
+      }
+    }
+  }
+
+  /** The histories of the cluster that is asked for, oldest first. */
+  static List<Step> lineOf(Archive archive, String url, @Nullable String wanted)
+      throws IOException {
+    List<String> histories = archive.id() == 0 ? List.of() : archive.histories();
+    List<List<Step>> lines = new ArrayList<>();
+    List<String> successors = new ArrayList<>();
+    for (String first : histories) {
+      List<Step> line = new ArrayList<>(List.of(new Step(first, null)));
+      for (RestorePlan plan;
+          (plan =
+                  RestorePlan.find(
+                      archive.vault(), RestorePlan.successorOf(line.getLast().history)))
+              != null; ) {
+        line.add(new Step(plan.map().cluster(), plan));
+        successors.add(plan.map().cluster());
+      }
+      lines.add(line);
+    }
+    lines.removeIf(
+        line ->
+            successors.contains(line.getFirst().history)
+                || (wanted != null && line.stream().noneMatch(it -> it.history.equals(wanted))));
+    if (histories.isEmpty()) {
+      throw new BadArchive("there is no archive at " + url + "; check [backup] url");
+    } else if (lines.size() != 1) {
+      throw new IllegalArgumentException(
+          (lines.isEmpty()
+                  ? "the archive has no history " + wanted
+                  : "the archive holds several clusters")
+              + "; name one of "
+              + histories
+              + " with --history");
+    }
+    if (archive.history(lines.getFirst().getLast().history).isSealed()) {
+      checkPlans(archive);
+    }
+    return lines.getFirst();
+  }
+}

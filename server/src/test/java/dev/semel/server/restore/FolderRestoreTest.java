@@ -1,0 +1,199 @@
+package dev.semel.server.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HistoryManifest.Description;
+import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.StreamSegment;
+import dev.semel.backup.layout.StreamWriter;
+import dev.semel.backup.store.ArchiveKey;
+import dev.semel.backup.store.MemoryStore;
+import dev.semel.backup.store.Vault;
+import dev.semel.engine.Engine;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupField;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.message.Contact;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.restore.RestoreRequest.Trust;
+import dev.semel.storage.StateStore;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.rocks.StoreFolder;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores of a history with two groups, whose entries and times each test chooses. */
+class FolderRestoreTest {
+  private static final long START = Instant.parse("2027-01-08T00:00:00Z").toEpochMilli();
+  private static final List<NodeEntry> NODES =
+      List.of(
+          new NodeEntry(1, new Address("a", 1), new Address("a", 2), "", NodeEntry.State.ACTIVE));
+  private static final Members MEMBERS =
+      ClusterMap.found(NODES, 1, Map.of(1, "0000000000000001")).firstMembers().getFirst();
+
+  private final MemoryStore objects = new MemoryStore();
+  private final Archive archive = new Archive(new Vault(objects, new ArchiveKey("k".repeat(32))));
+  private final ArchivedHistory history = archive.history("0000000000aa");
+  private final SplittableRandom random = new SplittableRandom(1);
+  private StoreFolder old;
+  private StreamWriter stream;
+  private int folders;
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void found() throws Exception {
+    old = StoreFolder.open(folder.resolve("old"), BlockStore.Settings.DEFAULT, false);
+    archive.create(random);
+    stream = new StreamWriter(history, 1);
+    history.publish(new Description(archive.placeAt("here"), 2, Map.of(), Map.of(), Map.of()), 0);
+    for (int group = 0; group < 2; group++) {
+      archive(group, decide(group, 0));
+      checkpoint(group, 0);
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    old.close();
+  }
+
+  @Test
+  void aTakeOverFromADamagedArchiveSealsNothing() throws IOException {
+    objects.objects().ceilingEntry("histories/0000000000aa/groups/1/parts/").getValue()[20] ^= 1;
+
+    assertThatThrownBy(() -> restore(planner(true, null, Trust.AS_FOUND)))
+        .hasMessageContaining("groups/1/parts");
+    assertThat(history.isSealed()).isFalse();
+  }
+
+  @Test
+  void aTakeOverToATimeInAGapSealsNothingAndNamesTimesThatWork() throws IOException {
+    archive(1, decide(1, 10));
+    decide(1, 30);
+    checkpoint(1, 40);
+    archive(1, decide(1, 50));
+
+    assertThatThrownBy(() -> restore(planner(true, millis(20), Trust.INCOMPLETE)))
+        .hasMessageContainingAll("lacks entry 3 of group 1", "00:00:09.999Z", "00:00:40Z");
+    assertThatThrownBy(() -> restore(planner(true, millis(5), Trust.AS_FOUND)))
+        .hasMessageContaining("--incomplete");
+    assertThat(history.isSealed()).isFalse();
+    assertThat(archive.vault().list(RestorePlan.FOLDER)).isEmpty();
+    assertThat(restore(planner(false, millis(40), Trust.AS_FOUND)).lastEntryMillis())
+        .isEqualTo(millis(30));
+    assertThat(restore(planner(true, millis(10) - 1, Trust.INCOMPLETE)).lastEntryMillis())
+        .isEqualTo(START);
+    assertThat(history.isSealed()).isTrue();
+  }
+
+  @Test
+  void aCutIsRefusedWhileTheHybridClockIsAhead() throws IOException {
+    for (int second : new int[] {10, 3600, 30, 60, 3700}) {
+      archive(0, decide(0, second));
+    }
+
+    for (int second : new int[] {20, 45, 3000}) {
+      assertThatThrownBy(() -> restore(planner(true, millis(second), Trust.AS_FOUND)))
+          .hasMessageContainingAll("clock", "T00:00:10Z", "T01:00:00Z");
+    }
+    assertThat(history.isSealed()).isFalse();
+    assertThat(restore(planner(false, millis(3600), Trust.AS_FOUND)).lastEntryMillis())
+        .isEqualTo(millis(60));
+    assertThat(restore(planner(true, millis(10), Trust.AS_FOUND)).lastEntryMillis())
+        .isEqualTo(millis(10));
+  }
+
+  @Test
+  void aDrillReportsALossOnlyIfTheArchiveStillLacksWhatAGroupHasHeard() throws IOException {
+    archive(
+        0,
+        decide(
+            0,
+            10,
+            entry -> {
+              entry.groupField(GroupField.USES_MESSAGES, new byte[] {1});
+              entry.put(
+                  Contact.rowKey(1),
+                  new Contact(2, false, 0, false).encode(),
+                  Row.PERMANENT,
+                  Row.PERMANENT);
+            }));
+    Planner planner = planner(false, null, Trust.AS_FOUND);
+    assertThatThrownBy(() -> restore(planner)).hasMessageContaining("has lost entries of group 1");
+
+    archive(1, decide(1, 9));
+
+    assertThat(restore(planner).messageGaps()).containsExactly(1);
+  }
+
+  private static long millis(int second) {
+    return START + 1000L * second;
+  }
+
+  private Entry decide(int group, int second) {
+    return decide(group, second, _ -> {});
+  }
+
+  private Entry decide(int group, int second, Consumer<EntryWriter> steps) {
+    GroupMetadata before = GroupMetadata.read(old.store().rows(group));
+    EntryWriter writer = new EntryWriter(before, new RowHash(1, 2));
+    writer.featureLevel(FeatureLevel.HIGHEST);
+    steps.accept(writer);
+    Entry entry =
+        new Entry(
+            before.op() + 1, 0, 0, Entry.Kind.DECISIONS, writer.seal(millis(second), START, 0));
+    old.store()
+        .write(
+            group,
+            new Checkpoint(entry.op(), MEMBERS.foundingView(), MEMBERS),
+            Engine.apply(old.store().rows(group), List.of(entry), 1 << 20).changes());
+    return entry;
+  }
+
+  private void archive(int group, Entry entry) throws IOException {
+    stream.append(
+        START,
+        List.of(new StreamSegment.Run(group, List.of(entry))),
+        List.of(new Mark(group, entry.op(), entry.op(), entry.op(), 0, 1)));
+  }
+
+  private void checkpoint(int group, int second) throws IOException {
+    old.store().flush();
+    try (StateStore.Snapshot snapshot =
+        old.store().openSnapshot(group, StateStore.noInventory(), false)) {
+      history.checkpoints(group).upload(snapshot, millis(second), 1);
+    }
+  }
+
+  private Planner planner(boolean takeOver, Long atMillis, Trust trust) {
+    RestoreRequest request =
+        new RestoreRequest(NODES, takeOver, null, atMillis, trust, true, 60, null);
+    return new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of());
+  }
+
+  private FolderRestore.Result restore(Planner planner) throws IOException {
+    return new FolderRestore(archive, planner, 1, _ -> {})
+        .run(folder.resolve("new-" + folders++), false);
+  }
+}
