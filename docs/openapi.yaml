@@ -410,6 +410,10 @@ paths:
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"
+      requestBody:
+        content:
+          text/plain:
+            schema: { type: string, description: "The name in that line. One that an attach has ended gets 409." }
       responses: *effects
   /v1/groups/{group}/archive/attach:
     post:
@@ -419,6 +423,10 @@ paths:
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"
+      requestBody:
+        content:
+          text/plain:
+            schema: { type: string, description: "The name in the cluster file's `detached` line, if it has one." }
       responses: *effects
   /v1/release:
     post:
@@ -680,6 +688,32 @@ paths:
         "204": { description: The announcement was read. }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/histories/{cluster}/drain:
+    post:
+      operationId: drainForTakeOver
+      tags: [Node]
+      summary: Make this node refuse commands and queries for 30 s, as a take-over does before its seal
+      security: [{ operatorToken: [] }]
+      parameters:
+        - { name: cluster, in: path, required: true, description: This node's cluster., schema: { type: string } }
+      responses:
+        "200":
+          description: How far its uploads have come.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/histories/{cluster}/shut-out:
+    post:
+      operationId: shutOut
+      tags: [Node]
+      summary: Tell this node that a take-over has sealed its history, so that it serves nothing more
+      security: [{ operatorToken: [] }]
+      parameters:
+        - { name: cluster, in: path, required: true, description: This node's cluster., schema: { type: string } }
+      responses:
+        "204": { description: It has stopped serving. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/cluster/refresh:
     post:
       operationId: refreshClusterMap

@@ -1,9 +1,11 @@
 package dev.semel.cli;
 
-import dev.semel.backup.layout.Shortfall;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.cli.backup.ArchiveSummary;
 import dev.semel.cli.backup.ArchiveVerification;
 import dev.semel.cli.backup.ConfiguredArchive;
+import dev.semel.cli.backup.DetachmentEnd;
 import dev.semel.cli.backup.DetachmentLine;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.config.ClusterFile;
@@ -115,7 +117,8 @@ public final class BackupCommand {
     }
     try (GroupRequests requests = new GroupRequests(file)) {
       String text = "Detached %d groups: their effects no longer wait for the archive.";
-      GroupRequests.Round<Integer> round = ask(requests, noted == null ? "detach" : "detach-noted");
+      GroupRequests.Round<Integer> round =
+          noted == null ? ask(requests, "detach", "") : ask(requests, "detach-noted", noted);
       if (noted != null || round.failures().isEmpty()) {
         return report(round, text, "");
       }
@@ -129,13 +132,13 @@ public final class BackupCommand {
             e);
       }
       return report(
-          ask(requests, "detach-noted"),
+          ask(requests, "detach-noted", line.name()),
           text,
           "\nThe archive could not record that, so "
               + config.path()
               + " now begins with\n  "
               + line.text()
-              + "\nPut that line into every copy of the file. Without it, a restore takes the archive for complete.");
+              + "\nPut that line at the top of every copy of the file. Without it, a restore takes the archive for complete.");
     }
   }
 
@@ -143,12 +146,10 @@ public final class BackupCommand {
   int attach() throws IOException {
     ClusterFile file = config.read();
     try (GroupRequests requests = new GroupRequests(file)) {
-      GroupRequests.Round<Integer> round = ask(requests, "attach");
+      DetachmentEnd end = new DetachmentEnd(file, requests.clusterStatus().map());
+      GroupRequests.Round<Integer> round = ask(requests, "attach", end.name());
       if (round.failures().isEmpty()) {
-        endDetachment(
-            file,
-            requests.clusterStatus().map().cluster(),
-            round.answers().values().stream().map(it -> it.required("op").asLong()).toList());
+        end.note(round.answers().values().stream().map(it -> it.required("op").asLong()).toList());
       }
       return report(
           round,
@@ -157,28 +158,14 @@ public final class BackupCommand {
     }
   }
 
-  /** Tells the archive that it will know of the file's detachment once it has reached these ops. */
-  private static void endDetachment(ClusterFile file, String history, List<Long> ops)
-      throws IOException {
-    if (file.backup() != null && file.detached() != null && file.detached().startsWith(history)) {
-      try {
-        ConfiguredArchive.open(file)
-            .history(history)
-            .note(file.detached(), new Shortfall("it had not caught up after a detachment", ops));
-      } catch (IOException e) {
-        throw new IOException(
-            "the groups are attached, but the archive counts as incomplete until this command has reached it too; run it again where it can: "
-                + e.getMessage(),
-            e);
-      }
-    }
-  }
-
-  private static GroupRequests.Round<Integer> ask(GroupRequests requests, String verb) {
+  private static GroupRequests.Round<Integer> ask(
+      GroupRequests requests, String verb, String name) {
     GroupRequests.Round<Integer> round =
         requests.askEach(
             requests.groups(List.of()),
-            group -> GroupRequests.Request.post("/v1/groups/" + group + "/archive/" + verb));
+            group ->
+                new GroupRequests.Request(
+                    "POST", "/v1/groups/" + group + "/archive/" + verb, name.getBytes(UTF_8)));
     round.throwIfAllRefused();
     return round;
   }

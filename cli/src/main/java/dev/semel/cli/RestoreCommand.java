@@ -3,6 +3,7 @@ package dev.semel.cli;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.store.FolderStore;
 import dev.semel.backup.store.Vault;
+import dev.semel.cli.backup.OldCluster;
 import dev.semel.cli.backup.SurvivingNodes;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.config.BackupSettings;
@@ -128,7 +129,7 @@ final class RestoreCommand implements Callable<Integer> {
             backup.url(),
             vault,
             request,
-            new SurvivingNodes(file, takeOver && !incomplete));
+            new OldCluster(new SurvivingNodes(file, takeOver && !incomplete), output::progress));
     FolderRestore.Result result =
         new FolderRestore(archive, planner, file.node(id).id(), output::progress).run(data, afresh);
     output.result(result, describe(result, backup));

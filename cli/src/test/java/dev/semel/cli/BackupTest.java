@@ -12,6 +12,7 @@ import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.config.ClusterFile;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -83,7 +85,7 @@ class BackupTest extends ProcessTest {
   }
 
   @Test
-  void anOlderCopyThatReplacesTheArchiveIsBroughtUpToDate() throws Exception {
+  void anOlderCopyThatReplacesTheArchiveIsBroughtUpToDateAndUsedOnceAttached() throws Exception {
     cluster.startAll();
     emitAndAwait();
     eventually(() -> semel("backup", "status").succeeded());
@@ -95,6 +97,17 @@ class BackupTest extends ProcessTest {
     awaitStatus(3, "wait for the archive");
 
     move("copy", "archive");
+    emit();
+    awaitStatus(3, "an archive that not every node has");
+    assertThat(actions).hasSize(16);
+    semel("backup", "detach").succeeded();
+    semel("backup", "attach").succeeded();
+    assertThat(
+            semel("backup", "detach", "--noted", ClusterFile.read(cluster.config()).detached())
+                .exitedWith(2)
+                .err())
+        .contains("earlier detachment");
+    eventually(() -> semel("status").succeeded());
     emitAndAwait();
 
     semel("backup", "verify").succeeded();
@@ -218,6 +231,54 @@ class BackupTest extends ProcessTest {
     assertThat(folder.resolve("archive/histories/" + parent + "/groups/0/parts"))
         .isEmptyDirectory();
     semel("backup", "verify").succeeded();
+  }
+
+  @Test
+  void aRestoredGroupAcknowledgesNothingBeforeItsFirstCheckpointIsArchived() throws Exception {
+    cluster.startAll();
+    eventually(() -> semel("backup", "status").succeeded());
+    cluster.close();
+    for (int node = 1; node <= 3; node++) {
+      wipe(node);
+      semel("restore", "--take-over", "--id=" + node, "--data=" + cluster.data(node)).succeeded();
+    }
+    move("archive", "away");
+    Path obstacle = Files.createFile(folder.resolve("archive"));
+    cluster.startAll();
+    try (SemelClient client =
+        SemelClient.builder(cluster.urls()).threads(1).deadline(Duration.ofSeconds(3)).build()) {
+      assertThat(
+              client
+                  .send(
+                      Call.command(
+                          "outbox", "a", "transact", "a", "{\"put\": {\"n\": 1}}".getBytes(UTF_8)))
+                  .handle((answer, _) -> answer != null && answer.status() == 200)
+                  .join())
+          .isFalse();
+    }
+
+    cluster.close();
+    Files.delete(obstacle);
+    move("away", "archive");
+    cluster.startAll();
+    emit();
+  }
+
+  @Test
+  void aTakeOverShutsOutNodesThatCannotSeeItsSeal() throws Exception {
+    cluster.startAll();
+    eventually(() -> semel("backup", "status").succeeded());
+    move("archive", "away");
+    edit("url = \"archive\"", "url = \"away\"");
+    emit();
+
+    assertThat(
+            semel("restore", "--take-over", "--moved", "--id=1", "--data=" + folder.resolve("new"))
+                .succeeded()
+                .err())
+        .contains("did not confirm that they have uploaded all")
+        .doesNotContain("could not be told");
+    awaitStatus(1, "a restore has taken over");
   }
 
   /** A volume's snapshot keeps the file by which a node tells a copy, as a hard link does. */

@@ -291,7 +291,12 @@ public final class GroupEngine {
   private void run(Parts parts, Waiting next) {
     try {
       switch (next.request()) {
-        case GroupRequest.Command command -> parts.runner.command(command, next.then());
+        case GroupRequest.Command command -> {
+          Consumer<GroupReply> then = parts.gate.admit(command.isEvent(), next.then());
+          if (then != null) {
+            parts.runner.command(command, then);
+          }
+        }
         case GroupRequest.ClaimKey claim -> parts.keys.serve(claim, next.then());
         case GroupRequest.ShareRate claim ->
             parts.log.await(

@@ -2,6 +2,8 @@ package dev.semel.format;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Whether a group's effects wait for an archive. It is in the group's log, so that a primary with
@@ -9,10 +11,44 @@ import dev.semel.base.ByteWriter;
  *
  * @param cluster the history that it was logged in.
  * @param archive the archive's identity, or 0 until the group's members have agreed on one
- * @param op the entry that logged it
+ * @param op the entry that logged the mode
+ * @param origin what tells that archive from a copy, or 0 until the members have agreed on it
+ * @param sighting what the log knows of that archive's end
+ * @param endedNames the names of detachments that are over, which a restore therefore ignores. It
+ *     holds {@link #UNLOGGED_NAMES} if there may be more.
  */
-public record Attachment(Mode mode, long cluster, long archive, long op) {
-  public static final Attachment NONE = new Attachment(Mode.NONE, 0, 0, 0);
+public record Attachment(
+    Mode mode,
+    long cluster,
+    long archive,
+    long op,
+    long origin,
+    Sighting sighting,
+    List<String> endedNames) {
+  public static final Attachment NONE =
+      new Attachment(Mode.NONE, 0, 0, 0, 0, Sighting.NONE, List.of());
+
+  /** Stands for the names that a primary of level 7 has not logged. */
+  public static final String UNLOGGED_NAMES = "";
+
+  /**
+   * Bounds on the archive's end, which outlast both the nodes' memory and the entries at that end.
+   *
+   * @param archivedOp the archive has had this op, so it has lost objects if it ends earlier. It is
+   *     -1 while a restored group awaits its first checkpoint.
+   * @param uncompared whether a primary has begun without the archive, and none has compared it
+   *     with the log since. Nothing from {@code op} on has then been uploaded, so an archive that
+   *     reaches so far holds another log.
+   * @param op the entry that last changed {@code uncompared}
+   */
+  public record Sighting(long archivedOp, boolean uncompared, long op) {
+    public static final Sighting NONE = new Sighting(0, false, 0);
+
+    /** Whether a replica with this commit number may add to the archive. */
+    public boolean allowsUploadAt(long commit) {
+      return !uncompared && op <= commit;
+    }
+  }
 
   /** The order is part of the format. */
   public enum Mode {
@@ -29,11 +65,52 @@ public record Attachment(Mode mode, long cluster, long archive, long op) {
     DETACHING
   }
 
+  /** That of a restored group's first entry. */
+  public static Attachment ofRestore(long cluster, long archive, long origin) {
+    return new Attachment(
+        Mode.ATTACHED, cluster, archive, 1, origin, new Sighting(-1, false, 0), List.of());
+  }
+
+  /** Level 7 writes only the first four parts, and ignores the rest. */
   public static Attachment of(Fields<GroupField> fields) {
     ByteReader in = new ByteReader(fields.bytes(GroupField.ATTACHMENT));
-    return in.hasMore()
-        ? new Attachment(in.oneOf(Mode.values()), in.varint(), in.int64(), in.varint())
-        : NONE;
+    if (!in.hasMore()) {
+      return NONE;
+    }
+    return new Attachment(
+        in.oneOf(Mode.values()),
+        in.varint(),
+        in.int64(),
+        in.varint(),
+        in.hasMore() ? in.int64() : 0,
+        in.hasMore() ? new Sighting(in.varint() - 1, in.bool(), in.varint()) : Sighting.NONE,
+        in.hasMore() ? in.list(ByteReader::text) : List.of(UNLOGGED_NAMES));
+  }
+
+  /** The next mode. What is known of an archive lasts only while effects wait for it. */
+  public Attachment changed(Mode next, long inCluster, long toArchive, long atOp) {
+    boolean same = toArchive == archive && next != Mode.NONE && next != Mode.DETACHED;
+    return new Attachment(
+        next,
+        inCluster,
+        toArchive,
+        atOp,
+        same ? origin : 0,
+        same ? sighting : Sighting.NONE,
+        endedNames);
+  }
+
+  public Attachment withOrigin(long next) {
+    return new Attachment(mode, cluster, archive, op, next, sighting, endedNames);
+  }
+
+  public Attachment with(Sighting next) {
+    return new Attachment(mode, cluster, archive, op, origin, next, endedNames);
+  }
+
+  public Attachment withEnded(String name) {
+    List<String> names = Stream.concat(endedNames.stream(), Stream.of(name)).distinct().toList();
+    return new Attachment(mode, cluster, archive, op, origin, sighting, names);
   }
 
   public Fields<GroupField> addTo(Fields<GroupField> fields) {
@@ -46,6 +123,11 @@ public record Attachment(Mode mode, long cluster, long archive, long op) {
         .varint(cluster)
         .int64(archive)
         .varint(op)
+        .int64(origin)
+        .varint(sighting.archivedOp + 1)
+        .bool(sighting.uncompared)
+        .varint(sighting.op)
+        .list(endedNames, (name, item) -> item.text(name))
         .toArray();
   }
 
@@ -53,8 +135,13 @@ public record Attachment(Mode mode, long cluster, long archive, long op) {
     return mode != Mode.NONE && mode != Mode.DETACHED;
   }
 
+  /** Whether this is the archive that the log names, and no copy, as far as the log can tell. */
+  public boolean names(long anArchive, long itsOrigin) {
+    return archive != 0 && archive == anArchive && (origin == 0 || origin == itsOrigin);
+  }
+
   /** The entry from which effects wait for this history in this archive, or 0 if they do not. */
-  public long waitsFromOp(long inCluster, long inArchive) {
-    return mode == Mode.ATTACHED && cluster == inCluster && archive == inArchive ? op : 0;
+  public long waitsFromOp(long inCluster, long inArchive, long itsOrigin) {
+    return mode == Mode.ATTACHED && cluster == inCluster && names(inArchive, itsOrigin) ? op : 0;
   }
 }

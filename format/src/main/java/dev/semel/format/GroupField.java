@@ -52,11 +52,6 @@ public enum GroupField implements Fields.Field {
 
   /** The group time in seconds until which members keep a part of their logs for its feed. */
   FEED_END(28),
-
-  /** What tells the archive of the {@link #ATTACHMENT} from a copy of it. */
-  ARCHIVE_ORIGIN(72),
-  /** The names that detachments have had. */
-  DETACHMENTS(73),
   ;
 
   private final int tag;

@@ -3,6 +3,7 @@ package dev.semel.host;
 import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
 import dev.semel.host.archive.Archiver;
+import dev.semel.host.archive.Drain;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.NodeLog;
@@ -53,6 +54,10 @@ public final class Host implements AutoCloseable {
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
           "a restore has taken over from this cluster; send requests to the restored one");
+
+  private static final GroupReply DRAINING =
+      new GroupReply.Failure(
+          GroupReply.Problem.NO_MAJORITY, "a restore is taking over from this cluster");
 
   private final KnownCluster cluster;
   private final NodeLog log;
@@ -191,6 +196,10 @@ public final class Host implements AutoCloseable {
   public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
     if (sealed) {
       then.accept(SEALED);
+    } else if (archiver != null
+        && archiver.drain.number() != 0
+        && (request instanceof GroupRequest.Command || request instanceof GroupRequest.Query)) {
+      then.accept(DRAINING);
     } else {
       groupLoops.submit(group, request, then);
     }
@@ -301,7 +310,15 @@ public final class Host implements AutoCloseable {
         .with(sealed ? List.of() : groupLoops.archiveReports(), sealed);
   }
 
-  private void onSealed() {
+  /** See {@link Drain#renew}. A node with no archive has nothing to drain into. */
+  public Drain.Progress drain() {
+    return archiver == null
+        ? new Drain.Progress(cluster.groupCount(), List.of(), false)
+        : archiver.drain.renew();
+  }
+
+  /** A restore has taken over, so the host serves nothing more. */
+  public void onSealed() {
     sealed = true;
     lifecycle.end();
     groupLoops.close();

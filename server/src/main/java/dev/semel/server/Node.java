@@ -22,6 +22,7 @@ import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.admin.Readiness;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.admin.StuckRunReporter;
+import dev.semel.server.admin.TakeOverRoutes;
 import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;
@@ -320,6 +321,7 @@ public final class Node implements AutoCloseable {
     new ReleaseRoutes(api, survey).addTo(router);
     new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
+    new TakeOverRoutes(maps::map, supervisor::host).addTo(router);
 
     new Readiness(this::status, maps::map, peers::status)
         .addTo(router, threads.blocking("readiness"));

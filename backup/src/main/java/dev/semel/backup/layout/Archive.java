@@ -1,10 +1,14 @@
 package dev.semel.backup.layout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,9 +30,49 @@ public record Archive(Vault vault) {
     return url + " (" + vault.origin(IDENTITY) + ")";
   }
 
-  /** Like {@link #id}, but a copy has another. The archive must exist. */
+  /** Whether a history that was written at one place is the original at another. */
+  public static boolean isSamePlace(String written, String found) {
+    return written.equals(found) || written.equals(withoutPort(found));
+  }
+
+  /** A number that no copy shares, as far as the store can tell. The archive must exist. */
+  public long origin() throws IOException {
+    return originIn(placeAt(""));
+  }
+
+  /** The {@link #origin} of the archive that was at this place. It is never 0. */
+  public static long originIn(String place) {
+    byte[] words = place.substring(place.lastIndexOf(" (")).getBytes(UTF_8);
+    return ByteBuffer.wrap(Digests.sha256().digest(words)).getLong() | 1;
+  }
+
+  /** What nodes of any release compare, to see that they have one archive. It must exist. */
   public long fingerprint() throws IOException {
-    return id() + vault.origin(IDENTITY).hashCode();
+    return id() + withoutPort(vault.origin(IDENTITY)).hashCode();
+  }
+
+  /** Level 7 noted only the host of a bucket's endpoint. */
+  private static String withoutPort(String place) {
+    return place.replaceFirst("by port \\S+ ", "");
+  }
+
+  /** Stores what shows other nodes that they share this storage, in place of the node's last. */
+  public void putToken(String history, int node, long token) throws IOException {
+    String folder = tokensOf(history, node);
+    for (String earlier : vault.list(folder)) {
+      if (!earlier.equals(Long.toHexString(token))) {
+        vault.delete(folder + "/" + earlier);
+      }
+    }
+    vault.put(folder + "/" + Long.toHexString(token), new byte[0]);
+  }
+
+  public boolean hasToken(String history, int node, long token) throws IOException {
+    return vault.has(tokensOf(history, node) + "/" + Long.toHexString(token));
+  }
+
+  private static String tokensOf(String history, int node) {
+    return "tokens/" + history + "/" + node;
   }
 
   /**

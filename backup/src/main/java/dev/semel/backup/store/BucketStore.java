@@ -160,11 +160,17 @@ public final class BucketStore implements ObjectStore {
           + client
               .serviceClientConfiguration()
               .endpointOverride()
-              .map(it -> " at " + it.getHost())
+              .map(it -> " by port " + portAndPath(it) + " at " + it.getHost())
               .orElse("");
     } catch (SdkException e) {
       throw failure(e);
     }
+  }
+
+  private static String portAndPath(URI endpoint) {
+    int usual = "https".equalsIgnoreCase(endpoint.getScheme()) ? 443 : 80;
+    return (endpoint.getPort() < 0 ? usual : endpoint.getPort())
+        + endpoint.getRawPath().replaceFirst("/+$", "");
   }
 
   @Override

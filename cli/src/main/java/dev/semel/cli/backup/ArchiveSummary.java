@@ -130,7 +130,7 @@ public final class ArchiveSummary {
           Instant.ofEpochMilli(latest).toString(),
           bytes,
           incomplete,
-          written.equals(archive.placeAt(url)) ? null : written,
+          Archive.isSamePlace(written, archive.placeAt(url)) ? null : written,
           shortfall,
           null);
     } catch (BadArchive fault) {

@@ -90,9 +90,12 @@ public final class Operations {
             || operation instanceof GroupRequest.ListTimers;
     Consumer<GroupReply> then = reads ? caller : gate.onceArchived(caller);
     switch (operation) {
-      case GroupRequest.SetDetached(boolean detached, boolean noted) -> {
-        gate.setDetached(detached, noted);
-        decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
+      case GroupRequest.SetDetached(boolean detached, boolean noted, String name) -> {
+        if (gate.setDetached(detached, noted, name)) {
+          decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
+        } else {
+          then.accept(ArchiveGate.USED_NAME);
+        }
       }
       case GroupRequest.ListEffects list -> list(list, then);
       case GroupRequest.ListRecords list -> records.list(list, caller);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Uploads checkpoints, and prunes the archive. It lives on the control loop. */
 final class ArchiveUpkeep {
-  private static final int UPLOADS_AT_ONCE = ArchivePorts.WORKERS - 4;
+  private static final int UPLOADS_AT_ONCE = ArchivePorts.WORKERS - 5;
 
   /** Each group has this many checkpoints in a retention, so that little older data is kept. */
   private static final int CHECKPOINTS_A_RETENTION = 8;
@@ -177,7 +177,7 @@ final class ArchiveUpkeep {
           };
       if (uploading.add(group)) {
         tasks.run(
-            () -> upload(candidate, archive.id),
+            () -> upload(candidate, archive),
             stored -> {
               uploadError = null;
               stored.ifPresent(it -> latest.put(group, it));
@@ -200,9 +200,11 @@ final class ArchiveUpkeep {
   }
 
   /** On a worker. Another node may have uploaded a checkpoint since this one last looked. */
-  private Optional<Latest> upload(Candidate candidate, long archiveId) throws IOException {
+  private Optional<Latest> upload(Candidate candidate, KnownArchive known) throws IOException {
     int group = candidate.group();
-    if (ports.archive().id() != archiveId || history.isSealed()) {
+    if (ports.archive().id() != known.id
+        || ports.archive().origin() != known.origin
+        || history.isSealed()) {
       return Optional.empty();
     }
     CheckpointShelf shelf = history.checkpoints(group);
@@ -225,13 +227,18 @@ final class ArchiveUpkeep {
       // as younger.
       GroupMetadata metadata = GroupMetadata.read(store.rows(group));
       Attachment attachment = Attachment.of(metadata.fields());
+      // A primary asks for a bridge only once it has compared the logs.
+      if (attachment.sighting().uncompared()
+          && (candidate.neededOp() < 0 || attachment.sighting().op() > candidate.op())) {
+        return last;
+      }
       return Optional.of(
           Latest.of(
               group,
               shelf.upload(
                   snapshot,
                   Math.max(candidate.wallMillis(), metadata.time().wallMillis()),
-                  attachment.waitsFromOp(cluster.id, archiveId)),
+                  attachment.waitsFromOp(cluster.id, known.id, known.origin)),
               notedOps));
     }
   }

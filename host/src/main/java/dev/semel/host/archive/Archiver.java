@@ -46,6 +46,8 @@ public final class Archiver {
   private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
   private final ArchiveAudit audit;
   final StreamUploader stream;
+  final SharingCheck sharing;
+  public final Drain drain;
 
   /** The members of group 0 when this node last led it. Their clocks decide what has expired. */
   volatile @Nullable Members timekeepers;
@@ -64,8 +66,18 @@ public final class Archiver {
     this.ports = ports;
     loop = lifecycle.bindLoop(host.control());
     nanoTime = host.log().nanoTime();
+    drain = new Drain(cluster.groupCount(), nanoTime);
     ArchiveTasks tasks = new ArchiveTasks(lifecycle.bind(ports.workers()), loop);
-    ArchivedHistory history = ports.archive().history(HexFormat.of().toHexDigits(cluster.id, 12));
+    String name = HexFormat.of().toHexDigits(cluster.id, 12);
+    ArchivedHistory history = ports.archive().history(name);
+    sharing =
+        new SharingCheck(
+            ports.archive(),
+            name,
+            cluster.self.node(),
+            random.nextLong() | 1,
+            tasks,
+            this::sendNews);
     LossCheck losses = new LossCheck(ports.archive(), history);
     stream = new StreamUploader(cluster, ports, losses, tasks, host, random, onSealed);
     audit = new ArchiveAudit(cluster, losses, tasks, stream);
@@ -82,7 +94,12 @@ public final class Archiver {
     peers.put(node, new Heard(news.archive(), nanoTime.getAsLong()));
     KnownArchive known = stream.known();
     if (known != null && known.fingerprint == news.archive()) {
-      loop.execute(() -> news.groups().forEach(known::learn));
+      loop.execute(
+          () -> {
+            if (sharing.onNews(node, news)) {
+              news.groups().forEach(known::learn);
+            }
+          });
     }
   }
 
@@ -102,7 +119,8 @@ public final class Archiver {
 
   /** A value that changes when the archive fails, works again, or proves to be another. */
   public Object condition() {
-    return Arrays.asList(stream.known(), stream.error() == null);
+    return Arrays.asList(
+        stream.known(), stream.error() == null, sharing.readerCount(), drain.number());
   }
 
   Use use() {
@@ -141,6 +159,16 @@ public final class Archiver {
   }
 
   private void tick() {
+    drain.tick();
+    sendNews();
+    Members members = timekeepers;
+    if (members != null && stream.known() != null) {
+      upkeep.pruneIfDue(nanoTime.getAsLong(), members);
+    }
+    loop.schedule(NEWS_NANOS, this::tick);
+  }
+
+  private void sendNews() {
     KnownArchive known = stream.known();
     if (known != null) {
       ByteWriter frame = Envelope.newFrame();
@@ -150,18 +178,15 @@ public final class Archiver {
                   .filter(cluster::leadsHere)
                   .mapToObj(known::of)
                   .filter(it -> it.op() >= 0)
-                  .toList())
+                  .toList(),
+              sharing.token,
+              sharing.found())
           .writeTo(frame);
       for (ClusterHealth.Node node : cluster.health().up().values()) {
         if (!node.member().equals(cluster.self)) {
           frames.send(node.member(), Network.HEARTBEAT_CHANNEL, Envelope.Kind.ARCHIVE, frame);
         }
       }
-      Members members = timekeepers;
-      if (members != null) {
-        upkeep.pruneIfDue(nanoTime.getAsLong(), members);
-      }
     }
-    loop.schedule(NEWS_NANOS, this::tick);
   }
 }

@@ -13,6 +13,7 @@ import dev.semel.host.status.Room;
 import dev.semel.host.wire.ArchiveNews.Reached;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Entry;
@@ -64,6 +65,13 @@ public final class GroupArchiver {
   private long sentNanos;
   private @Nullable Mark offered;
   private boolean agreed;
+
+  /** Whether most members have been seen to read what this node stores. */
+  private boolean shared;
+
+  /** The highest op before which a stored mark of this replica's calls the archive incomplete. */
+  private long markedOp;
+
   private long behindSinceNanos = -1;
   private long behindOp;
 
@@ -73,6 +81,11 @@ public final class GroupArchiver {
   private long carriedOp;
 
   private long carriedSinceNanos;
+
+  /** A view and its count of commands, and the op that covers those once all are answered. */
+  private List<Long> drainMoment = List.of();
+
+  private long drainOp;
 
   /** The archiver is null on a node with no archive, whose groups may still wait for one. */
   public GroupArchiver(
@@ -98,14 +111,19 @@ public final class GroupArchiver {
     if (known == null) {
       return new ArchiveProgress(archiver.use(), 0, false, -1, false, true);
     }
+    shared = shared || archiver.sharing.isReadByMost(replica.members());
     Reached reached = known.of(group);
     boolean forked = forksAt(reached);
     return new ArchiveProgress(
         archiver.use(),
         known.id,
+        shared ? known.origin : 0,
         agreed,
         forked || reached.op() > log.commit() ? -1 : reached.op(),
         forked,
+        isArchivedLog(reached) && known.highestOp(group) <= log.lastOp()
+            ? 0
+            : known.highestOp(group),
         archiver.stream.error() != null);
   }
 
@@ -120,9 +138,33 @@ public final class GroupArchiver {
         archiver != null
             && known != null
             && attachment != null
-            && attachment.waitsFromOp(cluster, known.id) == 0
+            && shared
+            && attachment.waitsFromOp(cluster, known.id, known.origin) == 0
             && archiver.isAgreed(replica.members(), known);
     offer(engine);
+    if (archiver != null && attachment != null && archiver.drain.number() != 0) {
+      reportTo(archiver.drain, engine, attachment);
+    }
+  }
+
+  /** Timers and outcomes go on during a drain, so it waits only for the last command. */
+  private void reportTo(Drain drain, GroupEngine engine, Attachment attachment) {
+    PrimaryReport report = engine.report();
+    List<Long> moment = List.of(report.view(), report.commands());
+    if (!moment.equals(drainMoment)) {
+      drainMoment = moment;
+      drainOp = Long.MAX_VALUE;
+    }
+    if (report.waitingRequests() == 0) {
+      drainOp = Math.min(drainOp, engine.decidedOp());
+    }
+    ArchiveProgress progress = progress();
+    State state = state(attachment, progress);
+    if (state != State.FORKED
+        && state != State.ELSEWHERE
+        && (progress.archivedOp() >= drainOp || !progress.stalled())) {
+      drain.report(group, progress.archivedOp() >= drainOp);
+    }
   }
 
   /** Offers what a primary has committed, and the archive lacks. */
@@ -135,12 +177,12 @@ public final class GroupArchiver {
     Reached reached = known.of(group);
     boolean forked = forksAt(reached);
     if (reached.op() > log.commit()
-        || (attachment.holdsEffects() && (forked || !isFor(attachment, known)))) {
+        || (attachment.holdsEffects() && (forked || !mayUpload(attachment, known)))) {
       withdraw();
       return;
     }
     // After a fork that an operator has accepted, only a later checkpoint joins this log.
-    long startOp = Math.max(log.baseOp(), forked ? reached.op() + 1 : reached.op());
+    long startOp = Math.max(log.baseOp(), forked ? known.highestOp(group) + 1 : reached.op());
     if (startOp > log.commit()) {
       return;
     } else if (sentOp < startOp) {
@@ -155,21 +197,33 @@ public final class GroupArchiver {
               group, log.checkpoint().op(), gapOp, 0, archiver.agreedMillis(replica.members())),
           known);
     }
-    if (sentOp < Math.min(engine.decidedOp(), log.commit())
+    long waitsFromOp = waitsFromOp(attachment, known);
+    if (waitsFromOp > Math.max(Math.max(reached.op(), attachment.op()), markedOp)) {
+      // The archive may have lost its end. No entry must delay the mark that says so.
+      offerEntries(archiver, known, joined ? null : reached, waitsFromOp, 0);
+    } else if (sentOp < Math.min(engine.decidedOp(), log.commit())
         || (sentOp < log.commit() && tasks.nanos() - sentNanos >= IDLE_NANOS)
         || (joined && reached.op() < sentOp)) {
-      offerEntries(
-          archiver, known, joined ? null : reached, attachment.waitsFromOp(cluster, known.id));
+      offerEntries(archiver, known, joined ? null : reached, waitsFromOp, FULL_OFFER_BYTES);
     } else {
       withdraw();
     }
   }
 
+  /** The archive is complete if it reaches this op, and never if that is 0. */
+  private long waitsFromOp(Attachment attachment, KnownArchive known) {
+    long op = attachment.waitsFromOp(cluster, known.id, known.origin);
+    return op == 0 || op > log.commit() ? 0 : Math.max(op, attachment.sighting().archivedOp());
+  }
+
   private void offerEntries(
-      Archiver to, KnownArchive known, @Nullable Reached beforeGap, long waitsFromOp) {
+      Archiver to,
+      KnownArchive known,
+      @Nullable Reached beforeGap,
+      long waitsFromOp,
+      int bytesWanted) {
     long last = offered == null ? sentOp : offered.lastOp();
-    while (last < log.commit()
-        && log.bytesThrough(last) - log.bytesThrough(sentOp) < FULL_OFFER_BYTES) {
+    while (last < log.commit() && log.bytesThrough(last) - log.bytesThrough(sentOp) < bytesWanted) {
       last++;
     }
 
@@ -180,7 +234,7 @@ public final class GroupArchiver {
             log.commit(),
             beforeGap == null ? last : Math.max(0, beforeGap.op()),
             beforeGap == null ? log.hashAt(last) : beforeGap.hash(),
-            waitsFromOp <= log.commit() ? waitsFromOp : 0);
+            waitsFromOp);
     if (!mark.equals(offered)) {
       offered = mark;
       long afterOp = sentOp;
@@ -201,6 +255,7 @@ public final class GroupArchiver {
     if (known.equals(archive) && afterOp <= sentOp) {
       sentOp = Math.max(sentOp, mark.lastOp());
       sentNanos = tasks.nanos();
+      markedOp = mark.waitsFromOp();
     }
     offered = null;
     onStored.run();
@@ -215,7 +270,7 @@ public final class GroupArchiver {
     ArchiveProgress progress = progress();
     return offered == null
         && progress.archivedOp() >= Math.max(gapOp, engine.decidedOp())
-        && (!attachment.holdsEffects() || attachment.archive() == progress.archive())
+        && (!attachment.holdsEffects() || attachment.names(progress.archive(), progress.origin()))
         && state(attachment, progress) != State.ATTACHING;
   }
 
@@ -303,7 +358,7 @@ public final class GroupArchiver {
       return progress.use() == Use.EFFECTS_WAIT ? State.ATTACHING : State.UNGATED;
     } else if (known == null) {
       return archiver == null ? State.ELSEWHERE : State.HELD;
-    } else if (attachment.archive() != known.id) {
+    } else if (progress.origin() == 0 || !attachment.names(known.id, known.origin)) {
       return State.ELSEWHERE;
     } else if (attachment.mode() == Attachment.Mode.FORKED
         || (known.of(group).op() > log.commit() && leadsAMajority())) {
@@ -318,8 +373,12 @@ public final class GroupArchiver {
     return primary != null && primary.inContact();
   }
 
-  private static boolean isFor(Attachment attachment, KnownArchive known) {
-    return attachment.archive() == known.id && attachment.mode() != Attachment.Mode.FORKED;
+  /** A copy is uploaded to as well, since its marks then say that effects do not wait for it. */
+  private boolean mayUpload(Attachment attachment, KnownArchive known) {
+    return attachment.archive() == known.id
+        && attachment.mode() != Attachment.Mode.FORKED
+        && (!attachment.names(known.id, known.origin)
+            || attachment.sighting().allowsUploadAt(log.commit()));
   }
 
   /** Whether the archive is proved to hold this log, and not one that the group has lost. */
@@ -340,6 +399,7 @@ public final class GroupArchiver {
     if (known != null && !known.equals(archive)) {
       archive = known;
       sentOp = -1;
+      markedOp = 0;
       offered = null;
       agreed = false;
     }

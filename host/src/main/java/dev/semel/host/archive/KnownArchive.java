@@ -1,7 +1,9 @@
 package dev.semel.host.archive;
 
 import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.StreamEnd;
 import dev.semel.host.wire.ArchiveNews.Reached;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +18,7 @@ final class KnownArchive {
   record Segment(int stream, long number) {}
 
   final long id;
+  final long origin;
 
   /**
    * It changes when a copy replaces the archive, or a node notes a loss. What was known of the
@@ -33,8 +36,18 @@ final class KnownArchive {
    */
   final Map<Integer, Long> streamEnds = new TreeMap<>();
 
-  KnownArchive(long id, long fingerprint, int groups) {
+  /** Each group's highest op when this node first read the archive, even beyond a gap. */
+  private final long[] foundOps;
+
+  KnownArchive(long id, long origin, long fingerprint, int groups, Collection<StreamEnd> ends) {
     this.id = id;
+    this.origin = origin;
+    foundOps = new long[groups];
+    for (StreamEnd end : ends) {
+      for (Mark mark : end.marks()) {
+        foundOps[mark.group()] = Math.max(foundOps[mark.group()], mark.commit());
+      }
+    }
     this.fingerprint = fingerprint;
     reached =
         new AtomicReferenceArray<>(
@@ -46,6 +59,11 @@ final class KnownArchive {
   /** The op is -1 while no checkpoint of the group is known. */
   Reached of(int group) {
     return reached.get(group);
+  }
+
+  /** No op of a log that the group had lost before this node started is higher. */
+  long highestOp(int group) {
+    return Math.max(foundOps[group], of(group).op());
   }
 
   void learn(Reached news) {

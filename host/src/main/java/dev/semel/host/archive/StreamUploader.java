@@ -58,7 +58,7 @@ final class StreamUploader {
       KnownArchive archive, List<Entry> entries, long bytes, Mark mark, Runnable whenStored) {}
 
   private record Opened(
-      long id, long fingerprint, StreamWriter writer, Map<Integer, StreamEnd> ends) {}
+      long id, long origin, long fingerprint, StreamWriter writer, Map<Integer, StreamEnd> ends) {}
 
   private final KnownCluster cluster;
   private final ArchivePorts ports;
@@ -152,7 +152,12 @@ final class StreamUploader {
           KnownArchive found =
               before != null && before.fingerprint == opened.fingerprint()
                   ? before
-                  : new KnownArchive(opened.id(), opened.fingerprint(), cluster.groupCount());
+                  : new KnownArchive(
+                      opened.id(),
+                      opened.origin(),
+                      opened.fingerprint(),
+                      cluster.groupCount(),
+                      opened.ends().values());
           opened
               .ends()
               .forEach(
@@ -186,7 +191,7 @@ final class StreamUploader {
     } else if (ports.describer().owesJars()) {
       var _ = ports.describer().describe(history, cluster.groupCount());
     }
-    return new Opened(id, fingerprint, opened, history.streamEnds());
+    return new Opened(id, ports.archive().origin(), fingerprint, opened, history.streamEnds());
   }
 
   private static KnownArchive.Segment lastOf(StreamWriter stream) {

@@ -25,9 +25,9 @@ public record ArchivePorts(
     Ancestry ancestry,
     Executor workers) {
   /**
-   * One for the stream, two to check the archive, one to prune it, and the rest for checkpoints.
+   * One for the stream, three to check the archive, one to prune it, and the rest for checkpoints.
    */
-  public static final int WORKERS = 6;
+  public static final int WORKERS = 7;
 
   /** Names the histories that restores have led from to this one, oldest first. */
   public interface Ancestry {

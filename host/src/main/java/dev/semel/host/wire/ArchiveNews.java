@@ -9,8 +9,10 @@ import java.util.List;
  * which entries to keep, and where to go on if it takes over.
  *
  * @param archive the archive's fingerprint
+ * @param token what the sender's process has stored in the archive; 0 from level 7, which has none
+ * @param found the peers' tokens that the sender has found there
  */
-public record ArchiveNews(long archive, List<Reached> groups) {
+public record ArchiveNews(long archive, List<Reached> groups, long token, List<Long> found) {
   /**
    * The archive restores a group through an op, at which its log has this hash.
    *
@@ -30,7 +32,9 @@ public record ArchiveNews(long archive, List<Reached> groups) {
                     .varint(it.op())
                     .int64(it.hash())
                     .varint(it.stream())
-                    .varint(it.object()));
+                    .varint(it.object()))
+        .int64(token)
+        .list(found, (it, item) -> item.int64(it));
   }
 
   public static ArchiveNews readFrom(ByteReader in) {
@@ -39,6 +43,8 @@ public record ArchiveNews(long archive, List<Reached> groups) {
         in.list(
             item ->
                 new Reached(
-                    item.varint32(), item.varint(), item.int64(), item.varint32(), item.varint())));
+                    item.varint32(), item.varint(), item.int64(), item.varint32(), item.varint())),
+        in.hasMore() ? in.int64() : 0,
+        in.hasMore() ? in.list(ByteReader::int64) : List.of());
   }
 }

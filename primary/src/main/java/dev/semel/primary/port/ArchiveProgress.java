@@ -4,15 +4,31 @@ package dev.semel.primary.port;
  * What a primary's node knows of its archive.
  *
  * @param archive the archive's identity, or 0 if the node has not reached one
+ * @param origin what tells that archive from a copy, or 0 until a majority of the group has shown
+ *     that it reads what this node stores
  * @param agreed whether every member that is up has that same archive
  * @param archivedOp the archive restores this very log through that op; or -1
  * @param forked whether the archive holds an entry that differs from this log's
+ * @param unmatchedOp the archive's highest op, unless that is proved to be of this log; or 0
  * @param stalled whether the archive fails, or has long taken nothing
  */
 public record ArchiveProgress(
-    Use use, long archive, boolean agreed, long archivedOp, boolean forked, boolean stalled) {
+    Use use,
+    long archive,
+    long origin,
+    boolean agreed,
+    long archivedOp,
+    boolean forked,
+    long unmatchedOp,
+    boolean stalled) {
   public static final ArchiveProgress NONE =
       new ArchiveProgress(Use.NONE, 0, false, -1, false, false);
+
+  /** For no archive, or one that has no copy. */
+  public ArchiveProgress(
+      Use use, long archive, boolean agreed, long archivedOp, boolean forked, boolean stalled) {
+    this(use, archive, archive, agreed, archivedOp, forked, 0, stalled);
+  }
 
   /** What the node's settings ask for. */
   public enum Use {

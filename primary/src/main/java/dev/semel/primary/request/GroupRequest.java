@@ -234,8 +234,9 @@ public sealed interface GroupRequest {
    * Lets this group's effects go on without the archive, or undoes that.
    *
    * @param noted whether the cluster file records the detachment, so that the archive need not
+   * @param name what the cluster file calls the detachment, or empty
    */
-  record SetDetached(boolean detached, boolean noted) implements Operation {}
+  record SetDetached(boolean detached, boolean noted, String name) implements Operation {}
 
   /**
    * Takes a halted destination's receiver as it is now, at the risk that actions are lost or

@@ -2,8 +2,11 @@ package dev.semel.primary.state;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.base.Interval;
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
+import dev.semel.format.Attachment.Sighting;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
@@ -11,14 +14,32 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.rows.RowHash;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces that nothing leaves before it is archived. It keeps the group's {@link Attachment},
- * tells the {@link DecisionLog} how far decisions may leave, and holds back operators' answers.
+ * tells the {@link DecisionLog} how far decisions may leave, and holds back the answers that a
+ * restore must not undo.
  */
 public final class ArchiveGate {
-  private static final long OPERATOR_WAIT_NANOS = SECONDS.toNanos(2);
+  private static final long ANSWER_WAIT_NANOS = SECONDS.toNanos(2);
+
+  /** The archive's progress is logged at most this often, since that may cost an entry. */
+  private static final long SIGHTING_NANOS = SECONDS.toNanos(1);
+
+  /** How many of the empty entries that pass an abandoned log may be uncommitted. */
+  private static final int FILLERS_AT_ONCE = 128;
+
+  public static final GroupReply USED_NAME =
+      new GroupReply.Failure(
+          GroupReply.Problem.CONFLICT,
+          "that `detached` line may be of an earlier detachment, so a restore would ignore it; run `semel backup detach` without --noted for a new one");
+  private static final GroupReply NO_CHECKPOINT =
+      new GroupReply.Failure(
+          GroupReply.Problem.NO_MAJORITY,
+          "the restored group takes no command until the archive has its first checkpoint, or until `semel backup detach`; see `semel status`");
   private static final GroupReply NOT_ARCHIVED =
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
@@ -32,7 +53,12 @@ public final class ArchiveGate {
   private final DecisionLog log;
   private final long viewStartOp;
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
+  private final long viewStartNanos;
+  private final Interval sightings = new Interval(SIGHTING_NANOS);
   private Attachment attachment;
+
+  /** The last entry that the logged {@link Sighting} need not follow, since it is only that. */
+  private long sightedOp;
 
   /** The entry that has let effects go on. They still wait until it commits. */
   private long freedOp;
@@ -44,10 +70,18 @@ public final class ArchiveGate {
     this.ports = ports;
     this.log = log;
     viewStartOp = metadata.op();
+    viewStartNanos = ports.nanos();
     attachment = Attachment.of(metadata.fields());
     boolean isNew = metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty();
     if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {
       change(Mode.ATTACHED, 0);
+    } else if (attachment.holdsEffects()
+        && attachment.archive() != 0
+        && !attachment.sighting().uncompared()
+        && !isNamed(ports.archive())
+        // A primary of level 7 would upload all the same.
+        && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+      setUncompared(true);
     }
     review();
   }
@@ -67,8 +101,11 @@ public final class ArchiveGate {
     ArchiveProgress progress = ports.archive();
     if (!log.isStopped()) {
       advance(progress);
+      if (attachment.holdsEffects() && isNamed(progress) && !isForked(progress)) {
+        observe(progress);
+      }
     }
-    long archivedOp = attachment.archive() == progress.archive() ? progress.archivedOp() : -1;
+    long archivedOp = isNamed(progress) && !isForked(progress) ? progress.archivedOp() : -1;
     boolean free = !attachment.holdsEffects() && log.isCommitted(freedOp);
     shut =
         !free
@@ -81,8 +118,18 @@ public final class ArchiveGate {
     }
   }
 
+  /** Whether this node has the storage that the log names. */
+  private boolean isNamed(ArchiveProgress progress) {
+    return progress.origin() != 0 && attachment.names(progress.archive(), progress.origin());
+  }
+
+  private boolean isForked(ArchiveProgress progress) {
+    Sighting sighting = attachment.sighting();
+    return progress.forked() || (sighting.uncompared() && progress.unmatchedOp() >= sighting.op());
+  }
+
   private void advance(ArchiveProgress progress) {
-    boolean same = attachment.archive() == progress.archive() && progress.archive() != 0;
+    boolean same = isNamed(progress);
     if (attachment.mode() == Mode.NONE) {
       // A running cluster's effects do not wait for its first upload, which may take long.
       if (progress.use() == Use.EFFECTS_WAIT
@@ -90,28 +137,76 @@ public final class ArchiveGate {
           && !progress.stalled()
           && progress.archivedOp() >= viewStartOp) {
         change(Mode.ATTACHED, progress.archive());
+      } else if (progress.use() == Use.EFFECTS_WAIT && log.tipOp() <= progress.unmatchedOp()) {
+        passAbandonedLog();
       }
     } else if (attachment.mode() == Mode.ATTACHED) {
       if (progress.use() == Use.EFFECTS_GO_ON && (same || attachment.archive() == 0)) {
         change(same ? Mode.LEAVING : Mode.NONE, attachment.archive());
       } else if (attachment.archive() == 0 && progress.agreed()) {
         change(Mode.ATTACHED, progress.archive());
-      } else if (same && progress.forked()) {
+      } else if (same && isForked(progress)) {
         change(Mode.FORKED, progress.archive());
       }
     } else if ((attachment.mode() == Mode.LEAVING || attachment.mode() == Mode.DETACHING)
         && same
+        && !isForked(progress)
         && progress.archivedOp() >= attachment.op()) {
       change(attachment.mode() == Mode.LEAVING ? Mode.NONE : Mode.DETACHED, progress.archive());
     }
   }
 
+  /** An archive's ops never fall, so it can take this log only once that is the longer one. */
+  private void passAbandonedLog() {
+    if (log.isCommitted(log.tipOp() - FILLERS_AT_ONCE) && log.hasRoom()) {
+      log.entry();
+      log.requestFlush();
+    }
+  }
+
+  /** Logs what a later primary could not learn from the archive, if that has changed by then. */
+  private void observe(ArchiveProgress progress) {
+    Sighting seen = attachment.sighting();
+    if (attachment.origin() == 0) {
+      write(attachment.withOrigin(progress.origin()));
+    }
+    if (seen.uncompared()) {
+      setUncompared(false);
+    } else if (Math.min(progress.archivedOp(), log.decidedOp())
+            > Math.max(seen.archivedOp(), sightedOp)
+        && log.hasRoom()
+        && sightings.take(ports.nanos())) {
+      write(attachment.with(new Sighting(progress.archivedOp(), false, seen.op())));
+      // Decisions may join this entry. Their calls' outcomes come later, and call for the next.
+      sightedOp = progress.archivedOp() >= log.decidedOp() ? log.tipOp() : 0;
+    }
+  }
+
+  private void setUncompared(boolean uncompared) {
+    log.entry();
+    write(
+        attachment.with(new Sighting(attachment.sighting().archivedOp(), uncompared, log.tipOp())));
+  }
+
   /**
    * Detached effects go on once the archive knows that it is incomplete, or at once if the cluster
    * file says so. Once that is undone, they wait when the archive has caught up.
+   *
+   * @param name that of the cluster file's {@code detached} line, or empty
+   * @return false if it is refused, because a restore might take that line for undone
    */
-  public void setDetached(boolean detached, boolean noted) {
+  public boolean setDetached(boolean detached, boolean noted, String name) {
     Mode mode = attachment.mode();
+    if (!name.isEmpty()) {
+      List<String> ended = attachment.endedNames();
+      if (!detached) {
+        write(attachment.withEnded(name));
+      } else if (ended.contains(name)
+          // A new name is printed only by a detach that has left this mode.
+          || (ended.contains(Attachment.UNLOGGED_NAMES) && mode == Mode.ATTACHED)) {
+        return false;
+      }
+    }
     if (!detached) {
       if (mode == Mode.DETACHED) {
         change(Mode.NONE, 0);
@@ -123,16 +218,35 @@ public final class ArchiveGate {
     } else if (mode == Mode.ATTACHED || mode == Mode.LEAVING) {
       change(Mode.DETACHING, attachment.archive());
     }
+    return true;
   }
 
   private void change(Mode mode, long archive) {
     log.entry();
     freedOp = attachment.holdsEffects() ? log.tipOp() : freedOp;
-    attachment = new Attachment(mode, cluster, archive, log.tipOp());
+    write(attachment.changed(mode, cluster, archive, log.tipOp()));
+  }
+
+  private void write(Attachment next) {
+    attachment = next;
     log.setGroupFields(attachment.addTo(log.groupFields()));
   }
 
-  /** Passes on the answer to an operator's change, but says "done" only once that is archived. */
+  /**
+   * Returns where a command's answer is to go, or null if the command has been refused. A provider
+   * never sends an event again after a success, so that waits for the archive. So does every
+   * success of a restored group while another restore would begin from the same source again.
+   */
+  public @Nullable Consumer<GroupReply> admit(boolean isEvent, Consumer<GroupReply> then) {
+    boolean awaitsCheckpoint = attachment.sighting().archivedOp() < 0 && attachment.holdsEffects();
+    if (awaitsCheckpoint && ports.nanos() - viewStartNanos > ANSWER_WAIT_NANOS) {
+      then.accept(NO_CHECKPOINT);
+      return null;
+    }
+    return isEvent || awaitsCheckpoint ? onceArchived(then) : then;
+  }
+
+  /** Passes on the answer to a change, but says "done" only once that is archived. */
   public Consumer<GroupReply> onceArchived(Consumer<GroupReply> then) {
     return reply -> {
       if (reply instanceof GroupReply.Failure
@@ -153,7 +267,7 @@ public final class ArchiveGate {
   }
 
   private boolean isDue(Answer answer) {
-    return log.mayLeave(answer.op()) || ports.nanos() - answer.sinceNanos() > OPERATOR_WAIT_NANOS;
+    return log.mayLeave(answer.op()) || ports.nanos() - answer.sinceNanos() > ANSWER_WAIT_NANOS;
   }
 
   private void answer(Answer answer) {

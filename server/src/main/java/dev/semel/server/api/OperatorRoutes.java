@@ -1,5 +1,7 @@
 package dev.semel.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.http.server.Responder;
@@ -7,6 +9,7 @@ import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupRequest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -45,7 +48,11 @@ final class OperatorRoutes {
 
   private static GroupRequest setDetached(RouteRequest request, boolean detached, boolean noted) {
     refuseParameters(request);
-    return new GroupRequest.SetDetached(detached, noted);
+    String name = new String(request.body(), UTF_8).strip().toLowerCase(Locale.ROOT);
+    if (!name.matches("[0-9a-z-]{0,80}")) {
+      throw Problem.MALFORMED.raise("the body must be empty, or the name in the `detached` line");
+    }
+    return new GroupRequest.SetDetached(detached, noted, name);
   }
 
   private void addEffectChange(

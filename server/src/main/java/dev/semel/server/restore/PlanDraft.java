@@ -276,7 +276,7 @@ public final class PlanDraft {
     return trusts(request.trust() != Trust.INCOMPLETE, "--incomplete says so")
         && trusts(waited, "it was imported or detached, or effects did not wait for it")
         && trusts(
-            written.equals(place) || request.trust() == Trust.MOVED,
+            Archive.isSamePlace(written, place) || request.trust() == Trust.MOVED,
             "unless it was only moved, it is a copy of " + written + ", and may be a stale copy");
   }
 

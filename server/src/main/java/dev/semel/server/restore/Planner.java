@@ -33,6 +33,9 @@ public final class Planner {
 
     /** Called once a take-over is known to work, just before it seals their history. */
     default void drain(String history, Map<Integer, String> addresses) throws IOException {}
+
+    /** Tells them of the seal, which they may be unable to read. */
+    default void shutOut(String history, Map<Integer, String> addresses) throws IOException {}
   }
 
   /** Throws whatever restoring every node by a plan would, and leaves the archive as it is. */
@@ -116,6 +119,7 @@ public final class Planner {
           last.note(HexFormat.of().toHexDigits(random.nextLong()), each);
         }
         last.seal();
+        survivors.shutOut(parent, addresses);
         plan =
             new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
       }

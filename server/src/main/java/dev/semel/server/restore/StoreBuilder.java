@@ -116,11 +116,10 @@ public final class StoreBuilder {
     // A later restore trusts the plan that effects waited, whatever file the nodes start with.
     Attachment attachment =
         plan.request().takeOver() && plan.request().effectsWait()
-            ? new Attachment(
-                Attachment.Mode.ATTACHED,
+            ? Attachment.ofRestore(
                 HexFormat.fromHexDigitsToLong(plan.map().cluster()),
                 archive.id(),
-                1)
+                Archive.originIn(plan.place()))
             : Attachment.NONE;
     for (int group : numbers) {
       groups.put(group, new Group(group, attachment));

@@ -9,6 +9,7 @@ import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.Healer;
 import dev.semel.server.admin.Readiness;
 import dev.semel.server.admin.ReleaseRoutes;
+import dev.semel.server.admin.TakeOverRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.intake.WebhookRoutes;
 import dev.semel.server.monitor.Monitor;
@@ -49,6 +50,7 @@ class OpenApiTest {
     new WebhookRoutes(List.of(), null, null, null, null).addTo(router);
     new DeploymentRoutes(null, null, null).addTo(router);
     new ReleaseRoutes(null, null).addTo(router);
+    new TakeOverRoutes(() -> null, () -> null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
     new Readiness(null, null, null).addTo(router, null);
     new Healer(1, "", 0, null, null, null, null).addTo(router, null);

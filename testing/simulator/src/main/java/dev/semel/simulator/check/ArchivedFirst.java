@@ -80,7 +80,7 @@ public final class ArchivedFirst implements Checker {
           check(done.group(), event, "an operator's answer", end -> end.op() >= done.op());
       case Event.Asked(Attempt attempt)
           when attempt.request()
-                  instanceof GroupRequest.SetDetached(boolean detached, boolean inFile)
+                  instanceof GroupRequest.SetDetached(boolean detached, boolean inFile, var _)
               && detached -> {
         asked.set(attempt.group());
         noted.set(attempt.group(), inFile || noted.get(attempt.group()));

@@ -39,7 +39,7 @@ public record ArchiveFaults(
   private void setDetached(int group, boolean detached) {
     client.send(
         group,
-        new GroupRequest.SetDetached(detached, detached && world.now() % 2 == 0),
+        new GroupRequest.SetDetached(detached, detached && world.now() % 2 == 0, ""),
         null,
         TRIES,
         _ -> {});

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,15 @@ public final class FakeArchive {
 
   private record Spell(Trouble trouble, IntPredicate nodes) {}
 
+  private record Copy(MemoryStore store, String origin) {}
+
   private final World world;
   private final Prng prng;
   private final MemoryStore store = new MemoryStore();
   private final List<Spell> spells = new ArrayList<>();
+  private final Map<Integer, Copy> copies = new TreeMap<>();
   private final List<String> deleted = new ArrayList<>();
+  private boolean takesCheckpoints = true;
   private final long latencyNanos;
   private final Duration retention;
   private final long checkpointBytes;
@@ -71,6 +76,24 @@ public final class FakeArchive {
       store.objects().clear();
       store.objects().putAll(then);
     };
+  }
+
+  /**
+   * Gives these nodes a copy of the storage in place of it, and returns what undoes that.
+   *
+   * @param isClone whether it has the original's origin, as the clone of a volume does
+   */
+  public Runnable copyFor(List<Integer> nodes, boolean isClone) {
+    Copy copy = new Copy(new MemoryStore(), isClone ? "" : "copied");
+    copy.store.objects().putAll(store.objects());
+    nodes.forEach(node -> copies.put(node, copy));
+    return copies::clear;
+  }
+
+  /** Lets no checkpoint arrive, as a slow link may for long, and returns what ends that. */
+  public Runnable stallCheckpoints() {
+    takesCheckpoints = false;
+    return () -> takesCheckpoints = true;
   }
 
   /** Troubles some nodes' requests, and returns what ends that. */
@@ -113,11 +136,11 @@ public final class FakeArchive {
 
     @Override
     public boolean putIfAbsent(String name, byte[] contents) throws IOException {
-      if (suffers(node, Trouble.FULL)) {
+      if (suffers(node, Trouble.FULL) || (!takesCheckpoints && name.contains("/groups/"))) {
         throw new IOException("the store is full");
       }
       mayFail();
-      boolean stored = store.putIfAbsent(name, contents);
+      boolean stored = store().putIfAbsent(name, contents);
       world.trace(() -> "node " + node + (stored ? " archives " : " cannot archive ") + name);
       mayFail();
       return stored;
@@ -126,23 +149,34 @@ public final class FakeArchive {
     @Override
     public byte @Nullable [] get(String name) throws IOException {
       mayFail();
-      return store.get(name);
+      return store().get(name);
     }
 
     @Override
     public List<String> list(String folder) throws IOException {
       mayFail();
-      return store.list(folder);
+      return store().list(folder);
     }
 
     @Override
     public void delete(String name) throws IOException {
       mayFail();
-      store.delete(name);
+      store().delete(name);
       deleted.add(name);
       if (name.contains("/parts/")) {
         world.reached(Rare.ARCHIVED_CHECKPOINT_PRUNED);
       }
+    }
+
+    @Override
+    public String origin(String name) {
+      Copy copy = copies.get(node);
+      return copy == null ? "" : copy.origin;
+    }
+
+    private MemoryStore store() {
+      Copy copy = copies.get(node);
+      return copy == null ? store : copy.store;
     }
 
     private void mayFail() throws IOException {

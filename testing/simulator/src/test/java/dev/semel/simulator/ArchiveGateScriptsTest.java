@@ -1,0 +1,228 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.read.GroupEnd;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.host.Host;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.status.ArchiveStatus.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.simulator.cluster.FakeDataFolder;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.FakeArchive;
+import dev.semel.simulator.world.FakeArchive.Trouble;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing leaves a group unless its very log is in the storage that the log names. */
+class ArchiveGateScriptsTest {
+  private final ScriptedCluster semel =
+      new ScriptedCluster(3, 1, HostSettings.DEFAULTS).allowingLoss();
+  private final FakeArchive archive = new FakeArchive(semel.world, true, Duration.ofDays(1));
+  private final ArchivedHistory history = semel.cluster.archiveTo(archive);
+
+  @BeforeEach
+  void attach() {
+    restartAll();
+    serve(15);
+    assertThat(isOpen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryOnACopyLetsNothingLeave(boolean isClone) {
+    Machine primary = semel.primary(0);
+    Runnable undo = archive.copyFor(List.of(primary.node()), isClone);
+    restartAll();
+    for (Machine other; !(other = semel.primary(0)).equals(primary); semel.run(5 * SECOND)) {
+      other.kill();
+      var _ = semel.primary(0);
+      other.start();
+    }
+    serve(10);
+    assertThat(isOpen()).isFalse();
+    assertThat(states()).containsExactly(State.ELSEWHERE);
+
+    undo.run();
+    restartAll();
+    serve(15);
+    assertThat(isOpen()).isTrue();
+  }
+
+  @Test
+  void allNodesOnACopyLetNothingLeaveUntilItIsAttached() {
+    var _ = archive.copyFor(semel.cluster.machines().stream().map(Machine::node).toList(), false);
+    restartAll();
+    serve(10);
+    assertThat(isOpen()).isFalse();
+
+    detachAndAttach("first");
+    serve(3);
+    assertThat(states()).containsExactly(State.ATTACHED);
+  }
+
+  @Test
+  void theNameOfAnEndedDetachmentIsRefused() {
+    detachAndAttach("first");
+    restartAll();
+    serve(3);
+    var _ = archive.suffer(Trouble.DOWN, _ -> true);
+
+    assertThat(ask(new GroupRequest.SetDetached(true, true, "first")))
+        .isInstanceOfSatisfying(
+            GroupReply.Failure.class,
+            it -> assertThat(it.problem()).isEqualTo(GroupReply.Problem.CONFLICT));
+    assertThat(isOpen()).isFalse();
+    var _ = ask(new GroupRequest.SetDetached(true, true, "second"));
+    assertThat(isOpen()).isTrue();
+  }
+
+  @Test
+  void anAcceptedForkReplacesTheLongerLogInTheArchive() throws IOException {
+    Runnable putBack = snapshotDisks();
+    for (int command = 0; command < 500; command++) {
+      semel.store(0, 10);
+    }
+    putBack.run();
+    serve(3);
+    assertThat(states()).containsExactly(State.FORKED);
+    long abandonedOp = end().op();
+
+    detachAndAttach("first");
+    serve(20);
+    assertThat(states()).containsExactly(State.ATTACHED);
+    assertThat(end().latest().op()).isGreaterThan(abandonedOp);
+    assertThat(end().complete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkIsToldFromAnOutageAfterTheLogHasBeenTrimmed(boolean isFork) {
+    Runnable putBack = snapshotDisks();
+    serve(3);
+    Runnable mend = archive.suffer(Trouble.DOWN, _ -> true);
+    if (isFork) {
+      putBack.run();
+    }
+    restartAll();
+    serve(45);
+    restartAll();
+    serve(3);
+    mend.run();
+    serve(15);
+
+    assertThat(isOpen()).isEqualTo(!isFork);
+    assertThat(states()).containsExactly(isFork ? State.FORKED : State.ATTACHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedNodesTellALostEndFromAnOutage(boolean isLost) throws IOException {
+    Runnable putBack = archive.snapshot();
+    Runnable mend = archive.suffer(Trouble.DOWN, _ -> !isLost);
+    serve(45);
+    semel.cluster.machines().forEach(Machine::kill);
+    putBack.run();
+    mend.run();
+    Runnable resume = archive.stallCheckpoints();
+    restartAll();
+    semel.run(2 * SECOND);
+
+    assertThat(end().complete()).isEqualTo(!isLost);
+    resume.run();
+    serve(15);
+    assertThat(end().complete()).isTrue();
+  }
+
+  @Test
+  void anEventAndItsRepeatSucceedOnlyOnceArchived() throws IOException {
+    Runnable mend = archive.suffer(Trouble.DOWN, _ -> true);
+    assertThat(ask(command("event").asEvent())).isInstanceOf(GroupReply.Failure.class);
+    assertThat(ask(command("event").asEvent())).isInstanceOf(GroupReply.Failure.class);
+    assertThat(ask(command("plain"))).isInstanceOf(GroupReply.Done.class);
+    mend.run();
+    serve(3);
+
+    assertThat(((GroupReply.Done) ask(command("event").asEvent())).repeated()).isTrue();
+    assertThat(((GroupReply.Done) ask(command("next").asEvent())).op())
+        .isLessThanOrEqualTo(end().op());
+  }
+
+  @Test
+  void aDrainEndsWithEveryAnswerArchivedAndLapsesWithoutASeal() throws IOException {
+    Runnable mend = archive.suffer(Trouble.DOWN, _ -> true);
+    long op = ((GroupReply.Done) ask(command("last"))).op();
+    Host host = semel.primary(0).process().host();
+    var _ = host.drain();
+    semel.run(SECOND);
+    assertThat(ask(command("late"))).isInstanceOf(GroupReply.Failure.class);
+    assertThat(host.drain().drained()).isEmpty();
+
+    mend.run();
+    semel.await("it is drained", () -> host.drain().drained().contains(0));
+    assertThat(end().op()).isGreaterThanOrEqualTo(op);
+    semel.run(31 * SECOND);
+    assertThat(ask(command("late"))).isInstanceOf(GroupReply.Done.class);
+  }
+
+  /** An operator's change passes the same gate as a call. */
+  private boolean isOpen() {
+    semel.store(0, 10);
+    return ask(new GroupRequest.SetTimersPaused(true)) instanceof GroupReply.TimerList;
+  }
+
+  private Set<State> states() {
+    return semel.primary(0).process().host().archiveStatus().groups().keySet();
+  }
+
+  private GroupEnd end() throws IOException {
+    return new HistoryReader(history).end(0);
+  }
+
+  private void detachAndAttach(String name) {
+    for (boolean detached : List.of(true, false)) {
+      assertThat(ask(new GroupRequest.SetDetached(detached, detached, name)))
+          .isInstanceOf(GroupReply.Effects.class);
+    }
+  }
+
+  private Runnable snapshotDisks() {
+    List<Machine> machines = semel.cluster.machines();
+    List<FakeDataFolder> disks = machines.stream().map(it -> it.data().copy()).toList();
+    return () -> {
+      machines.forEach(it -> it.tamper(disks.get(machines.indexOf(it))));
+      machines.forEach(Machine::start);
+    };
+  }
+
+  private static GroupRequest.Command command(String id) {
+    return new GroupRequest.Command("ballast", "counter", "count", id, "1".getBytes(UTF_8), 0);
+  }
+
+  private GroupReply ask(GroupRequest request) {
+    return semel.ask(semel.primary(0), 0, request);
+  }
+
+  private void restartAll() {
+    semel.cluster.machines().forEach(Machine::kill);
+    semel.cluster.machines().forEach(Machine::start);
+  }
+
+  private void serve(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      semel.store(0, 10);
+      semel.run(SECOND);
+    }
+  }
+}
