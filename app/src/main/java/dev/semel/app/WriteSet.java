@@ -139,7 +139,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   /** What the handler has returned, as JSON for whoever will read it. */
   public final byte[] toReply(@Nullable Object value) {
-    return isReplyCarried ? Codecs.writeCarried(value) : Codecs.writeMessage(value);
+    return isReplyCarried ? Codecs.writeReply(value) : Codecs.writeMessage(value);
   }
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
@@ -228,7 +228,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   private byte[] bodyOf(Effect effect) {
     return effect.targetKey() != null && askOwner(() -> isJar(effect.destination()))
-        ? Codecs.writeCarried(effect.body())
+        ? Codecs.writeInput(effect.body())
         : Codecs.writeMessage(effect.body());
   }
 
@@ -300,7 +300,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   public final void schedule(String name, Instant due, String command, Object input) {
     HandlerStack.requireSomeRoom();
     requireNonNull(input, "a timer's input");
-    byte[] json = input instanceof byte[] own ? own.clone() : Codecs.writeCarried(input);
+    byte[] json = input instanceof byte[] own ? own.clone() : Codecs.writeInput(input);
     if (!askOwner(() -> hasCommand(command))) {
       throw new IllegalArgumentException(appKey.app() + " has no command named " + command);
     }

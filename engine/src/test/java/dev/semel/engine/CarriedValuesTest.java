@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,7 @@ class CarriedValuesTest {
   private static final ZonedDateTime DUE =
       ZonedDateTime.parse("2027-01-01T00:00+01:00[Europe/Berlin]");
 
-  record Renewal(ZonedDateTime due, String note) {}
+  record Renewal(ZonedDateTime due, @Nullable String note) {}
 
   private final TestGroup group = new TestGroup(1);
   private final HeldWorker worker = new HeldWorker("remote");

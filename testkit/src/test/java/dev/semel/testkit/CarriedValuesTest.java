@@ -10,8 +10,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -23,13 +25,13 @@ class CarriedValuesTest {
       @JsonProperty(defaultValue = "30") long fee,
       @JsonProperty(defaultValue = "true") boolean capture,
       List<String> countries,
-      String note) {}
+      @Nullable String note) {}
 
   record Invoice(long cents, @JsonAnySetter Map<String, Object> others) {}
 
   record Renewal(ZonedDateTime due) {}
 
-  record Refund(long cents, String note, double rate) {
+  record Refund(long cents, @Nullable String note, double rate) {
     public boolean isPartial() {
       return cents < 900;
     }
@@ -98,7 +100,24 @@ class CarriedValuesTest {
     assertThat(Courier.carry(way, bean, Bean.class).orElseThrow())
         .usingRecursiveComparison()
         .isEqualTo(bean);
+  }
 
+  @ParameterizedTest
+  @EnumSource(names = {"MESSAGE", "REPLY"})
+  void aReaderWithAnotherClassGetsWhatTheAccessorsGive(Way way) {
+    record Masked(String card) {
+      @Override
+      public String card() {
+        return "**" + card.substring(2);
+      }
+    }
+    assertThat(Courier.carry(way, new Masked("4042"), Map.class))
+        .contains(Map.of("card", new Masked("4042").card()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void anInputThatWouldLoseAFieldFailsTheSender(Way way) {
     Secretive secretive = new Secretive();
     secretive.card = "4242";
     assertThat(Courier.carry(way, secretive, Secretive.class)).isEmpty();
@@ -125,6 +144,7 @@ class CarriedValuesTest {
   @EnumSource(names = {"TIMER", "MESSAGE"})
   void anInputThatItsOwnCommandCannotReadFailsTheSender(Way way) {
     assertThat(Courier.carry(way, new Payout(new Card("tok")), Payout.class)).isEmpty();
+    assertThat(Courier.carry(way, new Renewal(null), Renewal.class)).isEmpty();
   }
 
   @ParameterizedTest
@@ -134,6 +154,9 @@ class CarriedValuesTest {
         .hasMessage("tax is not a known field");
     assertThatThrownBy(() -> Courier.carry(way, Map.of(), Renewal.class))
         .hasMessage("due is required");
+    assertThatThrownBy(
+            () -> Courier.carry(way, Collections.singletonMap("due", null), Renewal.class))
+        .hasMessage("due must not be null");
   }
 
   @Test

@@ -24,6 +24,10 @@ final class RandomClasses {
       this(type, List.of(values));
     }
 
+    String declared() {
+      return (values.contains("null") ? "@Nullable " : "") + type;
+    }
+
     boolean isPrimitive() {
       return type.matches("[a-z]+");
     }
@@ -32,10 +36,12 @@ final class RandomClasses {
   private static final String PREAMBLE =
       """
       import com.fasterxml.jackson.annotation.*;
+      import java.lang.annotation.*;
       import java.math.*;
       import java.time.*;
       import java.util.*;
       public class Generated {
+        @Retention(RetentionPolicy.RUNTIME) @interface Nullable {}
         public record Cents(@JsonValue long value) { public Cents(int euros) { this(euros * 100L); } }
         public record Rate(@JsonValue BigDecimal value) { public Rate(double it) { this(BigDecimal.valueOf(it)); } }
         enum Status { PAID, @JsonProperty("off") CANCELLED }
@@ -100,11 +106,11 @@ final class RandomClasses {
     List<String> newer = new ArrayList<>();
     for (Kind field : fields) {
       String name = "f" + names++;
-      older.add(field.type + " " + name);
+      older.add(field.declared() + " " + name);
       newer.add(
           random.nextBoolean()
               ? older.getLast()
-              : "@JsonAlias(\"%s\") %s renamed%s".formatted(name, field.type, name));
+              : "@JsonAlias(\"%s\") %s renamed%s".formatted(name, field.declared(), name));
     }
     String carrier = "record %s%d(%s, @JsonAnySetter Map<String, Object> others) {}\n";
     source.append(carrier.formatted("Older", number, String.join(", ", older)));
@@ -157,7 +163,7 @@ final class RandomClasses {
               .formatted(field.type.equals("boolean") ? "true" : "30");
       components.add(
           (field.isPrimitive() && random.nextBoolean() ? withDefault : "")
-              + field.type
+              + field.declared()
               + " f"
               + names++);
     }

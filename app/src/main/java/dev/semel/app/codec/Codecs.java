@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.app.json.ApplicationTypes;
+import dev.semel.app.json.Renames;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
 import java.io.IOException;
@@ -61,7 +62,19 @@ public final class Codecs {
         }
       };
 
-  /** For a place that declares no class: a whole record, or one whose type is {@code Object}. */
+  /** For a whole record, which is often read as its own class. */
+  private static final ClassValue<ValueCodec> OUTERMOST =
+      new ClassValue<>() {
+        @Override
+        protected ValueCodec computeValue(Class<?> type) {
+          if (SubtypeCodec.hasLookalike(type)) {
+            SubtypeCodec.requireTypeIdIfSealed(type);
+          }
+          return BY_CLASS.get(type).codec;
+        }
+      };
+
+  /** For a place whose type is {@code Object}, as in a collection that is in no record's field. */
   private static final ClassValue<ValueCodec> UNDECLARED =
       new ClassValue<>() {
         @Override
@@ -111,8 +124,8 @@ public final class Codecs {
     }
     try {
       JsonOutput out = JsonOutput.toStore(refused);
-      UNDECLARED.get(value.getClass()).write(value, out);
-      return out.toArray();
+      OUTERMOST.get(value.getClass()).write(value, out);
+      return out.renames.isEmpty() ? out.toArray() : Renames.append(out.toArray(), out.renames);
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
     }
@@ -147,20 +160,42 @@ public final class Codecs {
   }
 
   /**
-   * Writes what another handler is to read: the input of a timer or a message, or a message's
-   * reply.
+   * Writes the input of a timer or a message.
    *
-   * @throws IllegalArgumentException if the value would not arrive as it is
+   * @throws IllegalArgumentException if a command takes its class, and would not get it as it is
    */
-  public static byte[] writeCarried(@Nullable Object value) {
+  public static byte[] writeInput(@Nullable Object value) {
+    if (value == null || !ValueJson.isInput(value.getClass())) {
+      return writeReply(value);
+    }
+    byte[] json;
+    try {
+      JsonOutput out = new JsonOutput(true);
+      BY_CLASS.get(value.getClass()).codec.write(value, out);
+      json = out.toArray();
+      if (!out.mayLackAValue) {
+        return json;
+      }
+    } catch (NotStorable butMayArriveWhole) {
+      json = ValueJson.writeCarried(value);
+    }
+    ValueJson.requireReadsBack(json, value);
+    return json;
+  }
+
+  /**
+   * Writes for a handler that may read another class. It gets what the accessors give, as a client
+   * would, but with every zero, zone ID and carried field.
+   */
+  public static byte[] writeReply(@Nullable Object value) {
     if (value == null || value instanceof byte[]) {
       return writeMessage(value);
     }
     ValueJson.refuseRootName(value.getClass());
     try {
-      return BY_CLASS.get(value.getClass()).codec.toJson(value, true);
-    } catch (NotStorable butMayArriveWhole) {
-      return ValueJson.writeAndReadBack(value, nameOf(value.getClass()));
+      return BY_CLASS.get(value.getClass()).codec.toJson(value, false);
+    } catch (NotStorable butMayBeSent) {
+      return ValueJson.writeCarried(value);
     }
   }
 

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.semel.app.json.Renames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
@@ -37,6 +40,12 @@ final class JsonOutput {
 
   /** The record classes that the document may not hold, each with why. */
   final Map<Class<?>, String> refused;
+
+  /** Whether it has a null that a command's input may refuse. */
+  boolean mayLackAValue;
+
+  /** See {@link Renames}. */
+  Set<Integer> renames = Set.of();
 
   private final Spare spare = SPARE.get();
   private byte[] bytes = spare.bytes;
@@ -71,7 +80,7 @@ final class JsonOutput {
     return Arrays.copyOf(bytes, size - 1);
   }
 
-  /** False for a client's reply or an effect's body, which nobody reads back. */
+  /** False for a reply or an effect's body, which nobody reads back. */
   boolean isRecord() {
     return isRecord;
   }
@@ -83,6 +92,11 @@ final class JsonOutput {
   /** What has been written since it had this size. */
   ByteBuffer since(int start) {
     return ByteBuffer.wrap(bytes, start, size - start);
+  }
+
+  void addRename(int rename) {
+    renames = renames.isEmpty() ? new TreeSet<>() : renames;
+    renames.add(rename);
   }
 
   void open(char bracket) {

@@ -6,10 +6,9 @@ import static java.util.Objects.requireNonNullElseGet;
 import dev.semel.app.codec.RecordCompiler.Compiled;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
-import dev.semel.app.json.StoredNames;
+import dev.semel.app.json.Renames;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,7 @@ final class RecordCodec implements ValueCodec {
   private final Class<?> type;
   private RecordFields fields = RecordFields.NONE;
   private boolean isWhole;
+  private boolean carries;
   private @Nullable Compiled compiled;
 
   /** Every name that a reader takes as one of this record's, with those of its unwrapped parts. */
@@ -41,6 +41,7 @@ final class RecordCodec implements ValueCodec {
   void define(RecordFields vetted) {
     fields = vetted;
     isWhole = vetted.isWhole();
+    carries = hasRest();
   }
 
   /** Refuses two fields of one name. All the records that this one holds have been defined. */
@@ -140,6 +141,9 @@ final class RecordCodec implements ValueCodec {
     if (!out.refused.isEmpty() && out.refused.containsKey(type)) {
       throw new IllegalStateException(out.refused.get(type));
     }
+    if (carries && out.isStored) {
+      noteRenames(out);
+    }
     requireNonNull(compiled).writeFields(record, out);
   }
 
@@ -156,23 +160,16 @@ final class RecordCodec implements ValueCodec {
               taken.add(field.name()); // Its reader would take that field for the whole map.
             }
             ((Containers.Entries) codec).writeFields(map, taken, out);
-            if (out.isStored) {
-              writeFormerNames((Map<?, ?>) map, out);
-            }
           };
       case IGNORED -> (_, _) -> {};
     };
   }
 
-  /** See {@link StoredNames}. */
-  private void writeFormerNames(Map<?, ?> carried, JsonOutput out) {
+  private void noteRenames(JsonOutput out) {
     for (Part field : fields.all()) {
       for (String alias : field.namesRead()) {
-        if (field.isNamed()
-            && !alias.equals(field.name())
-            && !carried.containsKey(StoredNames.FORMER + alias)) {
-          out.name(StoredNames.FORMER + alias);
-          out.text(field.name());
+        if (!alias.equals(field.name())) {
+          out.addRename(Renames.of(alias, field.name()));
         }
       }
     }

@@ -72,6 +72,7 @@ record RecordFields(
    * @param place its class and its Java name, for errors
    * @param namesRead its name and its aliases
    * @param component null for a field that a getter adds
+   * @param isOptional whether a command's input may leave it null
    */
   record Part(
       String place,
@@ -81,6 +82,7 @@ record RecordFields(
       MethodHandle getter,
       ValueCodec codec,
       @Nullable RecordComponent component,
+      boolean isOptional,
       boolean nullReadsAsEmpty) {
     Part {
       Class<?> type = getter.type().returnType();
@@ -110,12 +112,8 @@ record RecordFields(
       return component != null && component.getType().isPrimitive();
     }
 
-    /** Whether a command's input may leave it null. */
-    boolean isOptional() {
-      return component != null && RequiredFields.isOptional(component);
-    }
-
     void writeNull(JsonOutput out) {
+      out.mayLackAValue |= !isOptional;
       if (role == Role.WHOLE || role == Role.UNWRAPPED) {
         throw new NotStorable("is null, and has no name in the JSON", "Give it a value");
       } else if (out.isRecord() && nullReadsAsEmpty) {
@@ -202,7 +200,15 @@ record RecordFields(
     if (role == Role.IGNORED) {
       MethodHandle zero = MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
       return new Part(
-          place, name, namesRead, role, zero, (_, out) -> out.ascii("null"), component, false);
+          place,
+          name,
+          namesRead,
+          role,
+          zero,
+          (_, out) -> out.ascii("null"),
+          component,
+          true,
+          false);
     } else if ((role == Role.ALWAYS || role == Role.UNLESS_NULL)
         && owner.findProperties().stream().noneMatch(it -> it.getName().equals(name))) {
       throw new NotStorable("is renamed or hidden by another member", "Annotate the component");
@@ -218,6 +224,7 @@ record RecordFields(
         MethodHandles.lookup().unreflectGetter(field),
         codecs.apply(accessor.getType(), annotations.get(JsonFormat.class)),
         component,
+        RequiredFields.isOptional(component),
         JsonSetter.Value.from(annotations.get(JsonSetter.class)).getValueNulls() == Nulls.AS_EMPTY);
   }
 
@@ -272,6 +279,7 @@ record RecordFields(
                 MethodHandles.lookup().unreflect(getter.getAnnotated()),
                 (value, out) -> out.raw(anyJson(value, mapper)),
                 null,
+                true,
                 false));
       }
     }

@@ -11,10 +11,12 @@ import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.ApplicationTypes;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,19 @@ final class SubtypeCodec implements ValueCodec {
         throw new NotStorable("has kinds that would be stored alike", CURE).at(each.getName());
       }
     }
+  }
+
+  /** Whether another record of one of its sealed interfaces has the same fields. */
+  static boolean hasLookalike(Class<?> type) {
+    return type.isRecord()
+        && ApplicationTypes.of(type).stream()
+            .filter(Class::isSealed)
+            .flatMap(it -> Stream.of(it.getPermittedSubclasses()))
+            .anyMatch(it -> it != type && it.isRecord() && namesOf(it).equals(namesOf(type)));
+  }
+
+  private static List<String> namesOf(Class<?> record) {
+    return Stream.of(record.getRecordComponents()).map(RecordComponent::getName).sorted().toList();
   }
 
   /** The ID that a record writes. Each of its types must take that for this record. */

@@ -23,6 +23,7 @@ interface ValueCodec {
 
   default void writeOrNull(@Nullable Object value, JsonOutput out) {
     if (value == null) {
+      out.mayLackAValue = true;
       out.ascii("null");
     } else {
       write(value, out);

@@ -50,6 +50,8 @@ final class ExactNumbers extends BeanDeserializerModifier {
   private static final Set<Class<?>> BOUNDED =
       Set.of(Byte.class, Float.class, Double.class, BigDecimal.class, Number.class);
 
+  private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+
   private static final Pattern JSON_NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
@@ -78,7 +80,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
     Class<?> declared = description.getBeanClass();
     Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
     if (BOUNDED.contains(type) || WHOLE.contains(type)) {
-      return new Quantity(standard, type, source != JsonSource.INPUT, false);
+      return new Quantity(standard, type, source, false);
     } else if (Times.isTime(type, source)) {
       return new Times(standard, source, JsonFormat.Value.empty());
     }
@@ -92,7 +94,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
       BeanDescription description,
       JsonDeserializer<?> standard) {
     // A provider may write bytes with no sign, and their bits are kept.
-    if (type.hasRawClass(byte[].class) && source == JsonSource.INPUT) {
+    if (type.hasRawClass(byte[].class) && !source.converts()) {
       return inRange(standard, Byte.MIN_VALUE, Byte.MAX_VALUE);
     }
     return type.hasRawClass(boolean[].class) ? zeroOrOne(standard) : standard;
@@ -152,21 +154,21 @@ final class ExactNumbers extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
 
     private final Class<?> type;
-    private final boolean lenient;
+    private final JsonSource source;
 
     /** Whether {@code @JsonFormat} has it written as a string. */
     private final boolean quoted;
 
-    Quantity(JsonDeserializer<?> standard, Class<?> type, boolean lenient, boolean quoted) {
+    Quantity(JsonDeserializer<?> standard, Class<?> type, JsonSource source, boolean quoted) {
       super(standard);
       this.type = type;
-      this.lenient = lenient;
+      this.source = source;
       this.quoted = quoted;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Quantity(standard, type, lenient, quoted);
+      return new Quantity(standard, type, source, quoted);
     }
 
     @Override
@@ -175,13 +177,15 @@ final class ExactNumbers extends BeanDeserializerModifier {
         throws JsonMappingException {
       JsonFormat.Shape shape = findFormatOverrides(context, property, type).getShape();
       JsonDeserializer<?> standard = super.createContextual(context, property).getDelegatee();
-      return new Quantity(standard, type, lenient, shape == JsonFormat.Shape.STRING);
+      return new Quantity(standard, type, source, shape == JsonFormat.Shape.STRING);
     }
 
     @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (!lenient && parser.hasToken(JsonToken.VALUE_STRING)) {
+      if (!source.converts()
+          && parser.hasToken(JsonToken.VALUE_STRING)
+          && !(source.isOwn() && NOT_FINITE.contains(parser.getText()))) {
         // Jackson takes "NaN" for a number even here, and NaN passes any check for being too large.
         if (!quoted || !JSON_NUMBER.matcher(parser.getText()).matches()) {
           return context.reportInputMismatch(this, "a string is not a number");
@@ -211,7 +215,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
         // Jackson rounds a number that it has buffered twice: to a double, and then to a float.
         return Float.valueOf(parser.getText());
       }
-      return isFraction && lenient && WHOLE.contains(type)
+      return isFraction && source.converts() && WHOLE.contains(type)
           ? whole(parser, context)
           : super.deserialize(parser, context);
     }

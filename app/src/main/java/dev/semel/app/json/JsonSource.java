@@ -78,6 +78,11 @@ enum JsonSource {
     return this == INPUT || this == CARRIED;
   }
 
+  /** Whether "20" or 20.0 may stand for 20, and a number for an instant. */
+  boolean converts() {
+    return this != INPUT && this != CARRIED;
+  }
+
   /** Whether a class is meant to pick from it, so that unknown fields and constants pass. */
   boolean isPickedFrom() {
     return this == EVENT || this == REPLY || this == ANSWER;

@@ -24,14 +24,7 @@ final class Mappers {
   static final Binder INPUTS =
       strict(
           JsonSource.INPUT,
-          forHandlers(JsonSource.INPUT)
-              .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-              .withCoercionConfig(
-                  LogicalType.Textual,
-                  text ->
-                      text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                          .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                          .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail)));
+          forHandlers(JsonSource.INPUT).disable(MapperFeature.ALLOW_COERCION_OF_SCALARS));
 
   static final Binder EVENTS = strict(JsonSource.EVENT, forHandlers(JsonSource.EVENT));
 
@@ -69,7 +62,7 @@ final class Mappers {
 
   private static JsonMapper.Builder forHandlers(JsonSource source) {
     return forHandlers(
-        source, source.requiresFields() ? new RequiredFields(source) : new ValueAnnotations());
+        source, source.requiresFields() ? new RequiredFields() : new ValueAnnotations());
   }
 
   /** The modifier that is added first is applied last. */
@@ -80,6 +73,21 @@ final class Mappers {
       builder.addModule(moduleOf(new StoredNames()));
     } else if (source.requiresFields() && !source.isOwn()) {
       builder.addModule(moduleOf(new MissingObjects()));
+    }
+    if (!source.converts()) {
+      builder
+          .withCoercionConfig(
+              LogicalType.Integer,
+              it -> it.setCoercion(CoercionInputShape.String, CoercionAction.Fail))
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail));
+    }
+    if (source.refusesUndeclared() || source == JsonSource.REPLY) {
+      builder.addModule(moduleOf(new NamelessParts()));
     }
     if (!source.isPickedFrom()) {
       builder.addModule(moduleOf(new Aliases(source)));
@@ -111,6 +119,7 @@ final class Mappers {
         .addModule(moduleOf(new NarrowTypes(source)))
         .accessorNaming(new RecordComponents.Naming())
         .addModule(new JavaTimeModule())
+        .addModule(new ValueAnnotations.Keys())
         .addModule(moduleOf(new MissingPrimitives()))
         .addModule(ExactNumbers.module(source))
         .addModule(
@@ -149,7 +158,6 @@ final class Mappers {
         DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE, source.isPickedFrom());
     // A record may hold an input that an earlier release took, and must read as it did then.
     if (source != JsonSource.RECORD) {
-      builder.addModule(moduleOf(new NamelessParts()));
       for (Class<?> date : List.of(Date.class, Calendar.class)) {
         builder.withConfigOverride(
             date, config -> config.setFormat(JsonFormat.Value.forLeniency(false)));

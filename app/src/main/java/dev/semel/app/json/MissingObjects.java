@@ -1,5 +1,6 @@
 package dev.semel.app.json;
 
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +81,13 @@ final class MissingObjects extends BeanDeserializerModifier {
       parameters.add(((Executable) given.getMember()).getParameters()[given.getIndex()]);
     }
     parameters.forEach(it -> Collections.addAll(places, it, it.getAnnotatedType()));
-    return places.stream().anyMatch(RequiredFields::hasNullable);
+    return (property.hasGetter()
+            && property.getGetter().getRawType().getName().startsWith(Optional.class.getName()))
+        || places.stream()
+            .anyMatch(
+                it ->
+                    RequiredFields.hasNullable(it)
+                        || it.isAnnotationPresent(JsonBackReference.class));
   }
 
   private static final class Checked extends DelegatingDeserializer {

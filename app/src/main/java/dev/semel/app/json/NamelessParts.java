@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a record's map of other fields and its unwrapped parts, which have no field of their own.
  *
  * <p>Jackson does write that map under its name, unless it has {@code @JsonAnyGetter}. So do
- * clients that share the class, and so did earlier releases for timers and messages. Outside stored
- * records, an object of that name therefore counts as the map's entries.
+ * clients that share the class, and so did earlier releases for timers and messages. In inputs and
+ * messages' replies, an object of that name therefore counts as the map's entries.
  */
 final class NamelessParts extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;

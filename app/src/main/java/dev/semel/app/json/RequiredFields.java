@@ -21,23 +21,14 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each component of an input record required and not null, unless it is {@code @Nullable} or
- * a primitive with a default. In the input of a timer or a message, a null is what its sender
- * wrote.
+ * a primitive with a default.
  */
 public final class RequiredFields extends ValueAnnotations {
   private static final long serialVersionUID = 1;
-
-  private final JsonSource source;
-
-  RequiredFields(JsonSource source) {
-    this.source = source;
-  }
 
   @Override
   public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
@@ -46,20 +37,7 @@ public final class RequiredFields extends ValueAnnotations {
         ? super.hasRequiredMarker(member)
         : Boolean.valueOf(
             Boolean.TRUE.equals(super.hasRequiredMarker(member))
-                || !(isOptional(component)
-                    || isIgnored(component)
-                    || NamelessParts.isOne(member)
-                    || (source.isOwn() && isLeftOutIfNull(component))));
-  }
-
-  private static boolean isLeftOutIfNull(RecordComponent component) {
-    return Stream.<AnnotatedElement>concat(
-            Stream.of(component.getAccessor()),
-            ApplicationTypes.of(component.getDeclaringRecord()).stream())
-        .map(it -> it.getAnnotation(JsonInclude.class))
-        .filter(Objects::nonNull)
-        .limit(1)
-        .anyMatch(it -> it.value() != JsonInclude.Include.ALWAYS);
+                || !(isOptional(component) || isIgnored(component) || NamelessParts.isOne(member)));
   }
 
   /** Only a null is ever left out, since an empty list or a 0 would not be read as one. */
@@ -87,7 +65,7 @@ public final class RequiredFields extends ValueAnnotations {
     if (component != null && isIgnored(component)) {
       return JsonSetter.Value.forValueNulls(Nulls.SET);
     }
-    return component == null || source.isOwn() || annotated.hasAnnotation(JsonAnySetter.class)
+    return component == null || annotated.hasAnnotation(JsonAnySetter.class)
         ? super.findSetterInfo(annotated)
         : JsonSetter.Value.construct(
                 isOptional(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component))

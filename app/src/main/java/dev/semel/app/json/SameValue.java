@@ -1,5 +1,7 @@
 package dev.semel.app.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import java.lang.reflect.Field;
 import java.util.Arrays;
@@ -25,7 +27,7 @@ final class SameValue {
         protected List<Field> computeValue(Class<?> type) {
           SerializationConfig config = Mappers.CARRIED.newMapper().getSerializationConfig();
           return HiddenFields.stateOf(config, config.introspect(config.constructType(type)))
-              .filter(Field::trySetAccessible)
+              .filter(it -> !isChangedOnPurpose(it) && it.trySetAccessible())
               .toList();
         }
       };
@@ -81,6 +83,12 @@ final class SameValue {
       }
     }
     return null;
+  }
+
+  private static boolean isChangedOnPurpose(Field field) {
+    JsonProperty property = field.getAnnotation(JsonProperty.class);
+    return field.isAnnotationPresent(JsonFormat.class)
+        || (property != null && property.access() == JsonProperty.Access.READ_ONLY);
   }
 
   /** Whether it is what a place that is declared as {@code Object} holds after a read. */

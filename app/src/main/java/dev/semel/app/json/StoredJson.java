@@ -63,19 +63,21 @@ public final class StoredJson {
 
   private static <T> Bound<T> bind(byte[] json, ObjectReader reader) throws IOException {
     try {
-      return bind(JsonSource.RECORD.factoryFor(json.length).createParser(json), reader);
+      return bind(JsonSource.RECORD.factoryFor(json.length).createParser(json), reader, json);
     } catch (IOException e) {
       // Jackson tells this failure from others only in its message.
       if (String.valueOf(e.getMessage()).contains("surrogate")) {
-        return bind(parserOfText(json), reader);
+        return bind(parserOfText(json), reader, json);
       }
       throw e;
     }
   }
 
-  private static <T> Bound<T> bind(JsonParser parser, ObjectReader reader) throws IOException {
+  private static <T> Bound<T> bind(JsonParser parser, ObjectReader reader, byte[] json)
+      throws IOException {
     try (parser) {
       UndeclaredFields undeclared = new UndeclaredFields(JsonSource.RECORD);
+      undeclared.renames = Renames.in(json);
       T value = reader.withHandler(undeclared).readValue(parser);
       return new Bound<>(value, undeclared.first(), undeclared.narrow);
     }

@@ -15,26 +15,20 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Set;
 
 /**
  * Looks over the names in a stored object before it is bound.
  *
- * <p>A class that carries unknown fields says beside each renamed field what it was called. A jar
- * that knows only the old name then reads the field under that. Otherwise it would write its own
- * value beside the one that it carries, and nobody could tell which of the two holds.
+ * <p>A class that carries unknown fields stores its {@link Renames}. A jar that knows only the old
+ * name then reads the field under that. Otherwise it would write its own value beside the one that
+ * it carries, and nobody could tell which of the two holds.
  *
  * <p>It also reports a field with the name of an ignored component, which Jackson drops unseen.
  */
-public final class StoredNames extends BeanDeserializerModifier {
+final class StoredNames extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
-
-  /** Begins a field such as {@code "@was:limit":"creditLimit"}. */
-  public static final String FORMER = UndeclaredFields.FORMER_NAME;
 
   /**
    * The names of one class.
@@ -88,45 +82,35 @@ public final class StoredNames extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME)) {
+      if ((names.hidden.isEmpty() && UndeclaredFields.of(context).renames.isEmpty())
+          || (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME))) {
         return super.deserialize(parser, context);
       }
       TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
-      Map<String, String> presentByFormer = new LinkedHashMap<>();
-      Set<String> stored = new HashSet<>();
+      UndeclaredFields record = UndeclaredFields.of(context);
+      Set<String> absent = new HashSet<>(names.declared);
       try (JsonParser fields = object.asParserOnFirstToken()) {
         for (String name; (name = fields.nextFieldName()) != null; fields.skipChildren()) {
-          stored.add(name);
-          if (fields.nextToken() == JsonToken.VALUE_STRING && name.startsWith(FORMER)) {
-            presentByFormer.put(name.substring(FORMER.length()), fields.getText());
-          } else if (names.hidden.contains(name) && !fields.hasToken(JsonToken.VALUE_NULL)) {
-            UndeclaredFields.of(context).note(handledType(), name);
+          absent.remove(name);
+          if (fields.nextToken() != JsonToken.VALUE_NULL && names.hidden.contains(name)) {
+            record.note(handledType(), name);
           }
         }
       }
-      if (presentByFormer.isEmpty()) {
-        return super.deserialize(object.asParserOnFirstToken(), context);
-      }
-      Map<String, String> renames = new HashMap<>();
-      presentByFormer.forEach(
-          (former, present) -> {
-            if (names.declared.contains(present)) {
-              renames.put(present, present);
-            } else if (names.declared.contains(former) && !stored.contains(former)) {
-              renames.put(present, former);
-            }
-          });
       TokenBuffer renamed = context.bufferForInputBuffering(parser);
       renamed.writeStartObject();
       try (JsonParser fields = object.asParserOnFirstToken()) {
-        for (String name; (name = fields.nextFieldName()) != null; ) {
-          // The note on a field that this class knows by neither name is carried with that field.
-          if (fields.nextToken() != JsonToken.VALUE_STRING
-              || !name.startsWith(FORMER)
-              || !renames.containsKey(fields.getText())) {
-            renamed.writeFieldName(renames.getOrDefault(name, name));
-            renamed.copyCurrentStructure(fields);
-          }
+        while (fields.nextFieldName() != null) {
+          String name = fields.currentName();
+          renamed.writeFieldName(
+              names.declared.contains(name)
+                  ? name
+                  : absent.stream()
+                      .filter(former -> record.renames.contains(Renames.of(former, name)))
+                      .findAny()
+                      .orElse(name));
+          fields.nextToken();
+          renamed.copyCurrentStructure(fields);
         }
       }
       renamed.writeEndObject();

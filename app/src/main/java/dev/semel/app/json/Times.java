@@ -210,7 +210,7 @@ final class Times extends DelegatingDeserializer {
   }
 
   private boolean isEpochSeconds(JsonParser parser) throws IOException {
-    return source != JsonSource.INPUT
+    return source.converts()
         && INSTANTS.contains(handledType())
         && Math.abs(parser.getValueAsDouble()) < MOST_EPOCH_SECONDS;
   }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>In an input Jackson refuses such a field itself, except beside an unwrapped part.
  */
 final class UndeclaredFields extends DeserializationProblemHandler {
-  /** Begins a note on a renamed field, which is no data of its own. */
-  static final String FORMER_NAME = "@was:";
+  /** The record's {@link Renames}. */
+  Set<Integer> renames = Set.of();
 
   /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Set<String> current;
@@ -101,9 +101,7 @@ final class UndeclaredFields extends DeserializationProblemHandler {
       Object bean,
       String name)
       throws IOException {
-    if ((source.isOwn() && parser.hasToken(JsonToken.VALUE_NULL))
-        || (source == JsonSource.RECORD && name.startsWith(FORMER_NAME))) {
-      parser.skipChildren();
+    if (source.isOwn() && parser.hasToken(JsonToken.VALUE_NULL)) {
       return true;
     } else if (source.refusesUndeclared() ? !isInPart : !source.isOwn()) {
       return false;

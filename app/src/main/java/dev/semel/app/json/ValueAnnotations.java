@@ -4,14 +4,20 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializers;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedConstructor;
 import com.fasterxml.jackson.databind.introspect.AnnotatedWithParams;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +29,8 @@ class ValueAnnotations extends JacksonAnnotationIntrospector {
 
   /**
    * A record that is written as its one component is read through its canonical constructor.
-   * Jackson would prefer another that suits the token, such as one that takes euros for cents.
+   * Jackson would prefer another that suits the token, such as one that takes euros for cents. One
+   * for another kind of token, such as "25.50" for those cents, still applies.
    */
   @Override
   public JsonCreator.@Nullable Mode findCreatorAnnotation(
@@ -42,7 +49,37 @@ class ValueAnnotations extends JacksonAnnotationIntrospector {
         creator instanceof AnnotatedConstructor
             && creator.getParameterCount() == 1
             && creator.getRawParameterType(0) == components[0].getType();
-    return isCanonical ? null : JsonCreator.Mode.DISABLED;
+    return isCanonical || takesOtherTokens(creator, components[0])
+        ? null
+        : JsonCreator.Mode.DISABLED;
+  }
+
+  private static boolean takesOtherTokens(AnnotatedWithParams creator, RecordComponent written) {
+    if (creator.getParameterCount() != 1
+        || written.getAccessor().isAnnotationPresent(JsonFormat.class)) {
+      return false;
+    }
+    MethodType types =
+        MethodType.methodType(written.getType(), creator.getRawParameterType(0)).wrap();
+    Class<?> own = types.returnType() == UUID.class ? String.class : types.returnType();
+    return Stream.of(Number.class, CharSequence.class, Boolean.class, Collection.class, Map.class)
+        .anyMatch(
+            kind -> kind.isAssignableFrom(own) && !kind.isAssignableFrom(types.parameterType(0)));
+  }
+
+  /** A map's key is always text, so a record is read from one by any of its constructors. */
+  static final class Keys extends SimpleModule {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void setupModule(SetupContext context) {
+      context.addKeyDeserializers(
+          (type, config, _) ->
+              type.isRecordType()
+                  ? StdKeyDeserializers.findStringBasedKeyDeserializer(
+                      config.with(new JacksonAnnotationIntrospector()), type)
+                  : null);
+    }
   }
 
   /** A sealed type lists its subtypes itself. */

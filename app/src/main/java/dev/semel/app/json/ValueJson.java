@@ -132,30 +132,35 @@ public final class ValueJson {
     return write(value, Mappers.ANSWERS);
   }
 
-  /**
-   * Writes for another handler a value that no codec takes, and reads it back as {@code type}.
-   *
-   * @throws IllegalArgumentException if that handler would get another value, or none
-   */
-  public static byte[] writeAndReadBack(Object value, Class<?> type) {
+  /** Whether a command takes this class, or an interface of it. */
+  public static boolean isInput(Class<?> type) {
+    for (Class<?> each : ApplicationTypes.of(type)) {
+      if (IS_INPUT.get(each).get()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Writes for another handler a value that no codec takes. It keeps zeros and zone IDs. */
+  public static byte[] writeCarried(Object value) {
     HandlerStack.requireRoom();
-    byte[] json = write(value, Mappers.CARRIED);
+    return write(value, Mappers.CARRIED);
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless a command reads this JSON as the value. */
+  public static void requireReadsBack(byte[] json, Object value) {
     String fault;
     try {
-      String field =
-          SameValue.difference(value, Mappers.CARRIED.read(json, type, JsonSource.CARRIED));
+      String field = SameValue.difference(value, readCarried(json, value.getClass()));
       fault = field == null ? null : field + " would arrive as another value";
-    } catch (IOException e) {
-      // A class that is only ever written is read as another, which any JSON allows.
-      var _ = readReply(json, Object.class);
-      fault = IS_INPUT.get(type).get() ? "its command could not read it (" + reason(e) + ")" : null;
+    } catch (MalformedInput | IllegalStateException unread) {
+      fault = unread.getMessage();
     }
     if (fault != null) {
       throw new IllegalArgumentException(
-          "%s cannot be passed to another handler, because %s. Use a value that put takes, or pass the byte[] that tx.toJson(value) gives"
-              .formatted(type.getName(), fault));
+          "%s cannot be passed to its command: %s".formatted(value.getClass().getName(), fault));
     }
-    return json;
   }
 
   /** Writes as {@link #write} does, for code outside a handler, which shares this Jackson. */

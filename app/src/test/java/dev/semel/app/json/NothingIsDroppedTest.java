@@ -24,7 +24,9 @@ import java.time.LocalTime;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -54,6 +56,26 @@ class NothingIsDroppedTest {
                 Codecs.readInput(json, Wallet.class),
                 ValueJson.readAnswer(json, Wallet.class)))
         .containsOnly(wallet);
+  }
+
+  public record Price(@JsonValue long cents) {
+    public Price(String euros) {
+      this(new BigDecimal(euros).movePointRight(2).longValueExact());
+    }
+  }
+
+  public record Id(@JsonValue UUID id) {
+    public Id(String text) {
+      this(UUID.fromString(text));
+    }
+  }
+
+  @Test
+  void itsOtherConstructorsReadOtherTokensAndKeys() {
+    record Debts(Map<Id, Price> of) {}
+    Id id = new Id(new UUID(1, 2));
+    assertThat(ValueJson.readAnswer(json("{'of':{'" + id.id + "':'25'}}"), Debts.class).of)
+        .isEqualTo(Map.of(id, new Price(2500)));
   }
 
   enum Status {
@@ -112,8 +134,9 @@ class NothingIsDroppedTest {
 
   @Test
   void aZeroThatIsWrittenAfterARollbackHolds() {
-    First carried = reread(new Newer(BigDecimal.TEN, Map.of()), First.class);
-    Older rolledBack = reread(carried, Older.class);
+    Newer newer = new Newer(BigDecimal.TEN, null);
+    assertThat(reread(newer, Object.class)).isEqualTo(Map.of("creditLimit", 10));
+    Older rolledBack = reread(newer, Older.class);
     assertThat(rolledBack.limit).isEqualTo("10");
     Newer again = reread(new Older(BigDecimal.ZERO, rolledBack.others), Newer.class);
     assertThat(again.creditLimit).isZero();
@@ -139,7 +162,7 @@ class NothingIsDroppedTest {
     }
     assertThatThrownBy(() -> lacks("{'cents':2500}", Wallet.class))
         .hasMessageContaining("cents is not declared");
-    assertThat(ValueJson.readCarried(json("{}"), Wallet.class).balance).isZero();
+
     assertThat(ValueJson.readReply(json("{}"), Wallet.class).balance).isZero();
   }
 
@@ -156,10 +179,16 @@ class NothingIsDroppedTest {
 
   record Captured(long cents) implements Step {}
 
+  record Authorised(long cents) implements Step {}
+
+  record Failed(int code) implements Step {}
+
   @JsonTypeInfo(use = JsonTypeInfo.Id.NONE)
   sealed interface NeverRead {}
 
   record Noted(long cents) implements NeverRead {}
+
+  record Filed(long cents) implements NeverRead {}
 
   @Test
   void aRecordThatItsInterfaceCouldNotTellApartIsRefused() {
@@ -167,12 +196,18 @@ class NothingIsDroppedTest {
         .hasMessageContaining("deduce");
     assertThatThrownBy(() -> Codecs.write(new Captured(500))).hasMessageContaining("stored alike");
     assertThat(reread(new Noted(5), Noted.class)).isEqualTo(new Noted(5));
+    assertThat(reread(new Failed(5), Failed.class)).isEqualTo(new Failed(5));
   }
 
   static class Refund {
     public BigDecimal amount;
     public @Nullable String note;
     public String currency = "EUR";
+    public String reason;
+
+    public Optional<String> getReason() {
+      return Optional.ofNullable(reason);
+    }
   }
 
   @Test
@@ -203,6 +238,7 @@ class NothingIsDroppedTest {
     assertThat(
             List.of(Codecs.readInput(reply, First.class), Codecs.readCarried(reply, First.class)))
         .containsOnly(first);
+    assertThat(ValueJson.readEvent(reply, First.class).others).containsOnlyKeys("others");
   }
 
   @Test
@@ -230,6 +266,15 @@ class NothingIsDroppedTest {
     String deep = "[".repeat(99) + "]".repeat(99);
     assertThat(ValueJson.readEvent(json("{'created':60,'cents':'5','x':" + deep + "}"), Paid.class))
         .isEqualTo(new Paid(Instant.ofEpochSecond(60), 5));
+  }
+
+  @Test
+  void aMessageIsNotChangedToFit() {
+    Map.of("'01067'", Integer.class, "['7']", long[].class, "3", Instant.class, "4", String.class)
+        .forEach(
+            (input, type) ->
+                assertThatThrownBy(() -> Codecs.readCarried(json(input), type), "%s", input)
+                    .isInstanceOf(MalformedInput.class));
   }
 
   private static void assertRefused(String input, Class<?> type, String why) {

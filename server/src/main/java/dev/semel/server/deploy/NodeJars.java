@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -122,7 +124,8 @@ public final class NodeJars implements JarStore {
       }
       // Before a deployment and after a rollback, the file has settings that only the later jar
       // reads.
-      Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
+      Map<String, Handlers> apps =
+          register(jars, file.settings(), isFirst, last.previous().isEmpty());
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
       applications.install(
           new Installed(own, isFirst ? Standing.LISTED : Standing.COMMITTED, apps));
@@ -183,7 +186,7 @@ public final class NodeJars implements JarStore {
     }
     long startNanos = System.nanoTime();
     FutureTask<Map<String, Handlers>> loading =
-        new FutureTask<>(() -> register(jars, source.read(), isNew));
+        new FutureTask<>(() -> register(jars, source.read(), isNew, false));
     Thread.ofPlatform().daemon().name("jar-loader").start(loading);
     try {
       Map<String, Handlers> apps = loading.get(LONGEST_LOAD.toSeconds(), TimeUnit.SECONDS);
@@ -202,7 +205,10 @@ public final class NodeJars implements JarStore {
   }
 
   private Map<String, Handlers> register(
-      List<Jar> jars, Map<String, Map<String, String>> given, boolean refusesUnread) {
+      List<Jar> jars,
+      Map<String, Map<String, String>> given,
+      boolean refusesUnread,
+      boolean mayBeTypos) {
     Map<String, Map<String, String>> tables = new TreeMap<>(given);
     tables.keySet().removeAll(applications.builtIn().keySet());
     Map<String, Settings> settings = new TreeMap<>();
@@ -214,12 +220,16 @@ public final class NodeJars implements JarStore {
     List<String> misspelt = new ArrayList<>();
     tables.forEach(
         (app, table) -> {
-          List<String> unread = requireNonNull(settings.get(app)).unread();
+          Settings own = requireNonNull(settings.get(app));
+          List<String> unread = own.unread();
           for (String name : new TreeSet<>(table.keySet())) {
             if (!unread.contains(name)) {
               knownSettings.add(app + "." + name);
             } else if (!knownSettings.contains(app + "." + name)) {
               misspelt.add(Applications.notASetting(app, name, apps.keySet()));
+              if (mayBeTypos && own.unset().stream().anyMatch(it -> areAlike(it, name))) {
+                throw new BadSetting(misspelt.getLast());
+              }
             }
           }
         });
@@ -229,6 +239,18 @@ public final class NodeJars implements JarStore {
     unreadSettings = misspelt;
     loader.preloader().add(found);
     return apps;
+  }
+
+  /**
+   * Whether a slip of the hand could make one name of the other: at most two letters are in only
+   * one.
+   */
+  private static boolean areAlike(String one, String other) {
+    Collection<Integer> rest =
+        new ArrayList<>(one.toLowerCase(Locale.ROOT).codePoints().boxed().toList());
+    long added =
+        other.toLowerCase(Locale.ROOT).codePoints().boxed().filter(it -> !rest.remove(it)).count();
+    return added + rest.size() <= 2;
   }
 
   private void onDeployed(Deployment it) {

@@ -2,6 +2,7 @@ package dev.semel.server.webhooks;
 
 import dev.semel.http.HttpRequest;
 import dev.semel.server.template.JsonDocument;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
@@ -11,6 +12,11 @@ record Event(HttpRequest request, JsonDocument json) {
 
   boolean has(String field) {
     return field.startsWith(HEADER) ? !header(field).isEmpty() : json.has(field);
+  }
+
+  boolean isAmong(String field, List<String> values) {
+    return (field.startsWith(HEADER) ? has(field) : json.hasText(field))
+        && values.contains(text(field));
   }
 
   String text(String field) {

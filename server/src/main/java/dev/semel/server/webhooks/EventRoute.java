@@ -124,8 +124,7 @@ record EventRoute(
   }
 
   boolean takes(Event event) {
-    return field.isEmpty()
-        || (event.has(field) && (values.isEmpty() || values.contains(event.text(field))));
+    return field.isEmpty() || (values.isEmpty() ? event.has(field) : event.isAmong(field, values));
   }
 
   byte[] inputFor(Event event) {

@@ -93,6 +93,8 @@ class NodeJarsTest {
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
     NodeJars jars = start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false);
     assertThat(jars.warnings()).singleElement().asString().contains("later is not a setting");
+    assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.greting = 'hi'", false))
+        .hasMessageContaining("greting");
   }
 
   @Test

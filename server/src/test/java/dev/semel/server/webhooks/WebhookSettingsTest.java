@@ -209,6 +209,13 @@ class WebhookSettingsTest {
     assertThat(webhook.commandFor(request("{\"id\":1,\"v\":1800000000}"))).isNotNull();
   }
 
+  @Test
+  void anObjectIsNoneOfARoutesValues() throws IOException {
+    WebhookSettings webhook =
+        read(ROUTE + "scheme = 'stripe', secret = 's', field = 'type', is = 'paid'");
+    assertThat(webhook.commandFor(request("{\"id\":1,\"type\":{}}"))).isNull();
+  }
+
   private static String adyensEvent(String words) {
     return """
         {"live": "false", "notificationItems": [{"NotificationRequestItem": {"eventCode": "%s",

@@ -2,6 +2,7 @@ package dev.semel.server.apps.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.api.Application;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
@@ -76,7 +77,11 @@ public final class OutboxApplication implements Application {
       Transaction tx, Transact input, AllowedCalls allowed, Chains chains) {
     if (tx.eventId().isPresent()) {
       // The fields of a transact are the operator's, so one that is unknown is a mistake.
-      var _ = ValueJson.readCarried(tx.rawInput(), Transact.class);
+      try {
+        TransactFields.check(ValueJson.read(tx.rawInput(), JsonNode.class));
+      } catch (IllegalArgumentException unknown) {
+        throw new MalformedInput(String.valueOf(unknown.getMessage()));
+      }
     } else if (tx instanceof WriteSet<?> run && run.isInputCarried()) {
       run.finishesAcceptedWork();
     }

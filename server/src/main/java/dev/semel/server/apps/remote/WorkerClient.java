@@ -18,10 +18,10 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +42,7 @@ final class WorkerClient {
   // The limits of each loop.
   private static final int MOST_REQUESTS = 8;
   private static final int MOST_SLOW_REQUESTS = 4;
+  private static final int LONGEST_REST_TIMEOUTS = 16;
   private static final int MOST_REMEMBERED = 1024;
   private static final int MOST_HELD_BYTES = 32 << 20;
 
@@ -61,6 +62,9 @@ final class WorkerClient {
       return Objects.hash(handler, key);
     }
   }
+
+  /** A worker may go on with a run that has timed out, so that run is not sent again for a time. */
+  private record Rest(int timeouts, long untilNanos) {}
 
   private final RemoteSettings settings;
   private final Secrets secrets;
@@ -131,7 +135,7 @@ final class WorkerClient {
     private final Lane ofSlowRuns = new Lane(MOST_SLOW_REQUESTS, 1);
 
     /** The handlers, and the runs of one on a key, that have timed out and had no answer since. */
-    private final SequencedSet<Integer> slow = new LinkedHashSet<>();
+    private final SequencedMap<Integer, Rest> slow = new LinkedHashMap<>();
 
     private long heldBytes;
 
@@ -146,18 +150,24 @@ final class WorkerClient {
         return;
       }
       heldBytes += line.json.length;
-      if (slow.contains(line.runHash())) {
+      Rest rest = slow.get(line.runHash());
+      if (rest != null && line.sinceNanos - rest.untilNanos < 0) {
+        loop.execute(() -> end(line, null));
+      } else if (rest != null) {
         ofSlowRuns.add(line);
       } else {
-        (slow.contains(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
+        (slow.containsKey(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
       }
     }
 
     private void onTimedOut(Line line) {
-      slow.addLast(line.runHash());
-      slow.addLast(line.handlerHash());
+      Rest last = slow.get(line.runHash());
+      int timeouts = last == null ? 2 : Math.min(2 * last.timeouts, LONGEST_REST_TIMEOUTS);
+      Rest rest = new Rest(timeouts, System.nanoTime() + timeouts * settings.timeout().toNanos());
+      slow.putLast(line.runHash(), rest);
+      slow.putLast(line.handlerHash(), rest);
       while (slow.size() > MOST_REMEMBERED) {
-        slow.removeFirst();
+        slow.pollFirstEntry();
       }
     }
 
@@ -197,12 +207,8 @@ final class WorkerClient {
 
       void onEnded(long tookNanos) {
         requests--;
-        long timeoutNanos = settings.timeout().toNanos();
-        if (tookNanos < timeoutNanos / 8) {
-          linesAtOnce = Math.min(linesAtOnce + 1, mostLines);
-        } else if (tookNanos > timeoutNanos / 4) {
-          linesAtOnce = Math.max(linesAtOnce / 2, 1);
-        }
+        boolean wasPrompt = tookNanos < settings.timeout().toNanos() / 2;
+        linesAtOnce = Math.clamp(wasPrompt ? linesAtOnce + 1 : linesAtOnce / 2, 1, mostLines);
       }
 
       void add(Line line) {

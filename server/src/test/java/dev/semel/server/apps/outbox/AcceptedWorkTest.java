@@ -76,7 +76,7 @@ class AcceptedWorkTest {
   void anEventsTransactHasNoUnknownField() {
     assertThatThrownBy(
             () -> semel.event("a", "transact", "1", Map.of("unshedule", List.of("late"))))
-        .hasMessageContaining("unshedule is not a known field");
+        .hasMessageContaining("unshedule is no field");
   }
 
   @Test

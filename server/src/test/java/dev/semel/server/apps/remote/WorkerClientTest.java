@@ -72,6 +72,7 @@ class WorkerClientTest {
   void quickRunsAreAnsweredBesideSlowOnes(String quickHandler) throws InterruptedException {
     for (int round = 0; round < 50 && answered.size() < 10; round++) {
       post(30, i -> i < 20 ? "report" : quickHandler, i -> (i < 20 ? "slow" : "quick") + i);
+      Thread.sleep(100);
     }
     assertThat(answered).hasSize(10).allMatch(it -> it.startsWith("quick"));
   }
@@ -81,6 +82,14 @@ class WorkerClientTest {
     post(1024, _ -> "bill", i -> "slow" + i);
     post(128, _ -> "remind", i -> "slow again" + i);
     assertThat(requests).noneMatch(it -> it.contains("again") && it.lines().count() > 64);
+  }
+
+  @Test
+  void aRunThatKeepsTimingOutRests() throws InterruptedException {
+    for (int i = 0; i < 20; i++) {
+      post(1, _ -> "report", _ -> "slow");
+    }
+    assertThat(requests).hasSizeLessThan(10);
   }
 
   /** Posts lines in one turn of the loop, and waits until each has ended. */
