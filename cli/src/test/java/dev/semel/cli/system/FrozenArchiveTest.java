@@ -60,6 +60,10 @@ class FrozenArchiveTest {
 
     try (Specimen specimen = specimenIn(folder)) {
       specimen.reopen();
+      // What was unpacked is a copy. Only this release logged no origin, and so adopts it.
+      if (!release.endsWith("e93facdb")) {
+        specimen.attachCopy();
+      }
       specimen.checkRestored();
     }
   }

@@ -210,6 +210,13 @@ final class Specimen implements AutoCloseable {
     return this;
   }
 
+  /** Does what an operator must once the archive has been moved. */
+  void attachCopy() {
+    run("backup", "detach");
+    run("backup", "attach");
+    await().atMost(LocalCluster.PATIENCE).untilAsserted(() -> run("backup", "status"));
+  }
+
   /** Goes on from an import of what {@link #write} left. */
   void checkImported() throws Exception {
     run("backup", "import", folder.toString(), "--scratch", folder.toString());
