@@ -212,6 +212,7 @@ final class Specimen implements AutoCloseable {
 
   /** Does what an operator must once the archive has been moved. */
   void attachCopy() {
+    checkPages();
     run("backup", "detach");
     run("backup", "attach");
     await().atMost(LocalCluster.PATIENCE).untilAsserted(() -> run("backup", "status"));
