@@ -12,8 +12,10 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +27,20 @@ final class CarriedRows {
   private static final byte[] CLAIMS = SystemTable.CHOSEN_KEYS.key().toArray();
 
   private final Rows rows;
-  private final HistoryStart start;
+  private final long restoredClockMillis;
+  private final Consumer<Collection<Row>> store;
   private final Duration idempotencyRetention;
   private final Map<RowKey, Row> unstored = new TreeMap<>();
   private long droppedCommands;
 
-  CarriedRows(Rows rows, HistoryStart start, Duration idempotencyRetention) {
+  CarriedRows(
+      Rows rows,
+      long restoredClockMillis,
+      Consumer<Collection<Row>> store,
+      Duration idempotencyRetention) {
     this.rows = rows;
-    this.start = start;
+    this.restoredClockMillis = restoredClockMillis;
+    this.store = store;
     this.idempotencyRetention = idempotencyRetention;
   }
 
@@ -80,7 +88,7 @@ final class CarriedRows {
 
   void store() {
     if (!unstored.isEmpty()) {
-      start.store(unstored.values());
+      store.accept(unstored.values());
       unstored.clear();
     }
   }
@@ -91,7 +99,7 @@ final class CarriedRows {
   }
 
   private void write(byte[] key, byte[] value, Duration lifetime) {
-    long bucket = GroupClock.bucketFor(start.restored().clockMillis() / 1000, lifetime);
+    long bucket = GroupClock.bucketFor(restoredClockMillis / 1000, lifetime);
     Row known = read(key);
     unstored.put(
         new RowKey(key),

@@ -152,7 +152,8 @@ public final class GroupRestore {
     if (afterCut == null) {
       GroupMetadata metadata = GroupMetadata.read(rows);
       HistoryStart start = new HistoryStart(cut, rows, metadata, store);
-      CarriedRows carried = new CarriedRows(rows, start, cut.idempotencyRetention());
+      CarriedRows carried =
+          new CarriedRows(rows, metadata.clockMillis(), start::store, cut.idempotencyRetention());
       afterCut = new AfterCut(start, new RestoreLedger(cut, metadata, carried, findings), carried);
     }
     return afterCut;
