@@ -152,7 +152,10 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       CollectionType type,
       BeanDescription description,
       JsonDeserializer<?> standard) {
-    return type.isTypeOrSubTypeOf(Set.class) ? new Checked(standard) : standard;
+    return type.isTypeOrSubTypeOf(Set.class)
+            && (source.requiresFields() || source == JsonSource.RECORD)
+        ? new Checked(standard)
+        : standard;
   }
 
   @Override

@@ -221,6 +221,6 @@ final class Times extends DelegatingDeserializer {
       return text.contains("T") && (source == JsonSource.INPUT || !MIDNIGHT.matcher(text).find());
     }
     return (handledType() == LocalTime.class && text.contains("T"))
-        || (handledType() == LocalDateTime.class && text.contains("Z"));
+        || (handledType() == LocalDateTime.class && text.contains("Z") && !source.isPickedFrom());
   }
 }

@@ -20,6 +20,7 @@ import dev.semel.app.codec.Codecs;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.YearMonth;
 import java.util.List;
@@ -275,6 +276,15 @@ class NothingIsDroppedTest {
             (input, type) ->
                 assertThatThrownBy(() -> Codecs.readCarried(json(input), type), "%s", input)
                     .isInstanceOf(MalformedInput.class));
+  }
+
+  @Test
+  void anOutcomeMayBeReadAsASetOrAsATimeInUtc() {
+    record Paid(Set<String> tags, LocalDateTime at) {}
+    assertThat(
+            ValueJson.readAnswer(
+                json("{'tags':['a','a'],'at':'2027-01-01T10:00:00Z'}"), Paid.class))
+        .isEqualTo(new Paid(Set.of("a"), LocalDateTime.of(2027, 1, 1, 10, 0)));
   }
 
   private static void assertRefused(String input, Class<?> type, String why) {
