@@ -430,14 +430,15 @@ class RestoreCommandTest extends ProcessTest {
     Files.writeString(
         next.config(), Files.readString(next.config()).replaceAll("(?m)^backup = .*", ""));
     next.startAll();
-    order(next, "a");
 
     eventually(
         () ->
             assertThat(semel(next, "status", "--json").exitedWith(3).out())
                 .containsIgnoringCase("elsewhere"));
-    assertThat(actions).isEmpty();
+    assertThat(semel(next, "destinations", "resume", "pay").exitedWith(1).out())
+        .contains("the archive does not have it yet");
     semel(next, "backup", "detach").succeeded();
+    order(next, "a");
     semel(next, "destinations", "release", "--all").succeeded();
     awaitActions("a");
   }
