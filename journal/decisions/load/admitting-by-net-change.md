@@ -2,7 +2,7 @@
 
 Status: in force.
 
-**Problem.** Commands, timers and messages each had rules of their own, and twice the only work that could lower a limit was refused by it: [a full table of messages](../../bugs/applications/full-message-table-never-drains.md), and [a full disk](../../bugs/storage/messages-do-not-drain-on-a-full-disk.md). `Admission` now judges all three.
+**Problem.** Commands, timers and messages each had rules of their own, and twice the only work that could lower a limit was refused by it: [a full table of messages](../../bugs/applications/full-message-table-never-drains.md), and [a full disk](../../bugs/storage/messages-do-not-drain-on-a-full-disk.md). `DecisionAdmission` now judges all three.
 
 ## A disk that is short
 

@@ -91,7 +91,7 @@ final class DestinationMatching {
         holds = applies ? holds.with(each.getKey(), each.getValue()) : holds;
       }
     }
-    return holds.awaitRetries() ? holds.with(Hold.RESTORE, Hold.whyIncomplete(record)) : holds;
+    return holds.awaitRetries() ? holds.with(Hold.RESTORE, record.whyIncomplete()) : holds;
   }
 
   /** Describes a destination that has open effects and that this node does not declare. */

@@ -96,14 +96,14 @@ public final class OperatorControls {
    * Changes an effect that has been fetched. It may pass the effect to {@code runOutcome}, for its
    * handler, or else to {@code close}.
    *
-   * @param successor the queue that takes new effects under this name, if any does
+   * @param successor emits to the queue that takes new effects under this name, if any does
    */
   public Ruling change(
       GroupRequest.EffectChange change,
       boolean sharesKey,
       Consumer<OpenEffect> runOutcome,
       Consumer<OpenEffect> close,
-      @Nullable DestinationQueue successor) {
+      @Nullable Consumer<EffectRow> successor) {
     long sequence = change.id().sequence();
     OpenEffect effect = table.get(sequence);
 
@@ -120,7 +120,7 @@ public final class OperatorControls {
     if (change instanceof GroupRequest.RepeatEffect repeat
         && successor != null
         && hasSpentId(effect)) {
-      successor.emit(repeated(effect, repeat.andFollowOns()));
+      successor.accept(repeated(effect, repeat.andFollowOns()));
       progress.amendWithinDecision(effect, effect.row().with(LedgerCall.MOVED));
       discard(effect);
       close.accept(effect);

@@ -11,6 +11,7 @@ import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.send.EndedCalls;
+import dev.semel.outbox.withdraw.CancellableEffects;
 import dev.semel.outbox.withdraw.Cancellations;
 import dev.semel.outbox.withdraw.EffectPass;
 import dev.semel.primary.due.DueIndex;
@@ -88,8 +89,8 @@ public final class Outbox {
     this.gate = new SendGate(primaryLog);
     this.ended = new EndedCalls(log);
     NamedEffects named = new NamedEffects();
-    Cancellations.Queues all =
-        new Cancellations.Queues() {
+    CancellableEffects all =
+        new CancellableEffects() {
           @Override
           public Stream<OpenEffect> inMemory() {
             return destinations.all().stream().flatMap(DestinationQueue::inMemory);

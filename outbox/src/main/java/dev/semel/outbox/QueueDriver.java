@@ -19,7 +19,7 @@ import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.FormerPrimaries;
 import dev.semel.outbox.send.TakeOver;
-import dev.semel.outbox.withdraw.Cancellations;
+import dev.semel.outbox.withdraw.CancellableEffects;
 import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -288,7 +288,7 @@ final class QueueDriver {
     return scheduler.keepRefusal(effect);
   }
 
-  /** See {@link Cancellations.Queues#cancel}. */
+  /** See {@link CancellableEffects#cancel}. */
   void cancel(long sequence, Runnable then) {
     loader.fetch(
         sequence,
@@ -304,7 +304,7 @@ final class QueueDriver {
 
   private void cancelOverdue() {
     for (long sequence;
-        loader.fetching() < Cancellations.AT_ONCE
+        loader.fetching() < CancellableEffects.AT_ONCE
             && (sequence = withdrawals.takeOverdue()) != 0; ) {
       cancel(sequence, () -> {});
     }

@@ -38,7 +38,7 @@ final class Commands {
   private static final int SETTLEMENTS_PER_WAITING_REQUEST = 8;
 
   private final PrimaryLog primaryLog;
-  private final Admission admission;
+  private final DecisionAdmission admission;
   private final Limits limits;
   private final Counters counters;
   private final DecisionLog log;
@@ -54,7 +54,7 @@ final class Commands {
 
   Commands(
       PrimaryLog primaryLog,
-      Admission admission,
+      DecisionAdmission admission,
       Limits limits,
       Counters counters,
       DecisionLog log,
@@ -250,13 +250,14 @@ final class Commands {
         // An event may have come early, so its next delivery must run the handler again.
         case HandlerRun.Refused(var refusal, byte[] reply) when request.isEvent() ->
             answers.toQuery(refusal.status(), reply, then);
-        case HandlerRun.Refused _ when !admission.hasRoomForRefusal(Admission.Source.of(request)) ->
-            answers.refuse(Admission.SHORT_OF_ROOM, then);
+        case HandlerRun.Refused _
+            when !admission.hasRoomForRefusal(DecisionAdmission.Source.of(request)) ->
+            answers.refuse(DecisionAdmission.SHORT_OF_ROOM, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(
                 recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
         case HandlerRun.Returned(var decision) -> {
-          String overload = admission.whyNot(Admission.Source.of(request), decision);
+          String overload = admission.whyNot(DecisionAdmission.Source.of(request), decision);
           if (overload != null) {
             answers.refuse(overload, then);
             return;

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,14 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
     boolean hasCommand(String app, String name) {
       return Objects.requireNonNull(apps.get(app)).command(name) != null;
+    }
+
+    boolean isJar(String app) {
+      return apps.isJar(app);
+    }
+
+    RowRef coverWholeKey(Pins pins, AppKey appKey, LongConsumer onDone) {
+      return pins.coverWholeKey(appKey, clock, onDone);
     }
 
     @Nullable Pins pinsOf(AppKey appKey, Decision<RowRef> decision, @Nullable EffectRow parent) {
@@ -256,7 +265,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
           : new Threw(
               new NotReady("the handler names other records on disk each time that it runs"));
     } else if (pins != null && pins.outlast(restarts.wholeKeyBucket()) && followsUnknownNames()) {
-      return new NeedsRow(pins.coverWholeKey(appKey, primary.clock, restarts::onWholeKeyPinned));
+      return new NeedsRow(primary.coverWholeKey(pins, appKey, restarts::onWholeKeyPinned));
     }
     return end;
   }
@@ -490,7 +499,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   @Override
   protected boolean isJar(String app) {
-    return primary.apps.isJar(app);
+    return primary.isJar(app);
   }
 
   @Override

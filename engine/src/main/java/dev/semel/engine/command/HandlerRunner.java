@@ -99,7 +99,8 @@ public final class HandlerRunner {
             new Twins(ports, limits, log, clock, pending, outbox));
     settlements = new SettlementWaits(ports, log, outbox, messages);
     DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
-    Admission admission = new Admission(ports, log, pending, outbox, messages, timerWriter);
+    DecisionAdmission admission =
+        new DecisionAdmission(ports, log, pending, outbox, messages, timerWriter);
     failures = new HandlerFailures(group, ports, counters);
     answers =
         new Answers(group.group(), primaryLog.view(), limits, counters, memory, log, settlements);

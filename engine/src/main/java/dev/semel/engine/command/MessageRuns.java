@@ -40,7 +40,7 @@ record MessageRuns(
     GroupApplications apps,
     HandlerRun.Factory runs,
     DecisionWriter writer,
-    Admission admission,
+    DecisionAdmission admission,
     Outcomes outcomes,
     SettlementWaits settlements,
     HandlerFailures failures) {
@@ -137,7 +137,7 @@ record MessageRuns(
 
   private void decide(Notice.Message message, HandlerRun run, Decision<RowRef> decision) {
     boolean isOwn = message.ticket().group() == group.group();
-    String whyNot = admission.whyNot(Admission.Source.of(message, isOwn), decision);
+    String whyNot = admission.whyNot(DecisionAdmission.Source.of(message, isOwn), decision);
     if (whyNot != null) {
       messages.incoming().fail(message, whyNot);
       return;

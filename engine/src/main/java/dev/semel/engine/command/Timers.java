@@ -77,7 +77,7 @@ public final class Timers {
   private final TimerTable table;
   private final DecisionWriter writer;
 
-  private final Admission admission;
+  private final DecisionAdmission admission;
 
   /** By key: a timer that waits for the disk or a worker, and those that must not overtake it. */
   private final Map<RowKey, ArrayDeque<Firing>> waiting = new HashMap<>();
@@ -102,7 +102,7 @@ public final class Timers {
       TimerWriter timers,
       HandlerRun.Factory runs,
       DecisionWriter writer,
-      Admission admission,
+      DecisionAdmission admission,
       HandlerFailures failures,
       TimerTable table) {
     this.ports = ports;
@@ -277,7 +277,7 @@ public final class Timers {
         case HandlerRun.Threw(Throwable cause) -> fail(cause);
         case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
         case HandlerRun.Returned(var decision) -> {
-          String whyNot = admission.whyNot(Admission.Source.of(timer), decision);
+          String whyNot = admission.whyNot(DecisionAdmission.Source.of(timer), decision);
           if (whyNot != null) {
             defer(whyNot);
           } else {

@@ -181,9 +181,15 @@ public final class Operations {
       GroupRequest.EffectChange change,
       boolean sharesKey,
       Consumer<GroupReply> then) {
+    DestinationQueue successor = outbox.queue(queue.name());
     switch (queue
         .controls()
-        .change(change, sharesKey, runner::runOutcome, outbox::close, outbox.queue(queue.name()))) {
+        .change(
+            change,
+            sharesKey,
+            runner::runOutcome,
+            outbox::close,
+            successor == null ? null : successor::emit)) {
       case Ruling.NotOpen() -> log.await(Waiter.ofRead(notOpen(change.id()), then));
       case Ruling.Objected(EffectReport seen, String why) -> {
         String is = "the effect " + change.id() + " is " + seen.state().label();

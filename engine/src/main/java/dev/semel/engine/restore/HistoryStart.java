@@ -220,7 +220,7 @@ final class HistoryStart {
         Hold.RESTORE,
         cut.complete()
             ? record.holds().reasons().getOrDefault(Hold.RESTORE, "the cluster was restored")
-            : Hold.whyIncomplete(record));
+            : record.whyIncomplete());
   }
 
   /** Gives each open effect the progress that the ledger has for it. */

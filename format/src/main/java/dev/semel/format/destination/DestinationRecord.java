@@ -202,4 +202,15 @@ public record DestinationRecord(
     return new DestinationRecord(
         name, kind, keyLifetimeMillis, holds, receiver, calls, restore, stuck, Fields.readFrom(in));
   }
+
+  /** The reason of its {@link Hold#RESTORE}, after an incomplete archive. */
+  public String whyIncomplete() {
+    if (kind() != DestinationKind.IDEMPOTENCY_KEY) {
+      return Hold.AWAITS_RETRIES;
+    }
+    String address = calls().address();
+    return Hold.ADDRESS_UNCHECKED
+        + name()
+        + (address.isEmpty() ? " at its present url" : " only at " + address);
+  }
 }

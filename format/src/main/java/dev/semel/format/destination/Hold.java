@@ -51,17 +51,6 @@ public enum Hold {
     ALL
   }
 
-  /** The reason of this destination's {@link #RESTORE}, after an incomplete archive. */
-  public static String whyIncomplete(DestinationRecord record) {
-    if (record.kind() != DestinationKind.IDEMPOTENCY_KEY) {
-      return AWAITS_RETRIES;
-    }
-    String address = record.calls().address();
-    return ADDRESS_UNCHECKED
-        + record.name()
-        + (address.isEmpty() ? " at its present url" : " only at " + address);
-  }
-
   /** Whether {@code release} ends it. A pause and an alarm have commands of their own. */
   public boolean endsOnRelease() {
     return this == RESTART || this == ROLLBACK || this == RESTORE || this == EXACT_RESTORE;

@@ -19,7 +19,7 @@ import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.StoredEffects.Place;
-import dev.semel.outbox.withdraw.Cancellations;
+import dev.semel.outbox.withdraw.CancellableEffects;
 import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Limits;
@@ -304,7 +304,7 @@ public final class Scheduler {
   }
 
   private void releaseKey(OpenEffect effect) {
-    if (releasing.size() >= Cancellations.AT_ONCE) {
+    if (releasing.size() >= CancellableEffects.AT_ONCE) {
       waitOn(effect, SECOND_NANOS / 10);
       return;
     }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,19 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Cancellations {
   /** Commands are refused while this many wait, since a new primary must load them all. */
   private static final int MOST_WAITING = 10_000;
-
-  /** So many reads of names, and so many of effects, may be under way. */
-  public static final int AT_ONCE = 128;
-
-  /** The effects of all of a group's destinations. */
-  public interface Queues {
-    boolean anyStored();
-
-    Stream<OpenEffect> inMemory();
-
-    /** Notes in the effect's row that it is cancelled, if it is open, and runs {@code then}. */
-    void cancel(int destination, long sequence, Runnable then);
-  }
 
   private static final class Request {
     final EffectName name;
@@ -75,7 +61,7 @@ public final class Cancellations {
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final NamedEffects named;
-  private final Queues queues;
+  private final CancellableEffects queues;
   private final Map<EffectName, Request> latest = new HashMap<>();
   private final SequencedSet<EffectName> unstarted = new LinkedHashSet<>();
   private final List<Request> started = new ArrayList<>();
@@ -93,7 +79,7 @@ public final class Cancellations {
       PrimaryPorts ports,
       DecisionLog log,
       NamedEffects named,
-      Queues queues,
+      CancellableEffects queues,
       List<Row> inherited) {
     this.rows = rows;
     this.ports = ports;
@@ -177,7 +163,7 @@ public final class Cancellations {
   public void advance() {
     while (!isEmpty() && log.hasRoom()) {
       advancePass();
-      while (started.size() < AT_ONCE && !unstarted.isEmpty()) {
+      while (started.size() < CancellableEffects.AT_ONCE && !unstarted.isEmpty()) {
         start(requireNonNull(latest.get(unstarted.removeFirst())));
       }
       if (!started.removeIf(this::finish)) {
@@ -223,7 +209,7 @@ public final class Cancellations {
     if (!request.equals(latest.get(request.name))) {
       return true; // A later request covers all of its effects.
     }
-    while (!request.targets.isEmpty() && cancelling < AT_ONCE && log.hasRoom()) {
+    while (!request.targets.isEmpty() && cancelling < CancellableEffects.AT_ONCE && log.hasRoom()) {
       Target target = request.targets.remove();
       if (request.covers(target.destination(), target.sequence())) {
         cancelling++;
@@ -253,7 +239,7 @@ public final class Cancellations {
     byte[] prefix = request.name.prefix();
     request.underWay++;
     ports.background(
-        () -> rows.scan(from, RowKey.afterAll(prefix), AT_ONCE),
+        () -> rows.scan(from, RowKey.afterAll(prefix), CancellableEffects.AT_ONCE),
         found -> {
           for (Row row : found) {
             ByteReader in = new ByteReader(row.key());

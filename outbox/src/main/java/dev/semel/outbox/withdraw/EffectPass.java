@@ -26,8 +26,7 @@ public final class EffectPass {
   }
 
   /** Starts passes. */
-  public record Factory(
-      Rows rows, PrimaryPorts ports, DecisionLog log, Cancellations.Queues queues) {
+  public record Factory(Rows rows, PrimaryPorts ports, DecisionLog log, CancellableEffects queues) {
 
     /** {@code onRead} hears when a read of the store has let the pass go on. */
     public EffectPass start(Test test, Action action, Runnable onRead) {
@@ -59,7 +58,7 @@ public final class EffectPass {
 
   /** Takes its next steps, and returns whether it has ended. Call it only between two decisions. */
   public boolean advance() {
-    while (!targets.isEmpty() && underWay < Cancellations.AT_ONCE && group.log.hasRoom()) {
+    while (!targets.isEmpty() && underWay < CancellableEffects.AT_ONCE && group.log.hasRoom()) {
       Target target = targets.remove();
       underWay++;
       action.apply(target.destination, target.sequence, () -> underWay--);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Judges whether a command's decision may be taken now, by its source and its net change. No limit
  * refuses the only work that can lower it. Outcome handlers are not judged, since they end effects.
  */
-record Admission(
+record DecisionAdmission(
     PrimaryPorts ports,
     DecisionLog log,
     PendingState pending,
