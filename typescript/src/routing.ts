@@ -112,8 +112,16 @@ export class Routing {
 
   #refresh(): Promise<SemelError | undefined> {
     const nodes = new Set([...this.seeds, ...(this.#map?.nodes.map((node) => node.url) ?? [])]);
-    const shown = new Map<string, string>();
-    this.#fetch ??= Promise.any([...nodes].map((node) => this.#fetchFrom(node, shown)))
+    const shown = new Map<string, ClusterMap | undefined>();
+    const ask = async (node: string) => {
+      let map: ClusterMap | undefined;
+      try {
+        map = await this.#fetchFrom(node);
+      } finally {
+        this.#weigh(shown.set(node, map));
+      }
+    };
+    this.#fetch ??= Promise.any([...nodes].map(ask))
       .then(
         () => undefined,
         ({ errors }: { errors: SemelError[] }) => errors.find((each) => each.code !== "unreachable") ?? errors[0],
@@ -125,22 +133,31 @@ export class Routing {
     return this.#fetch;
   }
 
-  /** `shown` gathers the cluster that each node of this round belongs to. */
-  async #fetchFrom(node: string, shown: Map<string, string>): Promise<void> {
+  async #fetchFrom(node: string): Promise<ClusterMap> {
     const response = await this.connections.send(node, { path: "/v1/routing" }, QUESTION_MILLIS).result;
     if (typeof response === "string") throw new SemelError("unreachable", response);
     if (response.status !== 200) throw problemIn(response);
-    const map = JSON.parse(response.text) as ClusterMap;
-    shown.set(node, map.cluster);
-    // One address may have passed to another cluster's node. Most of the seeds change only at a restore.
-    const hasMostSeeds = 2 * this.seeds.filter((seed) => shown.get(seed) === map.cluster).length > this.seeds.length;
-    if (
-      this.#map === undefined ||
-      (map.cluster === this.#map.cluster ? map.version > this.#map.version : hasMostSeeds)
-    ) {
-      this.#routes = map.groups.map((_, group) => new Route(group, map, this.connections, (it) => this.doubt(it)));
-      this.#map = map;
+    return JSON.parse(response.text) as ClusterMap;
+  }
+
+  /** `shown` has the map of each node that has answered in this round, and nothing for one that has failed. */
+  #weigh(shown: Map<string, ClusterMap | undefined>): void {
+    for (const map of shown.values()) {
+      if (map && this.#supersedes(map, shown)) {
+        this.#routes = map.groups.map((_, group) => new Route(group, map, this.connections, (it) => this.doubt(it)));
+        this.#map = map;
+      }
     }
+  }
+
+  /** An address may have passed to a stranger, so another cluster needs most seeds, and ours must be mostly gone. */
+  #supersedes(map: ClusterMap, shown: Map<string, ClusterMap | undefined>): boolean {
+    const ours = this.#map;
+    if (ours === undefined) return true;
+    if (map.cluster === ours.cluster) return map.version > ours.version;
+    const seeds = this.seeds.filter((seed) => shown.get(seed)?.cluster === map.cluster);
+    const mayStay = ours.nodes.filter(({ url }) => !shown.has(url) || shown.get(url)?.cluster === ours.cluster);
+    return 2 * seeds.length > this.seeds.length && 2 * mayStay.length <= ours.nodes.length;
   }
 }
 

@@ -64,23 +64,24 @@ function found(name: string, members: Node[]): Cluster {
 }
 
 /** Three nodes, whose first has answered the client once, and a spare. */
-async function start(context: TestContext) {
+async function start(context: TestContext, seeds = 3) {
   const node = () => Node.start(context);
   const nodes = await Promise.all([node(), node(), node(), node()]);
   const cluster = found("ours", nodes.slice(0, 3));
-  const client = new Client({ nodes: cluster.members.map(({ url }) => url), deadlineMillis: 30_000 });
+  const client = new Client({ nodes: cluster.members.slice(0, seeds).map(({ url }) => url), deadlineMillis: 30_000 });
   context.after(() => client.close());
   const answerer = async () => (await client.command("app", "key", "name")).result;
   assert.equal(await answerer(), nodes[0].url);
   return { nodes, answerer };
 }
 
-test("another cluster's node at an old address gets no command", async (context) => {
-  const { nodes, answerer } = await start(context);
-  found("ours", [nodes[3], nodes[1], nodes[2]]).version = 2;
-  found("theirs", [nodes[0]]);
-  assert.equal(await answerer(), nodes[3].url);
-});
+for (const seeds of [1, 3])
+  test(`another cluster's node at one of ${seeds} seeds gets no command`, async (context) => {
+    const { nodes, answerer } = await start(context, seeds);
+    found("ours", [nodes[3], nodes[1], nodes[2]]).version = 2;
+    found("theirs", [nodes[0]]);
+    assert.equal(await answerer(), nodes[3].url);
+  });
 
 test("a restored cluster at most of the seeds is followed", async (context) => {
   const { nodes, answerer } = await start(context);

@@ -8,6 +8,7 @@ import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.Retention;
 import dev.semel.backup.layout.StreamSegment.Run;
 import dev.semel.backup.layout.StreamWriter;
 import dev.semel.backup.read.HistoryReader;
@@ -134,6 +135,21 @@ class LayoutTest {
     assertThatThrownBy(() -> replay(0, 6)).hasMessageContaining("lacks entry 3 of group 0");
     store.delete(history.stream(1).nameOf(3));
     assertThatThrownBy(() -> replay(0, 2)).hasMessageContaining("streams/1/0/3 is missing");
+  }
+
+  @Test
+  void anIdleWritersNextNumberStaysTakenThoughPruningWasInterrupted() throws IOException {
+    StreamWriter idle = new StreamWriter(history, 1);
+    Entry entry = new Entry(1, 1, 1, Entry.Kind.DECISIONS, new byte[1]);
+    idle.append(0, List.of(new Run(0, List.of(entry))), List.of()); // With no mark, it has expired.
+    Description description = new Description("", 1, Map.of(), Map.of(), Map.of());
+    history.fillStream(1, List.of(idle.last() + 1));
+    for (int round = 0; round < 3; round++) {
+      Retention.prune(history, description, 0, 0);
+    }
+
+    assertThat(history.stream(1).has(idle.last())).isFalse();
+    assertThatThrownBy(() -> append(idle, 0, 2, 2)).hasMessageContaining("another writer");
   }
 
   private static void append(StreamWriter writer, long wallMillis, long first, long last)

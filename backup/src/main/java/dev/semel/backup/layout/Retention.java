@@ -65,9 +65,8 @@ public final class Retention {
       Series<StreamSegment> series = history.stream(stream.getKey());
       Span kept = stream.getValue();
       series.deleteBefore(kept.first());
-      // Two segments with no entries let the next pruning delete an ended stream's last entries.
-      if (kept.first() + 1 == kept.last() && hasOnlyExpiredEntries(series, kept, needed)) {
-        history.fillStream(stream.getKey(), List.of(kept.last() + 1, kept.last() + 2));
+      if (kept.first() + 1 == kept.last()) {
+        history.fillStream(stream.getKey(), fillersAfter(series, kept, needed));
       }
     }
     for (Map.Entry<Integer, ArchivedCheckpoint> first : firsts.entrySet()) {
@@ -80,10 +79,19 @@ public final class Retention {
         == firstOps.length;
   }
 
-  private static boolean hasOnlyExpiredEntries(
+  /**
+   * The empty segments after which the next pruning can delete a stream's last, expired entries.
+   * There are no more than that needs, because the first must stay: an idle writer learns of them
+   * by finding its next number taken.
+   */
+  private static List<Long> fillersAfter(
       Series<StreamSegment> stream, Span pair, Predicate<StreamSegment> needed) throws IOException {
     StreamSegment last = stream.get(pair.last());
-    return !needed.test(last)
-        && !(last.runs().isEmpty() && stream.get(pair.first()).runs().isEmpty());
+    if (needed.test(last)) {
+      return List.of();
+    } else if (!last.runs().isEmpty()) {
+      return List.of(pair.last() + 1, pair.last() + 2);
+    }
+    return stream.get(pair.first()).runs().isEmpty() ? List.of() : List.of(pair.last() + 1);
   }
 }
