@@ -1,5 +1,7 @@
 package dev.semel.format.entry;
 
+import dev.semel.format.EntryTime;
+import dev.semel.format.FeatureLevel;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -21,6 +23,23 @@ public final class EntryScanner {
   public EntryScanner(Rows unread, byte[] metadataRow) {
     this.unread = unread;
     metadata = GroupMetadata.decode(metadataRow);
+  }
+
+  /**
+   * The metadata after those entries that the rows lack, of which nothing else is kept. It stops at
+   * a gap, and at an entry from below {@link FeatureLevel#TAGGED_FIELDS}.
+   */
+  public static GroupMetadata metadataAfter(Rows rows, List<Entry> entries) {
+    GroupMetadata metadata = GroupMetadata.read(rows);
+    for (Entry entry : entries) {
+      if (entry.op() == metadata.op() + 1
+          && (entry.kind() != Entry.Kind.DECISIONS || EntryTime.of(entry) != null)) {
+        metadata =
+            GroupMetadata.decode(metadata.encode()); // This forgets the last entry's effects.
+        var _ = new Applier(rows, metadata).describe(entry);
+      }
+    }
+    return metadata;
   }
 
   /** As of the last entry that was scanned. */

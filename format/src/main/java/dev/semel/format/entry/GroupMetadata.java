@@ -13,7 +13,6 @@ import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
-import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,22 +45,6 @@ public final class GroupMetadata {
   public static GroupMetadata read(Rows rows) {
     Row row = rows.get(RowKey.ofMetadata());
     return decode(row == null ? null : row.value());
-  }
-
-  /**
-   * The metadata after those entries that the rows lack, of which nothing else is kept. It stops at
-   * a gap, and at an entry from below {@link FeatureLevel#TAGGED_FIELDS}.
-   */
-  public static GroupMetadata after(Rows rows, List<Entry> entries) {
-    GroupMetadata metadata = read(rows);
-    for (Entry entry : entries) {
-      if (entry.op() == metadata.op() + 1
-          && (entry.kind() != Entry.Kind.DECISIONS || EntryTime.of(entry) != null)) {
-        metadata = decode(metadata.encode()); // This forgets the last entry's effects.
-        var _ = new Applier(rows, metadata).describe(entry);
-      }
-    }
-    return metadata;
   }
 
   static GroupMetadata decode(byte @Nullable [] value) {

@@ -3,6 +3,7 @@ package dev.semel.host.loop;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.format.Attachment;
+import dev.semel.format.entry.EntryScanner;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.rows.Rows;
@@ -59,7 +60,7 @@ final class LoggedAttachment {
   }
 
   private void read(List<Entry> entries, long lastOp) {
-    GroupMetadata metadata = GroupMetadata.after(rows.get(), entries);
+    GroupMetadata metadata = EntryScanner.metadataAfter(rows.get(), entries);
     boolean isUngated = metadata.op() >= lastOp && !Attachment.of(metadata.fields()).holdsEffects();
     executor.execute(
         () ->
