@@ -1230,6 +1230,10 @@ components:
           type: array
           description: For each group its nodes, the preferred primary first.
           items: { type: array, items: { type: integer } }
+        ancestors:
+          type: array
+          description: The clusters that restores have replaced by this one.
+          items: { type: string }
     Status:
       type: object
       required: [node, state, disk, mapVersion, groupCount, nodeCount, nodes, groups, condition, counters, warnings]

@@ -7,6 +7,8 @@ interface ClusterMap {
   version: number;
   nodes: { id: number; url: string }[];
   groups: number[][];
+  /** The clusters that restores have replaced by this one. */
+  ancestors?: string[];
 }
 
 const QUESTION_MILLIS = 2000;
@@ -150,11 +152,13 @@ export class Routing {
     }
   }
 
-  /** An address may have passed to a stranger, so another cluster needs most seeds, and ours must be mostly gone. */
+  /** An address may have passed to a stranger, so an unrelated cluster needs most seeds, and ours mostly gone. */
   #supersedes(map: ClusterMap, shown: Map<string, ClusterMap | undefined>): boolean {
     const ours = this.#map;
     if (ours === undefined) return true;
     if (map.cluster === ours.cluster) return map.version > ours.version;
+    if (map.ancestors?.includes(ours.cluster)) return true;
+    if (ours.ancestors?.includes(map.cluster)) return false;
     const seeds = this.seeds.filter((seed) => shown.get(seed)?.cluster === map.cluster);
     const mayStay = ours.nodes.filter(({ url }) => !shown.has(url) || shown.get(url)?.cluster === ours.cluster);
     return 2 * seeds.length > this.seeds.length && 2 * mayStay.length <= ours.nodes.length;

@@ -10,6 +10,7 @@ interface Cluster {
   version: number;
   members: Node[];
   primary: number;
+  ancestors?: string[];
 }
 
 /** Plays a node of a cluster with one group. Its connections pass through a relay, which can forget them. */
@@ -42,11 +43,11 @@ class Node {
 
   #answer(request: http2.Http2ServerRequest, response: http2.Http2ServerResponse): void {
     if (this.isSilent) return;
-    const { name, version, members, primary } = this.cluster;
+    const { name, version, members, primary, ancestors } = this.cluster;
     const routing = { "semel-cluster": name, "semel-map": version, "semel-primary": primary };
     if (request.url.startsWith("/v1/routing")) {
       const nodes = members.map(({ url }, id) => ({ id, url }));
-      const map = { cluster: name, version, nodes, groups: [nodes.map(({ id }) => id)] };
+      const map = { cluster: name, version, nodes, ancestors, groups: [nodes.map(({ id }) => id)] };
       response.writeHead(200, routing).end(JSON.stringify(map));
     } else if (members[primary] === this && (request.headers["semel-cluster"] ?? name) === name) {
       response.end(JSON.stringify({ result: this.url }));
@@ -67,8 +68,8 @@ function found(name: string, members: Node[]): Cluster {
 async function start(context: TestContext, seeds = 3) {
   const node = () => Node.start(context);
   const nodes = await Promise.all([node(), node(), node(), node()]);
-  const cluster = found("ours", nodes.slice(0, 3));
-  const client = new Client({ nodes: cluster.members.slice(0, seeds).map(({ url }) => url), deadlineMillis: 30_000 });
+  nodes[3].cluster = found("ours", nodes.slice(0, 3));
+  const client = new Client({ nodes: nodes.slice(0, seeds).map(({ url }) => url), deadlineMillis: 30_000 });
   context.after(() => client.close());
   const answerer = async () => (await client.command("app", "key", "name")).result;
   assert.equal(await answerer(), nodes[0].url);
@@ -86,6 +87,13 @@ for (const seeds of [1, 3])
 test("a restored cluster at most of the seeds is followed", async (context) => {
   const { nodes, answerer } = await start(context);
   found("restored", [nodes[3], nodes[0], nodes[1]]);
+  assert.equal(await answerer(), nodes[3].url);
+});
+
+test("the cluster's successor is followed from any one seed", async (context) => {
+  const { nodes, answerer } = await start(context, 4);
+  found("restored", [nodes[3]]).ancestors = ["ours"];
+  for (const node of nodes.slice(0, 3)) node.isSilent = true;
   assert.equal(await answerer(), nodes[3].url);
 });
 

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** Clients and forwarding nodes send `Semel-Cluster`, and a node of another cluster answers 421. A client follows another cluster only if most of its seeds give it, and most of the present cluster's nodes no longer give that.
 
-**Cost.** One header, which takes a byte over HTTP/2, and one comparison for each request. After a restore, a client whose seeds mostly lead elsewhere must be given the new ones.
+**Cost.** One header, which takes a byte over HTTP/2, and one comparison for each request. The rule alone [kept some clients from a restored cluster](clients-do-not-follow-a-restore.md).
 
 **Rejected.** Trusting any one seed. A seed's address can pass to a stranger like any other, and the client would move during a restart of its own cluster.
 

@@ -82,9 +82,12 @@ final class RoutingFetcher {
     if (routing == null) {
       return;
     }
-    if (followed == null || routing.cluster().equals(followed.cluster())) {
+    if (followed == null
+        || routing.cluster().equals(followed.cluster())
+        || routing.ancestors().contains(followed.cluster())) {
       follow(routing);
-    } else if (survey == null || survey.open.isEmpty()) {
+    } else if (!followed.ancestors().contains(routing.cluster())
+        && (survey == null || survey.open.isEmpty())) {
       survey = new Survey(followed, routing);
       survey.begin();
     }

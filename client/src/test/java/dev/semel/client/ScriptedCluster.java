@@ -30,6 +30,9 @@ final class ScriptedCluster implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   volatile int primary;
 
+  /** What the next routing names as replaced. */
+  List<String> ancestors = List.of();
+
   private final EventLoopGroup loops = Transport.loops("scripted", 1);
   private volatile Routing routing;
 
@@ -47,7 +50,7 @@ final class ScriptedCluster implements AutoCloseable {
   void place(String name, long version, Integer... members) {
     List<Routing.Node> listed =
         List.of(members).stream().map(id -> new Routing.Node(id, nodes.get(id).url)).toList();
-    routing = new Routing(name, version, listed, List.of(List.of(members)));
+    routing = new Routing(name, version, listed, List.of(List.of(members)), ancestors);
   }
 
   static HttpResponse problem(int status, String code, String applied) {

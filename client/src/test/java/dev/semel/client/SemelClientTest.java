@@ -206,11 +206,29 @@ class SemelClientTest {
   }
 
   @Test
+  void followsItsClustersSuccessorFromAnyOneSeed() {
+    try (SemelClient bothSites = builder(0, 1, 2, 3).build()) {
+      bothSites.send(ORDER).join();
+      cluster.ancestors = List.of("cluster");
+      cluster.place("restored", 1, 3);
+      cluster.primary = 3;
+      List.of(0, 1, 2).forEach(id -> node(id).server.close());
+
+      assertThat(bothSites.send(ORDER).join().view()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void staysWithItsClusterWhenAStrangerGetsANodesAddressEvenIfThatIsItsOnlySeed() {
     try (SemelClient oneSeed = builder(0).build()) {
       oneSeed.send(ORDER).join();
       node(0).stranger =
-          new Routing("other", 9, List.of(new Routing.Node(0, node(0).url)), List.of(List.of(0)));
+          new Routing(
+              "other",
+              9,
+              List.of(new Routing.Node(0, node(0).url)),
+              List.of(List.of(0)),
+              List.of());
       cluster.primary = 1;
 
       for (int i = 0; i < 20; i++) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.layout.Series;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamNumbers;
@@ -88,7 +89,11 @@ final class ArchiveAudit {
         });
     IntStream.range(0, cluster.groupCount())
         .filter(cluster::leadsHere)
-        .forEach(group -> steps.add(() -> auditCheckpoint(known, group)));
+        .forEach(
+            group -> {
+              long stored = known.lastCheckpoints.getOrDefault(group, 0L);
+              steps.add(() -> auditCheckpoint(known, group, stored));
+            });
   }
 
   private int auditSegments(KnownArchive known, int stream, long through) throws IOException {
@@ -101,23 +106,29 @@ final class ArchiveAudit {
     return 1;
   }
 
-  private int auditCheckpoint(KnownArchive known, int group) throws IOException {
-    CheckpointShelf shelf = history.checkpoints(group);
-    ArchivedCheckpoint latest = shelf.series().latest();
-    if (latest == null) {
+  private int auditCheckpoint(KnownArchive known, int group, long stored) throws IOException {
+    HistoryManifest manifest = history.manifests().latest();
+    if (manifest == null) {
       return 1;
     }
-    if (!shelf.isWhole(latest)
-        && shelf.series().last() == latest.number()
+    CheckpointShelf shelf = history.checkpoints(group);
+    ArchivedCheckpoint latest = shelf.series().latest();
+    long number = latest == null ? 0 : latest.number();
+    long op = latest == null ? 0 : latest.op();
+    boolean isLost =
+        number < Math.max(stored, manifest.checkpoints().get(group).last())
+            || (latest != null && !shelf.isWhole(latest));
+    if (isLost
+        && shelf.series().last() == number
         && losses.isUnchanged(known)
         && !history.isSealed()) {
       note(
-          "checkpoint-" + group + "-" + latest.op(),
+          "checkpoint-" + group + "-" + op + "-" + manifest.number(),
           IntStream.range(0, cluster.groupCount())
-              .mapToObj(each -> each == group ? latest.op() + 1 : -1)
+              .mapToObj(each -> each == group ? op + 1 : -1)
               .toList());
     }
-    return 2 + latest.owners().size();
+    return 3 + (latest == null ? 0 : latest.owners().size());
   }
 
   private void note(String name, List<Long> ops) throws IOException {

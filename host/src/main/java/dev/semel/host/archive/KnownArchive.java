@@ -36,6 +36,9 @@ final class KnownArchive {
    */
   final Map<Integer, Long> streamEnds = new TreeMap<>();
 
+  /** The same for each group's checkpoints. */
+  final Map<Integer, Long> lastCheckpoints = new TreeMap<>();
+
   /** Each group's highest op when this node first read the archive, even beyond a gap. */
   private final long[] foundOps;
 
@@ -69,6 +72,8 @@ final class KnownArchive {
   void learn(Reached news) {
     if (news.stream() != Reached.CHECKPOINT) {
       streamEnds.merge(news.stream(), news.object(), Math::max);
+    } else {
+      lastCheckpoints.merge(news.group(), news.object(), Math::max);
     }
     if (news.group() < reached.length() && news.op() > of(news.group()).op()) {
       reached.set(news.group(), news);

@@ -102,7 +102,7 @@ final class Gateway {
           map.nodes().stream()
               .map(node -> new Routing.Node(node.id(), URI.create(scheme + "://" + node.http())))
               .toList();
-      known = new Routing(map.cluster(), map.version(), nodes, map.placement());
+      known = new Routing(map.cluster(), map.version(), nodes, map.placement(), map.ancestors());
       routing = known;
     }
     return known;
@@ -184,26 +184,39 @@ final class Gateway {
       listings.add(
           responder.loop(),
           routerOf(responder)::nanos,
-          end -> submit(group, request, http, direct, new Observed(_ -> end.run(), responder)));
+          end -> submit(group, request, http, direct, responder, end));
     } else {
-      submit(group, request, http, direct, responder);
+      submit(group, request, http, direct, responder, () -> {});
     }
   }
 
+  /**
+   * Runs {@code onReplied} once the group's reply is used up, even if the request is then
+   * forwarded.
+   */
   private void submit(
-      int group, GroupRequest request, HttpRequest http, boolean direct, Responder responder) {
+      int group,
+      GroupRequest request,
+      HttpRequest http,
+      boolean direct,
+      Responder responder,
+      Runnable onReplied) {
     int otherLoop = direct ? cluster.otherLoop(group) : -1;
     long arrivedNanos = direct ? 0 : routerOf(responder).nanos();
     cluster.submit(
         group,
         request,
-        direct
-            ? reply ->
-                onLoopOf(responder, () -> responder.respond(directResponse(reply, otherLoop)))
-            : reply ->
-                onLoopOf(
-                    responder,
-                    () -> answerOrForward(group, request, http, responder, reply, arrivedNanos)));
+        reply ->
+            onLoopOf(
+                responder,
+                () -> {
+                  if (direct) {
+                    responder.respond(directResponse(reply, otherLoop));
+                  } else {
+                    answerOrForward(group, request, http, responder, reply, arrivedNanos);
+                  }
+                  onReplied.run();
+                }));
   }
 
   /** The same, for a route that makes its own response. */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin null unless a restore founded the cluster
  * @param dead the nodes whose replicas were given to others because they stayed silent
  * @param preferred the regions or zones in which primaries should be, the best first
+ * @param ancestors the clusters that take-overs have led from to this one, oldest first
  */
 public record ClusterMap(
     int format,
@@ -41,7 +42,8 @@ public record ClusterMap(
     Map<Integer, String> founders,
     @Nullable Origin origin,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> dead,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> preferred) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> preferred,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ancestors) {
   /** The kind of restore that founded a cluster. A drill calls nobody and archives nothing. */
   public enum Origin {
     TAKE_OVER,
@@ -61,6 +63,7 @@ public record ClusterMap(
     founders = Collections.unmodifiableMap(new TreeMap<>(founders));
     dead = Collections.unmodifiableSet(new TreeSet<>(Objects.requireNonNullElse(dead, Set.of())));
     preferred = List.copyOf(Objects.requireNonNullElse(preferred, List.of()));
+    ancestors = List.copyOf(Objects.requireNonNullElse(ancestors, List.of()));
     Set<Integer> ids = nodes.stream().map(NodeEntry::id).collect(Collectors.toSet());
     require(ids.size() == nodes.size(), "it lists a node twice");
     require(ids.stream().allMatch(id -> id >= 1 && id <= NodeEntry.MAX_ID), "a bad node number");
@@ -82,16 +85,17 @@ public record ClusterMap(
       List<NodeEntry> nodes,
       List<List<Integer>> placement,
       Map<Integer, String> founders) {
-    this(format, cluster, version, nodes, placement, founders, null, Set.of(), List.of());
+    this(
+        format, cluster, version, nodes, placement, founders, null, Set.of(), List.of(), List.of());
   }
 
   public boolean drill() {
     return origin == Origin.DRILL;
   }
 
-  public ClusterMap withOrigin(Origin restore) {
+  public ClusterMap withOrigin(Origin restore, List<String> replaced) {
     return new ClusterMap(
-        format, cluster, version, nodes, placement, founders, restore, dead, preferred);
+        format, cluster, version, nodes, placement, founders, restore, dead, preferred, replaced);
   }
 
   /**
@@ -130,7 +134,8 @@ public record ClusterMap(
         Map.of(),
         origin,
         staying,
-        nextPreferred);
+        nextPreferred,
+        ancestors);
   }
 
   /** The nodes that are neither leaving nor dead. */
@@ -170,7 +175,8 @@ public record ClusterMap(
             founders,
             origin,
             dead,
-            preferred);
+            preferred,
+            ancestors);
   }
 
   /** The nodes, with the addresses of those entries that have their numbers. */

@@ -79,7 +79,9 @@ public final class PlanDraft {
     return new RestorePlan(
         FeatureLevel.HIGHEST,
         request,
-        map.withOrigin(request.takeOver() ? ClusterMap.Origin.TAKE_OVER : ClusterMap.Origin.DRILL),
+        request.takeOver()
+            ? map.withOrigin(ClusterMap.Origin.TAKE_OVER, line.stream().map(Step::history).toList())
+            : map.withOrigin(ClusterMap.Origin.DRILL, List.of()),
         line.getLast().history(),
         place,
         nowMillis,

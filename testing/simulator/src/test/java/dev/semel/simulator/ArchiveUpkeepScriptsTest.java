@@ -101,6 +101,18 @@ class ArchiveUpkeepScriptsTest {
     assertRestoresToTheEnd();
   }
 
+  @Test
+  void aLostListOfTheLatestCheckpointsPartsIsUploadedAgain() throws IOException {
+    archiveFor(DAY);
+    Series<ArchivedCheckpoint> checkpoints = history.checkpoints(0).series();
+    history.publish(history.manifests().latest().description(), 0);
+    lose(checkpoints.nameOf(checkpoints.last()));
+    assertThat(faults()).isNotEmpty();
+    serve(30);
+
+    assertRestoresToTheEnd();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHoleInAStreamIsBridged(boolean itsNodeIsLost) throws IOException {

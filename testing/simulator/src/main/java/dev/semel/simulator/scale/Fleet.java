@@ -77,7 +77,8 @@ final class Fleet implements Application {
             disks,
             null,
             Set.of(),
-            preferred);
+            preferred,
+            List.of());
     ClusterShape shape =
         new ClusterShape(
             nodes.size(),
