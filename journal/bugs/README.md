@@ -9,28 +9,65 @@
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
+| [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
 | [A command that read many records halted its primary](applications/command-holds-all-that-it-reads.md) | fixed |
 | [A command with a random record name never committed](applications/fresh-record-name-never-commits.md) | fixed |
+| [A fill changed text that was not UTF-8](applications/fill-changes-text-that-is-not-utf-8.md) | fixed |
+| [A filled call was dropped during a rolling restart](applications/fill-is-dropped-during-a-rolling-restart.md) | fixed |
+| [A full table of messages never drained](applications/full-message-table-never-drains.md) | fixed |
 | [A handler that hung inside `synchronized (tx)` froze its node](applications/handler-that-locks-tx-freezes-nodes.md) | fixed |
 | [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
 | [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
+| [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
+| [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
+| [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
+| [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
+| [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
+| [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
+| [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
+| [A setting of the next jar kept nodes down](applications/new-setting-keeps-nodes-down.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
 | [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
 | [A timer that waited for a slow clock lost its records](applications/slow-clock-expires-a-timers-records.md) | fixed |
 | [A wait for a subclass of ReentrantLock halted its node](applications/wait-for-a-subclassed-lock-halts.md) | fixed |
+| [A webhook's deleted secret stayed accepted](applications/deleted-webhook-secret-stays-accepted.md) | fixed |
 | [A whole write after a scan got 413](applications/whole-write-after-a-scan-gets-413.md) | fixed |
+| [A worker's query of a busy key got 413](applications/worker-query-of-a-busy-key-gets-413.md) | fixed |
+| [A worker's restart reordered a key's timers](applications/worker-restart-reorders-timers.md) | fixed |
+| [A wrong clock refused webhooks](applications/wrong-clock-refuses-webhooks.md) | fixed |
+| [After a purge, a list had the name of an expired record](applications/purge-lists-an-expired-name.md) | fixed |
+| [After a purge, a repeated event was called taken](applications/repeated-event-is-called-taken.md) | fixed |
+| [An application got a secret's reference as text](applications/application-gets-a-secrets-reference-as-text.md) | fixed |
 | [An application's `System.exit` passed for a planned stop](applications/applications-exit-passes-for-a-stop.md) | fixed |
+| [An endless deadline hung the TypeScript client](applications/typescript-endless-deadline-hangs.md) | fixed |
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
+| [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
+| [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
+| [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
+| [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
+| [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
+| [One slow message starved a worker with one thread](applications/one-slow-message-starves-a-typescript-worker.md) | fixed |
+| [Outcome handlers that purged blocked each other](applications/purging-outcomes-block-each-other.md) | fixed |
+| [Paging through many names never ended](applications/paging-through-names-never-ends.md) | fixed |
+| [Slow messages locked out a sound worker](applications/slow-messages-lock-out-a-sound-worker.md) | fixed |
+| [Some stuck messages were never tried again](applications/stuck-message-is-never-retried.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
+| [The manual's ID for Adyen dropped failed captures](applications/manuals-adyen-id-drops-failed-captures.md) | fixed |
+| [The manual's route for Stripe took no dispute](applications/manuals-stripe-route-takes-no-dispute.md) | fixed |
+| [The outbox took a chain that it could not follow](applications/outbox-takes-a-chain-it-cannot-follow.md) | fixed |
+| [The outbox took a message that it could not send](applications/outbox-takes-a-message-it-cannot-send.md) | fixed |
+| [The timer of an upgraded chain lost its record](applications/upgraded-chains-timer-loses-its-record.md) | fixed |
+| [The tutorial forgot a delivery after a cancel](applications/tutorial-forgets-a-delivery-after-a-cancel.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
+| [Two events shared one ID](applications/two-events-share-one-id.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
 | [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | obsolete |
 
@@ -39,9 +76,14 @@
 | Page | Status |
 |---|---|
 | [A clean stop counted as a partition](cluster/clean-stop-counts-as-a-partition.md) | fixed |
+| [A cluster was called ready although a stop would end its service](cluster/ready-although-a-stop-ends-service.md) | fixed |
+| [A dead node that returned at a new address stayed dead](cluster/dead-node-at-a-new-address-stays-dead.md) | fixed |
+| [A dead node that returned halted the others](cluster/returning-dead-node-halts-the-cluster.md) | fixed |
+| [A dead node that returned put majorities into one region](cluster/returning-dead-node-crowds-a-region.md) | fixed |
 | [A fail-over after restarts in turn passed for a full restart](cluster/rolling-restart-passes-for-a-full-one.md) | fixed |
 | [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
 | [A group of three had its majority in one zone](cluster/three-member-group-lives-in-one-zone.md) | fixed |
+| [A hand-over made a node unready for a moment](cluster/hand-over-makes-a-node-unready.md) | fixed |
 | [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
 | [A leaked token worked until three rolling restarts ended](cluster/leaked-token-needs-restarts.md) | fixed |
 | [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
@@ -50,17 +92,23 @@
 | [A node that returns at once slows healing down](cluster/early-return-slows-healing.md) | fixed |
 | [A node that was stopped during its boot exited with 143](cluster/stop-during-the-boot.md) | fixed |
 | [A receiver of build e92b62ad took dry runs](cluster/dry-run-is-taken.md) | fixed |
+| [A removal that left only drained members never ended](cluster/remove-leaves-only-drained-members.md) | fixed |
+| [A replacement with swapped nodes said that it was done](cluster/swapped-replace-says-done.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
+| [A tracing collector's secret reached the log](cluster/collectors-secret-reaches-the-log.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
+| [An intermediate certificate expired unannounced](cluster/intermediate-expires-unannounced.md) | fixed |
 | [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
 | [Commands said "no such path" during an upgrade](cluster/no-such-path-at-an-earlier-release.md) | fixed |
 | [Every user of a machine could read a node's data](cluster/data-folder-is-open-to-all.md) | fixed |
 | [Healing copied replicas as fast as the network allowed](cluster/healing-has-no-pace.md) | fixed |
+| [Healing could fill a disk with one large group](cluster/large-group-fills-a-healing-disk.md) | fixed |
 | [Healing stopped for good beside a node that was back](cluster/healing-ignores-a-returned-node.md) | fixed |
 | [Killed nodes counted as a partition](cluster/killed-nodes-count-as-a-partition.md) | fixed |
 | [Nodes held the operator's token](cluster/nodes-hold-the-operators-token.md) | fixed |
 | [Nodes that stayed refused a majority that had moved](cluster/majority-move-is-refused-by-those-that-stay.md) | fixed |
 | [Nodes that were killed during `init` never founded the cluster](cluster/killed-while-founding.md) | fixed |
+| [Operators' commands failed on a cold or busy cluster](cluster/operators-commands-fail-in-a-view-change.md) | fixed |
 | [Repeating a finished `nodes replace` or `remove` failed](cluster/finished-removal-cannot-be-rerun.md) | fixed |
 | [The PostgreSQL guide kept a record's old value](cluster/rejected-line-leaves-an-old-value.md) | fixed |
 | [The restart wait never ended beside silent members](cluster/restart-wait-never-ended.md) | fixed |
@@ -79,6 +127,8 @@
 
 | Page | Status |
 |---|---|
+| [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
+| [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
 | [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
@@ -87,7 +137,14 @@
 | [A burst of commands that each take the next record got 429](effects/queue-on-disk-refuses-a-burst.md) | fixed |
 | [A burst of compressed answers deposes its primary](effects/compressed-answers-stall-the-loop.md) | fixed |
 | [A burst of large answers deposes its primary](effects/large-answers-stall-the-loop.md) | fixed |
+| [A call that was cancelled before it was emitted acted after a fail-over](effects/call-cancelled-before-it-was-emitted-acts.md) | fixed |
+| [A call that was held after a full restart was shown as not having acted](effects/held-call-shows-as-not-acted.md) | fixed |
 | [A call with a chosen key left after the archive's gate had shut](effects/claimed-call-passes-a-shut-gate.md) | fixed |
+| [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
+| [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
+| [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
+| [A compressed OAuth token was never read](effects/compressed-token-is-never-read.md) | fixed |
+| [A declined change of a Stripe subscription read as paid](effects/stripe-declined-upgrade-reads-as-paid.md) | fixed |
 | [A drain that left large effects open killed every replica](effects/drain-kills-every-replica.md) | fixed |
 | [A duplicate of another call passes for a success](effects/duplicate-of-another-call-passes-for-success.md) | fixed |
 | [A fail-over forgot a counted reservation, and a restored receiver acted twice](effects/fail-over-forgets-a-counted-reservation.md) | fixed |
@@ -115,14 +172,21 @@
 | [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |
 | [A receiver that is slow and then hangs delays a new view](effects/slow-receiver-delays-a-new-view.md) | fixed |
 | [A reply that was not HTTP was quoted, with its secret](effects/bad-reply-is-quoted.md) | fixed |
+| [A reserved call acted long after its deadline](effects/reserved-call-acts-long-after-its-deadline.md) | fixed |
 | [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
 | [A rolling upgrade from an unreleased build halted its nodes](effects/kept-refusal-halts-b95889b1.md) | fixed |
+| [A rule for an empty text matched any object or list](effects/empty-text-rule-matches-any-object.md) | fixed |
 | [A rule missed a decimal code](effects/rule-misses-a-decimal-code.md) | fixed |
 | [A rule read only the first header of its name](effects/header-rule-reads-one-value.md) | fixed |
 | [A run of bad effects slowed a quiet backlog](effects/bad-run-slows-a-quiet-backlog.md) | fixed |
+| [A second full restart forgot a key's age](effects/second-restart-forgets-a-keys-age.md) | fixed |
+| [A second full restart freed a timer's call](effects/second-restart-frees-a-timers-call.md) | fixed |
 | [A service whose 429s are slow is flooded](effects/slow-429-is-flooded.md) | fixed |
 | [A settled command got 202 while another service had a backlog](effects/settled-waits-for-anothers-backlog.md) | fixed |
+| [A shared key was retried past its lifetime](effects/shared-key-is-retried-past-its-lifetime.md) | fixed |
+| [A shared key was sent to another account](effects/shared-key-is-sent-to-another-account.md) | fixed |
 | [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
+| [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
@@ -130,13 +194,20 @@
 | [An effect that may have acted showed ACTED no](effects/given-up-effect-shows-as-not-acted.md) | fixed |
 | [An effect that was never made was said to be closed at its receiver](effects/closed-id-passes-for-the-effect.md) | fixed |
 | [An effect that was set aside on disk took another's `duplicate` for its success](effects/spilling-turns-a-clash-into-success.md) | fixed |
+| [An effect was withdrawn though its shared key had been paid](effects/shared-key-is-withdrawn-though-paid.md) | fixed |
+| [An effect with a shared key was shown as not having acted](effects/shared-key-shows-as-not-acted.md) | fixed |
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
+| [An overdue call left just after its primary's clock was set back](effects/overdue-call-leaves-after-a-clock-jump.md) | fixed |
 | [An unknown effect hid behind the backlog](effects/unknown-effect-hides-behind-backlog.md) | fixed |
+| [An update of a PayPal order was sent again and again](effects/paypal-update-is-sent-again-and-again.md) | fixed |
+| [An upgrade let a running call be repeated](effects/upgrade-lets-a-running-call-be-repeated.md) | fixed |
+| [An upgrade moved a retry to another path](effects/upgrade-moves-a-retry-to-another-path.md) | fixed |
 | [An upgrade paused a destination that had been resumed](effects/upgrade-brings-back-a-pause.md) | fixed |
 | [Answers that waited for effects filled the heap](effects/waiting-answers-fill-the-heap.md) | fixed |
 | [Answers to calls in flight exhausted the heap](effects/answers-fill-the-heap.md) | fixed |
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
+| [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
 | [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | fixed |
 | [Effects in progress blocked the backlog after a restart](effects/in-progress-effects-block-the-backlog.md) | fixed |
@@ -149,14 +220,21 @@
 | [Keyed answers crowded out at-most-once answers at a hand-over](effects/keyed-answers-crowd-out-at-most-once.md) | fixed |
 | [Large pending outcomes that failed slowly stopped their destination's calls](effects/large-pending-outcomes-stop-calls.md) | fixed |
 | [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
+| [Many deadlines in a backlog stopped a group](effects/many-deadlines-stop-a-group.md) | fixed |
 | [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
 | [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |
+| [One forbidden call starved a destination with OAuth](effects/one-forbidden-call-starves-an-oauth-destination.md) | fixed |
+| [One overdue call held every keyed call after a full restart](effects/one-deadline-holds-keyed-calls-after-a-restart.md) | fixed |
+| [One wrong clock spoilt signatures and the ages of keys](effects/wrong-clock-stops-signed-calls.md) | fixed |
 | [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
+| [Paying a paid Stripe invoice read as refused](effects/stripe-paid-invoice-reads-as-refused.md) | fixed |
 | [Pending outcomes on disk waited for a service that they did not need](effects/pending-outcomes-wait-behind-retries.md) | fixed |
 | [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
 | [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
+| [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
+| [Tracing rewrote a call's own header](effects/tracing-rewrites-a-calls-own-header.md) | fixed |
 | [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
 | [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
@@ -178,6 +256,9 @@
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
 | [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
+| [Large replies to messages exhausted the heap](load/large-replies-to-messages-exhaust-the-heap.md) | fixed |
+| [Listings at a node that lost its majority waited 30 s](load/listings-are-refused-late.md) | fixed |
+| [Many look-ups of keys at once exhausted a primary's heap](load/key-lookups-exhaust-the-heap.md) | fixed |
 | [Three JVMs crashed under a backlog, and the cause was never proved](load/jvm-crashed-under-a-backlog.md) | fixed |
 
 ## Network
@@ -204,15 +285,21 @@
 | [A whole TLS reply was flagged as cut](network/whole-tls-reply-loses-its-body.md) | fixed |
 | [Another body got the first answer](network/other-body-same-fingerprint.md) | fixed |
 | [Between a move and its `nodes add`, nodes answer 503 while every check passes](network/ready-while-forwards-fail.md) | fixed |
+| [Clients moved to another cluster](network/clients-defect-to-another-cluster.md) | fixed |
+| [Clients that knew two sites did not follow a restore](network/clients-do-not-follow-a-restore.md) | fixed |
 | [Keys were counted in UTF-16](network/keys-are-counted-in-utf-16.md) | fixed |
 | [Most of 300 waits got 503 at a second change of primary](network/forwarder-rations-waits-away.md) | fixed |
 | [One `Error` in a callback stopped the client](network/one-callback-error-stops-the-client.md) | fixed |
 | [One long URL stopped a node's forwarding](network/long-url-locks-out-forwarding.md) | fixed |
 | [One long key failed other users' calls](network/long-key-stalls-the-client.md) | fixed |
 | [Short deadlines locked the Java client out of a healthy node](network/short-deadlines-lock-out-the-client.md) | fixed |
+| [Stream resets and unfinished heads cost a client nothing](network/resets-and-unfinished-heads-are-free.md) | fixed |
 | [TLS close_notify was ignored](network/tls-close-is-not-heard.md) | fixed |
 | [The HTTP/2 server took any header name](network/http2-header-names-unchecked.md) | fixed |
 | [The Java client said that a committed command was not applied](network/client-says-not-applied-behind-haproxy.md) | fixed |
+| [The TypeScript client missed a successor at a new address](network/typescript-client-misses-a-fail-over.md) | fixed |
+| [The TypeScript client spent a whole deadline on a dead connection](network/typescript-client-waits-on-a-dead-connection.md) | fixed |
+| [The TypeScript client still moved to a stranger at its only seed](network/typescript-client-still-defects.md) | fixed |
 | [The client token can make any call through the built-in outbox](network/client-token-chooses-its-calls.md) | fixed |
 | [Window updates froze a loop](network/window-updates-stall-a-loop.md) | fixed |
 | [`close()` left calls open for ever](network/close-leaves-calls-open.md) | fixed |
@@ -249,6 +336,7 @@
 | Page | Status |
 |---|---|
 | [A group is down while a member that its majority needs takes a snapshot](replication/down-during-a-snapshot.md) | open |
+| [A group that rewrites its rows faster than they travel is not copied](replication/group-outruns-its-snapshot.md) | open |
 | [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | accepted |
 | [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | accepted |
 | [A backup that its group waited for caught up at 16 KiB a round trip](replication/awaited-backup-catches-up-slowly.md) | fixed |
@@ -285,28 +373,80 @@
 
 | Page | Status |
 |---|---|
-| [A restored effect repeats an action of another history](restore/restored-effect-repeats-another-history.md) | open |
+| [Disks from different moments lose or repeat a message's run](restore/snapshots-of-different-moments.md) | open |
+| [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
+| [A bucket's replica at another port counted as the original](restore/bucket-copy-at-another-port-passes-for-complete.md) | fixed |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
+| [A chosen key took a dropped call's answer](restore/chosen-key-takes-a-dropped-calls-answer.md) | fixed |
+| [A cluster moved silently to a copy of its archive](restore/all-nodes-on-a-copy-split-the-archive.md) | fixed |
+| [A cluster that was called shut out went on acknowledging](restore/shut-out-cluster-goes-on-acknowledging.md) | fixed |
 | [A command that runs again draws its old keys](restore/command-that-runs-again-draws-its-old-keys.md) | fixed |
 | [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
+| [A crash of all nodes left a gap in the archive](restore/crash-leaves-a-gap.md) | fixed |
+| [A delete that arrived late removed a confirmed segment](restore/late-delete-leaves-a-hole-in-the-archive.md) | fixed |
+| [A destination that was added in the lost time changed a retry's key](restore/added-destination-changes-a-retrys-key.md) | fixed |
 | [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
+| [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
+| [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
+| [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
+| [A handler that decided otherwise after a restore got another call's answer](restore/generated-key-stands-for-another-call.md) | fixed |
+| [A history that the archive had lost whole was taken to have done nothing](restore/lost-history-is-not-asked-about.md) | fixed |
+| [A jar that was deployed during an outage of the archive stayed unarchived](restore/jar-deployed-while-detached-is-not-archived.md) | fixed |
+| [A killed node's unfinished upload stayed in a folder archive](restore/purged-value-stays-in-an-unfinished-upload.md) | fixed |
 | [A later backup, restored after an earlier one, sends a follow-on again](restore/later-backup-sends-a-follow-on-again.md) | fixed |
+| [A lost node's last segments never expired](restore/purged-value-stays-in-a-lost-nodes-stream.md) | fixed |
+| [A lost object that was not the newest went unnoticed](restore/lost-checkpoint-part-goes-unnoticed.md) | fixed |
+| [A message's call acted twice after two restores](restore/restored-message-books-twice.md) | fixed |
+| [A node on a copy of the archive split it](restore/node-on-a-copy-splits-the-archive.md) | fixed |
 | [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
+| [A purge made a dropped event count as taken](restore/purge-acknowledges-a-dropped-event.md) | fixed |
 | [A receiver's restore hides an action that it never reported](restore/restore-hides-an-unreported-action.md) | fixed |
+| [A release forgot to ask for the address check](restore/release-forgets-the-address-check.md) | fixed |
+| [A release without receivers booked twice when the receiver came back](restore/release-without-receivers-books-twice.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
+| [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
+| [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
+| [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
+| [A restore to an earlier time trusted a hybrid clock that ran ahead](restore/cut-trusts-a-fast-hybrid-clock.md) | fixed |
+| [A restore to before a purge lost the calls that the purge had withdrawn](restore/restore-before-a-purge-loses-calls.md) | fixed |
+| [A restored call was repeated while the old cluster's call still ran](restore/restored-call-is-repeated-while-its-twin-runs.md) | fixed |
+| [A restored cluster sent new effects past an alarm](restore/restore-sends-past-an-alarm.md) | fixed |
+| [A restored effect repeated an action of another history](restore/restored-effect-repeats-another-history.md) | fixed |
+| [A retry's timer booked twice after a second restore](restore/retrys-timer-books-twice-after-a-second-restore.md) | fixed |
+| [A second detachment under an old name was invisible](restore/reused-detachment-name-passes-for-complete.md) | fixed |
 | [A second restore drew wrong conclusions from the first](restore/second-restore-misreads-the-first.md) | fixed |
+| [A second restore ignored the `detached` line that the first had lacked](restore/second-restore-ignores-the-detached-line.md) | fixed |
+| [A short-lived history made the archive's checks fail for good](restore/short-lived-history-spoils-the-archives-checks.md) | fixed |
+| [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
+| [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
+| [A take-over shut a sound cluster out, and then refused](restore/take-over-before-a-gap-seals-and-then-refuses.md) | fixed |
+| [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
+| [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
+| [Commands after a gap ran again after a restore to an earlier time](restore/ledger-ends-at-a-gap.md) | fixed |
+| [Held effects shut out the retries that their release waited for](restore/held-twins-shut-out-the-retries.md) | fixed |
+| [New certificates silenced the old nodes](restore/new-certificates-silence-the-witnesses.md) | fixed |
 | [Nodes answered each other's notes of a loss without end](restore/notes-of-a-loss-never-end.md) | fixed |
 | [On nearly full disks a restore never ended, and no node could be added](restore/full-disks-block-restore-and-add.md) | fixed |
+| [One fast clock made a later restore drop commands from before its time](restore/restore-after-a-fast-clock-drops-earlier-commands.md) | fixed |
+| [One fast clock pruned the archive's whole past](restore/one-fast-clock-empties-the-retention.md) | fixed |
+| [Pruning hid an idle node's next segment](restore/pruning-hides-an-idle-nodes-next-segment.md) | fixed |
+| [Restarted nodes took the archive's lost end for a gap](restore/restarted-nodes-hide-the-archives-lost-end.md) | fixed |
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
+| [Restores that ran at once failed on a bucket's 409](restore/restores-at-once-fail-on-a-409.md) | fixed |
+| [Restoring again with `--incomplete` sent the calls of retried commands](restore/restoring-again-with-incomplete-repeats-retries.md) | fixed |
+| [The findings listed a charge that no service had got](restore/findings-list-a-charge-that-was-never-made.md) | fixed |
+| [The loss of a checkpoint's list of parts went unmended](restore/lost-checkpoint-object-goes-unnoticed.md) | fixed |
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
+| [The retry of a dropped command got 422](restore/dropped-command-gets-422.md) | fixed |
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
+| [`backup verify` called an archive sound that could not be restored](restore/verify-skips-the-restores-plan.md) | fixed |
 | [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
 | [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |
 | [A backup's uncommitted entries charged a card twice](restore/restored-tail-charges-twice.md) | obsolete |
@@ -347,8 +487,10 @@
 | [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
 | [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
+| [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |
 | [A damaged entry in the first format was refused with no cause](storage/damaged-old-entry-names-no-cause.md) | fixed |
 | [A flood of reads of one large record stalled its primary](storage/large-reads-stall-the-primary.md) | fixed |
+| [A group that always had a call in flight stopped erasing](storage/calls-in-flight-stop-erasure.md) | fixed |
 | [A held key keeps every version that it writes](storage/held-key-keeps-its-overwrites.md) | fixed |
 | [A learner with a full disk held up every other repair of its group](storage/full-learner-blocks-repairs.md) | fixed |
 | [A long scan hid another read that hung](storage/long-scan-hides-a-hung-read.md) | fixed |
@@ -363,6 +505,7 @@
 | [A record expired while its key had an open effect](storage/record-expires-under-an-open-effect.md) | fixed |
 | [A record that was read within its lifetime outlasted a later one](storage/early-read-reorders-expiry.md) | fixed |
 | [A record's old value stayed on disk for ever](storage/replaced-row-stays-on-disk.md) | fixed |
+| [A replica that had moved away left its rows in shared files](storage/moved-replica-escapes-erasure.md) | fixed |
 | [A second view lifted the read limit](storage/second-view-lifts-the-read-limit.md) | fixed |
 | [A snapshot left no room to compact](storage/snapshot-leaves-no-room-to-compact.md) | fixed |
 | [A stuck effect keeps all the records of its key](storage/stuck-effect-keeps-a-busy-key.md) | fixed |
@@ -371,6 +514,8 @@
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
 | [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
 | [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |
+| [Messages and timers did not drain on a full disk](storage/messages-do-not-drain-on-a-full-disk.md) | fixed |
+| [Old dictionaries kept purged keys' data](storage/old-dictionary-keeps-purged-bodies.md) | fixed |
 | [One command that deleted many large records halted each primary](storage/deleting-large-records-halts-nodes.md) | fixed |
 | [Permanent records that compress well overran the disk](storage/compressible-outcomes-fill-the-disk.md) | fixed |
 | [Plain queries of large records halted primaries](storage/reading-large-records-halts-nodes.md) | fixed |
@@ -389,14 +534,14 @@
 | Page | Status |
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
-| [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | open |
 | [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | open |
+| [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
 | [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
 | [Larkfield could cancel an order without a refund](testing/progress-expires-before-its-order.md) | fixed |
 | [Random seeds allowed a node to halt at a failed read](testing/seeds-allowed-a-halt-at-a-read.md) | fixed |
-| [The checker of cancellations dated a lent call too late](testing/lent-call-is-dated-too-late.md) | fixed |
+| [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
@@ -406,10 +551,14 @@
 
 | Page | Status |
 |---|---|
+| [A rename that was not recorded can undo a zero](values/rename-without-the-map-undoes-a-zero.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
+| [A command could not read an object of its own input class](values/own-input-class-strands-timer-and-message.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
 | [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
+| [A deep input stranded a timer and a message](values/deep-input-strands-timer-and-message.md) | fixed |
+| [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
 | [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
 | [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
 | [A field's own ignored accessor passed for a helper](values/ignored-own-getter-fails-the-put.md) | fixed |
@@ -420,21 +569,35 @@
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
+| [A message turned false into true](values/message-turns-false-into-true.md) | fixed |
+| [A missing amount read as zero](values/missing-amount-reads-as-zero.md) | fixed |
+| [A narrower array or key rewrote a code](values/narrower-array-or-key-rewrites-a-code.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
 | [A node ignored Jackson's databind annotations](values/naming-annotation-ignored.md) | fixed |
+| [A null read back as zero](values/null-reads-back-as-empty.md) | fixed |
 | [A number passed for a boolean, a letter or a calendar](values/number-passes-for-another-type.md) | fixed |
 | [A number picked an enum's constant by position](values/number-picks-an-enum-by-position.md) | fixed |
 | [A pattern changed a time's region](values/pattern-drops-a-times-region.md) | fixed |
 | [A pattern moved a stored date](values/pattern-moves-a-stored-date.md) | fixed |
+| [A payout read back as a charge](values/payout-reads-back-as-a-charge.md) | fixed |
 | [A plain field hid a lost comparator](values/comparator-is-lost-in-a-plain-field.md) | fixed |
 | [A removed field freezes a list's elements](values/removed-field-freezes-a-list.md) | fixed |
 | [A removed field slowed a large put](values/removed-field-slows-a-large-put.md) | fixed |
+| [A rollback and a rename undid a zero](values/rollback-and-rename-undo-a-zero.md) | fixed |
+| [A sealed reply stranded its outcome](values/sealed-reply-strands-its-outcome.md) | fixed |
+| [A second constructor changed a stored amount](values/second-constructor-changes-a-stored-amount.md) | fixed |
 | [A sorted record read back in another order](values/sorted-record-reads-back-in-another-order.md) | fixed |
 | [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
+| [A time lost its date](values/input-time-loses-its-date.md) | fixed |
+| [A timer lost its time zone](values/timer-loses-its-time-zone.md) | fixed |
 | [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
 | [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
 | [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
+| [An enum's creator overwrote a newer constant](values/enum-fallback-overwrites-a-newer-constant.md) | fixed |
+| [An event without an amount was taken](values/event-without-an-amount-is-taken.md) | fixed |
+| [An ignored component dropped a stored field](values/ignored-component-drops-a-stored-field.md) | fixed |
 | [An input could repeat a field in another case](values/input-repeats-a-field-in-another-case.md) | fixed |
+| [An input needed a field for its map of other fields](values/any-setter-input-needs-an-extra-field.md) | fixed |
 | [An input passed over `@Nullable`](values/input-passes-over-nullable.md) | fixed |
 | [An object that replaces another takes its unknown fields](values/swapped-object-takes-anothers-fields.md) | fixed |
 | [An object with hidden fields was stored as {}](values/hidden-fields-stored-as-nothing.md) | fixed |
@@ -444,7 +607,12 @@
 | [An older jar's move to another record drops the newer fields](values/moves-drop-newer-fields.md) | fixed |
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
+| [Inputs lost fields in silence](values/inputs-lose-fields-in-silence.md) | fixed |
+| [One emoji stopped the manual's feed into PostgreSQL](values/one-emoji-stops-the-postgresql-feed.md) | fixed |
 | [Some of Jackson's annotations were passed over](values/shared-annotations-are-passed-over.md) | fixed |
+| [The TypeScript worker stored rounded numbers](values/typescript-put-takes-rounded-numbers.md) | fixed |
+| [The first rules for carried values went too far](values/one-set-of-rules-went-too-far.md) | fixed |
+| [The test kit read a missing amount as zero](values/sandbox-reads-a-missing-amount-as-zero.md) | fixed |
 | [Times changed under @JsonFormat](values/time-changes-under-a-format.md) | fixed |
 | [`@JsonRootName` was ignored](values/root-name-ignored.md) | fixed |
 | [A `java.sql.Time` under a format with no pattern failed its `put`](values/sql-time-under-a-shape-fails-the-put.md) | obsolete |

@@ -7,7 +7,10 @@
 | Page | Status |
 |---|---|
 | [A feed that keeps nothing for its readers](applications/the-feed.md) | in force |
+| [A purged key's calls and messages are marked in their own rows](applications/marking-orphans.md) | in force |
+| [A timer that cannot run yet waits in its place](applications/deferring-timers.md) | in force |
 | [Handlers in a worker](applications/workers.md) | in force |
+| [Lanes for a worker's runs](applications/lanes-for-a-worker.md) | in force |
 | [Listing a key's records, at no cost to writes](applications/listing-a-keys-records.md) | in force |
 | [Messages between keys](applications/messages.md) | in force |
 | [One jar at a time](applications/deploying-a-jar.md) | in force |
@@ -59,12 +62,15 @@
 |---|---|
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
+| [A preset knows its operations](effects/presets-know-operations.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
 | [Claiming chosen keys, and knowing whose they are](effects/claiming-chosen-keys.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
+| [Doubt belongs to the action](effects/doubt-belongs-to-the-action.md) | in force |
 | [No default verdicts](effects/no-default-verdicts.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
+| [One test before a call](effects/one-test-before-a-call.md) | in force |
 | [Sharing a declared rate in a cluster of any size](effects/sharing-a-rate.md) | in force |
 | [The backlog in its pages, and retries in the due index](effects/backlog-and-retries-on-the-index.md) | in force |
 | [Turns among keys, and one count of failures](effects/turns-among-keys.md) | in force |
@@ -85,6 +91,7 @@
 |---|---|
 | [A flood must not starve health checks](load/floods.md) | in force |
 | [Admission on credit](load/admission-on-credit.md) | in force |
+| [Admitting a decision by its source and net change](load/admitting-by-net-change.md) | in force |
 | [Compiling less](load/compiling-less.md) | in force |
 | [Few loops, one pace, and groups that move](load/few-loops.md) | in force |
 | [Lateness keeps an overload going](load/lateness-feeds-overload.md) | in force |
@@ -147,8 +154,12 @@
 
 | Page | Status |
 |---|---|
+| [A call leaves only when this log is in the storage that the log names](restore/the-named-storage.md) | in force |
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
+| [A restore sends a call only if it can prove that safe](restore/proving-a-call-safe.md) | in force |
+| [A trial before the seal](restore/trial-before-the-seal.md) | in force |
 | [An archive cannot vouch for its own end](restore/witnesses-of-the-archive.md) | in force |
+| [Any loss in the archive is mended by a note and new checkpoints](restore/mending-the-archive.md) | in force |
 | [Deleting `semel recover`, and copies that never go on by themselves](restore/deleting-recover.md) | in force |
 | [Holds, full restarts and silent primaries](restore/holds.md) | in force |
 | [Importing data folders](restore/importing-folders.md) | in force |
@@ -201,6 +212,7 @@
 | [Binding records directly, for the second time](values/binding-directly.md) | in force |
 | [Binding values for less](values/binding-for-less.md) | in force |
 | [Compiling each record's codec](values/compiled-codecs.md) | in force |
+| [One set of rules for what Semel carries](values/one-set-of-rules.md) | in force |
 | [One binder, and one bound on numbers](values/one-binder.md) | partly replaced |
 | [Values that changed silently](values/values-that-changed.md) | partly replaced |
 | [Binding plain records without Jackson](values/binding-without-jackson.md) | replaced |

@@ -45,10 +45,11 @@ class ArchiveGateScriptsTest {
     Machine primary = semel.primary(0);
     Runnable undo = archive.copyFor(List.of(primary.node()), isClone);
     restartAll();
-    for (Machine other; !(other = semel.primary(0)).equals(primary); semel.run(5 * SECOND)) {
+    for (Machine other = semel.primary(0); !other.equals(primary); other = semel.primary(0)) {
       other.kill();
       var _ = semel.primary(0);
       other.start();
+      semel.run(5 * SECOND);
     }
     serve(10);
     assertThat(isOpen()).isFalse();
