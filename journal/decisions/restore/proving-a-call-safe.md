@@ -35,6 +35,6 @@ The ledger gives the new history what the outside world knows: answers, attempts
 
 - After a second restore to an earlier time, the open effects that a discarded history did not inherit are unknown.
 - `--incomplete` within a retention of an earlier restore makes every open effect unknown that was emitted since. Restored timers are doubted for as long again as that history ran.
-- The findings also list the follow-ons of kept commands.
+- The findings also list the follow-ons of kept commands. One that was cancelled as it was emitted is listed as withdrawn later, even if the cancellation is kept.
 - Every node must build the same first state, so a plan records its release's feature level, and another release refuses to go on with it.
 - A restore to the end of a complete archive needs no more of an operator than before, apart from `semel timers resume` where there were no timers. Commands and calls pay nothing.

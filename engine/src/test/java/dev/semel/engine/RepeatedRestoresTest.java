@@ -80,10 +80,14 @@ class RepeatedRestoresTest {
   }
 
   private EffectId theUnknown() {
+    return reportOfTheUnknown().id();
+  }
+
+  private EffectReport reportOfTheUnknown() {
     GroupReply reply = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
     List<EffectReport> stuck = ((GroupReply.Effects) reply).effects();
     assertThat(stuck).map(EffectReport::state).containsExactly(EffectReport.State.UNKNOWN);
-    return stuck.getFirst().id();
+    return stuck.getFirst();
   }
 
   private void repeatTheUnknown() {
@@ -314,6 +318,127 @@ class RepeatedRestoresTest {
     repeatTheUnknown();
 
     assertThat(pay.actions).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aWithdrawnCallThatALostHistoryRepeatedIsNotSaidNeverToHaveActed(DestinationKind kind) {
+    start(kind);
+    long open = emitAndPurge();
+    archive().at(open).run();
+    resume();
+    assertThat(reportOfTheUnknown().toString()).contains("never acted");
+    TestRestore shorter = archive().incomplete();
+    repeatTheUnknown();
+
+    shorter.run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(reportOfTheUnknown().toString()).doesNotContain("never acted");
+  }
+
+  @Test
+  void aWithdrawnCallCanBeRepeatedAfterARestoreOfTooEarlyATime() {
+    start(DestinationKind.FENCED);
+    long tooEarly = moment();
+    long open = emitAndPurge();
+    TestRestore first = archive();
+    archive().at(tooEarly).run();
+
+    first.at(open).followedBy(log()).run();
+    resume();
+    repeatTheUnknown();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.openEffects()).isZero();
+  }
+
+  /** Starts a chain whose second call is cancelled as it is emitted, if a record says so. */
+  private void startCancellableChain() {
+    start(DestinationKind.FENCED);
+    app.onOutcome =
+        (tx, _) -> {
+          if (tx.get("emitted", Boolean.class).isPresent()) {
+            return;
+          }
+          tx.put("emitted", true);
+          tx.emit(call(2).named("second").then(Scripted.OUTCOME, ""));
+          if (tx.get("cancelled", Boolean.class).isPresent()) {
+            tx.cancel("second");
+          }
+        };
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1).then(Scripted.OUTCOME, "")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowOnStaysWithdrawnOnlyIfItsCancellationIsKept(boolean isKept) {
+    startCancellableChain();
+    long wanted = moment();
+    app.run(tx -> tx.put("cancelled", true));
+    long cancelled = moment();
+    pay.down = false;
+    group.runSeconds(40);
+
+    List<Finding> findings = archive().at(isKept ? cancelled : wanted).run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    if (!isKept) {
+      assertThat(findings).map(Finding::kind).containsExactly(Finding.Kind.WITHDRAWN_LATER);
+      repeatTheUnknown();
+      assertThat(pay.actions).containsExactly("1", "2");
+    }
+    assertThat(group.openEffects()).isZero();
+  }
+
+  @Test
+  void aWithdrawnFollowOnThatALostHistoryRepeatedIsNotSaidNeverToHaveActed() {
+    startCancellableChain();
+    long wanted = moment();
+    app.run(tx -> tx.put("cancelled", true));
+    pay.down = false;
+    group.runSeconds(40);
+    var handler = app.onOutcome;
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("not yet");
+        };
+    archive().at(wanted).run();
+    TestRestore shorter = archive().incomplete();
+    app.onOutcome = handler;
+    resume();
+    repeatTheUnknown();
+
+    shorter.run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1", "2");
+    assertThat(reportOfTheUnknown().toString()).doesNotContain("never acted");
+  }
+
+  @Test
+  void aStoreThatWasAcceptedSinceAnEarlierRestoreRaisesNoAlarm() {
+    start(DestinationKind.FENCED);
+    app.run(tx -> tx.emit(call(1)));
+    archive().run();
+    resume();
+    pay.store = "second";
+    group.newView().runSeconds(5);
+    group.ask(new GroupRequest.ClearAlarm("pay", "the receiver"));
+    app.run(tx -> tx.emit(call(2)));
+    group.runSeconds(20);
+    assertThat(pay.actions).containsExactly("1", "2");
+
+    archive().run();
+    resume();
+    app.run(tx -> tx.emit(call(3)));
+    group.runSeconds(5);
+
+    assertThat(pay.actions).containsExactly("1", "2", "3");
+    assertThat(group.primary.report().destinations()).allMatch(it -> it.alarm() == null);
   }
 
   @Test

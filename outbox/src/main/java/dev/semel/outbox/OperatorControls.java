@@ -139,7 +139,7 @@ public final class OperatorControls {
   private boolean hasSpentId(OpenEffect effect) {
     return fence != null
         && destinationState.record().isRetired()
-        && effect.row().progress().equals(LedgerCall.WITHDRAWAL_DROPPED);
+        && LedgerCall.isDroppedWithdrawal(effect.row().progress());
   }
 
   /** Why the change must not be made, or null. */

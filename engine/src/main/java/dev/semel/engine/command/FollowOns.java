@@ -6,6 +6,8 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.Lineage;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.Terms;
 import dev.semel.format.effect.UsedKeys;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.primary.state.GroupClock;
@@ -71,10 +73,9 @@ record FollowOns(
         emitted.withFields(emitted.fields().with(EffectField.TWIN_MILLIS, twinMillis));
     EffectProgress fate = ledger == null ? null : takeFate(ledger, destination, plain);
     if (fate != null) {
-      return plain.with(fate);
-    } else if (isKeyTaken(
-        plain)) { // Without a drawn key it gets one from its ID, so that a repeat is an action of
-      // its own.
+      return plain.with(fate.equals(LedgerCall.WITHDRAWAL_DROPPED) ? afterWithdrawal(plain) : fate);
+    } else if (isKeyTaken(plain)) {
+      // Without a drawn key it gets one from its ID, so that a repeat is an action of its own.
       Lineage chain = Objects.requireNonNull(Lineage.of(plain.fields()));
       byte[] keyless =
           chain
@@ -93,6 +94,18 @@ record FollowOns(
     return plain.with(
         new EffectProgress.Marked(
             doubts.sinceMillis(plain), clock.millis(), doubts.origin(plain, destination)));
+  }
+
+  /** The fate of a call that the ledger withdrew, for a reason that may have been dropped. */
+  private EffectProgress afterWithdrawal(EffectRow call) {
+    if (doubts.coversRepeatedly(call)) {
+      // The ledger's row may be from an earlier restore, whose history had the call repeated.
+      return LedgerCall.WITHDRAWAL_IN_DOUBT;
+    }
+    Terms terms = call.intent().terms();
+    return terms != null && terms.isCancelledAtOnce()
+        ? new EffectProgress.Answered(ServiceAnswer.WITHDRAWN)
+        : LedgerCall.WITHDRAWAL_DROPPED;
   }
 
   private boolean isKeyTaken(EffectRow call) {

@@ -87,7 +87,7 @@ final class HistoryStart {
     int count = restored.destinations().size();
     for (int number = 1; number <= count; number++) {
       AppliedDestination destination = restored.destinations().get(number - 1);
-      DestinationRecord record = destination.record();
+      DestinationRecord record = forgetReceiverIfFinished(number, destination);
       if (!exact) {
         record = settle(number, record, ledger);
         record =
@@ -151,6 +151,26 @@ final class HistoryStart {
     entry().groupField(GroupField.ATTACHMENT, cut.attachment().encode());
     cut.obsoleteRows().forEach(key -> entry().delete(key, Row.PERMANENT));
     seal();
+  }
+
+  /**
+   * A retired number that has finished hears of no alarm that an operator clears, so what it knows
+   * of its receiver may be stale. The name's later numbers check the store, and this one is asked
+   * only whether the archive was complete.
+   */
+  private DestinationRecord forgetReceiverIfFinished(int number, AppliedDestination destination) {
+    DestinationRecord record = destination.record();
+    if (record.kind() != DestinationKind.FENCED
+        || !record.isRetired()
+        || record.awaitsReceiver()
+        || destination.sequences().open() > 0) {
+      return record;
+    }
+    long issued = destination.sequences().issued();
+    if (issued > 0) {
+      entry().setExcused(number, new Range(1, issued), true);
+    }
+    return record.withReceiver(new ReceiverRecord("", issued, 0, 0));
   }
 
   private void writeDoubt(GroupMetadata shared, Map<String, String> addresses) {

@@ -315,20 +315,25 @@ final class RestoreLedger {
     }
     Call call = calls.get(id);
     EffectProgress end = call == null ? null : call.end(row.intent().hasHandler());
-    if (isWithdrawalDropped(row, end)) {
+    boolean isInherited = otherStarts.stream().allMatch(start -> inherits(start, id));
+    Terms terms = row.intent().terms();
+    if (isWithdrawalDropped(row, end) && (terms == null || !terms.isCancelledAtOnce())) {
       findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, end));
       // The lost end of a later history may have had it repeated.
-      end = cut.complete() || otherStarts.isEmpty() ? LedgerCall.WITHDRAWAL_DROPPED : NOT_INHERITED;
-    }
-    if (!isSuccess(end) && !otherStarts.stream().allMatch(start -> inherits(start, id))) {
-      return NOT_INHERITED;
+      return isInherited && (cut.complete() || otherStarts.isEmpty())
+          ? LedgerCall.WITHDRAWAL_DROPPED
+          : LedgerCall.WITHDRAWAL_IN_DOUBT;
     } else if (end != null) {
-      return end;
+      return isInherited || isSuccess(end) ? end : NOT_INHERITED;
     }
     // A mark is kept even if the ledger lifted it, since it names the first address and time.
-    return call == null || call.progress instanceof EffectProgress.Plain
-        ? row.progress()
-        : call.progress;
+    boolean isLifted = call != null && call.progress instanceof EffectProgress.Plain;
+    EffectProgress last = call == null || isLifted ? row.progress() : call.progress;
+    if (LedgerCall.isDroppedWithdrawal(last)) {
+      // An earlier restore left it to an operator, who may have had it repeated since.
+      return isInherited && cut.complete() && !isLifted ? last : LedgerCall.WITHDRAWAL_IN_DOUBT;
+    }
+    return isInherited ? last : NOT_INHERITED;
   }
 
   /** Whether a history that began so has this effect, open or closed, and so never emits a copy. */
@@ -342,13 +347,16 @@ final class RestoreLedger {
         && id.sequence() <= known.sequences().issued();
   }
 
-  /** Whether the ledger withdrew an effect for a reason that the restored state does not have. */
+  /**
+   * Whether the ledger withdrew an effect for a reason that the restored state may not have. Only a
+   * run that is made again shows whether it still cancels what it emits.
+   */
   private boolean isWithdrawalDropped(EffectRow row, @Nullable EffectProgress fate) {
     Terms terms = row.intent().terms();
     return fate instanceof EffectProgress.Answered(ServiceAnswer answer)
         && answer.isWithdrawn()
         && !row.isCancelled()
-        && (terms == null || !terms.isOverdue(cut.plannedMillis()));
+        && (terms == null || terms.isCancelledAtOnce() || !terms.isOverdue(cut.plannedMillis()));
   }
 
   private static boolean isSuccess(@Nullable EffectProgress fate) {

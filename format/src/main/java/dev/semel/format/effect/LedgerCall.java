@@ -21,9 +21,18 @@ public record LedgerCall(String destination, String head, byte[] body, EffectPro
       new EffectProgress.Unknown(
           "it never acted, but a restore has dropped what withdrew it; repeat it if it is still wanted, and otherwise resolve it as refused");
 
+  /** Its fate if another history may have made it all the same. */
+  public static final EffectProgress WITHDRAWAL_IN_DOUBT =
+      new EffectProgress.Unknown(
+          "a restore has dropped what withdrew it, and another history may have sent it under another ID");
+
   /** The last progress of such a call, once an operator has had it repeated under a new ID. */
   public static final EffectProgress MOVED =
       new EffectProgress.Unknown("it has been repeated under a new ID");
+
+  public static boolean isDroppedWithdrawal(EffectProgress progress) {
+    return progress.equals(WITHDRAWAL_DROPPED) || progress.equals(WITHDRAWAL_IN_DOUBT);
+  }
 
   /** The key of the row for this effect's command. */
   public static byte[] rowKey(EffectRow effect) {

@@ -14,6 +14,11 @@ public record Terms(String name, long notAfterMillis) {
     return notAfterMillis != 0;
   }
 
+  /** Whether the run that emitted the effect has also cancelled it. */
+  public boolean isCancelledAtOnce() {
+    return notAfterMillis == LONG_AGO;
+  }
+
   public boolean isOverdue(long wallMillis) {
     return hasDeadline() && wallMillis > notAfterMillis;
   }

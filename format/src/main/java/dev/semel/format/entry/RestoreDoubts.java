@@ -90,6 +90,11 @@ public record RestoreDoubts(List<Doubt> all) {
         && (row.commandId() <= all.getLast().throughCommandId || twinMillis(row) != 0);
   }
 
+  /** Whether more than one of these restores has left such a history behind. */
+  public boolean coversRepeatedly(EffectRow row) {
+    return covering(row).count() > 1;
+  }
+
   /**
    * Notes that an operator has found that no other history made this call. None can then have made
    * the calls that follow from its outcome either.
