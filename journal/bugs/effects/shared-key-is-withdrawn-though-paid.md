@@ -6,6 +6,6 @@ Status: fixed.
 
 **Cause.** Only a claim told an effect that its key was shared, and a withdrawal made none.
 
-**Fix.** [The key's row](../../decisions/effects/doubt-belongs-to-the-action.md) is asked before a withdrawal. If another effect holds the key, this one is sent, and gets that answer.
+**Fix.** [The key's row](../../decisions/effects/doubt-belongs-to-the-action.md) is asked before a withdrawal. If another effect has had its answer under the key, this one is sent, and gets that answer.
 
 **Test.** `SharedKeyTest.anActionThatWasDoneIsNotWithdrawn`.

@@ -8,15 +8,25 @@ The key's row now has the first time, the account, and the *holders*: the effect
 
 | Before a withdrawal | Result |
 |---|---|
-| Claim the key | The second of two cancelled effects finds the first's claim, and is sent. Used only below level 8. |
+| Claim the key | The second of two cancelled effects finds the first's claim, and is sent. Tried below level 8, and [undone](../../bugs/effects/upgrade-sends-a-cancelled-call.md). |
 | Read the row | The same, if both had met a refused connection. |
 | **Give the key back** | Chosen. If no holder is left, the effect is withdrawn and the key is free, even for another call. |
 
-- A cancelled effect that finds a holder is sent only if one is still there when it claims. That claim pins the row, because its release may be delivered again. A release waits until the cancellation has committed, for the same reason.
+- A release waits until the cancellation has committed, because it may be delivered again after a later claim.
 - A sole holder's time is that of its mark, which is renewed while no attempt has acted. So a long outage does not age a key that was never sent. `repeat` starts the time again.
 - The account is stored apart, as 31 bits salted with the address. Within the call's hash it would have made every stored claim another call's.
 - A row names eight holders at most, and is pinned beyond that.
 
+**A holder is no proof.** The first form sent a cancelled effect whenever it found a holder, on the guess that such a call only fetches an answer. But a holder may have been [refused](../../bugs/effects/cancelled-call-acts-after-its-twin-was-refused.md), have [reached nobody](../../bugs/effects/two-overdue-calls-with-one-key-act.md), or have [clashed](../../bugs/effects/two-clashes-with-one-key-read-as-success.md).
+
+| A cancelled effect that finds a holder | Result |
+|---|---|
+| Is sent, and refused holders release the key | Still makes a first call after an outage. |
+| Becomes unknown | Safe, but a cancelled double click needs an operator. |
+| **Waits for the holder's report** | Chosen. Holders report their verdicts to the row. Only a reported answer lets another effect build on it, with a call or by trusting a `duplicate`. |
+
+No outcome waits for its report, which would add a commit to every chain. So a report can be lost with its primary, and an operator's word on an effect in doubt makes none. The other effect then becomes unknown, a cancelled one when the key expires. A refusal does not free the key for a different call, since the provider may replay it.
+
 **Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once the group and every heard peer are at level 8. Nodes that share no group do not hear each other, so a claim that gets no answer is also tried in the old form. That delays such a call by 4 s until the key's group has been upgraded.
 
-**Cost.** Generated keys pay nothing. A chosen key's withdrawal costs a round trip, and a commit if it had been claimed. One that cannot be sent at once costs a read. A retry after an attempt that did nothing rewrites the row.
+**Cost.** Generated keys pay nothing. A verdict under a chosen key costs a commit at the key's group, in the background. A chosen key's withdrawal costs a round trip, and a commit if it had been claimed. One that cannot be sent at once costs a read. A retry after an attempt that did nothing rewrites the row.

@@ -3,6 +3,7 @@ package dev.semel.engine;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
@@ -28,15 +29,17 @@ record KeyClaims(
     boolean pinned,
     int account,
     long sinceMillis,
-    long lifetimeMillis) {
-  static final KeyClaims NONE = new KeyClaims(0, "", List.of(), false, 0, 0, 0);
+    long lifetimeMillis,
+    long request,
+    Fate fate) {
+  static final KeyClaims NONE = new KeyClaims(0, "", List.of(), false, 0, 0, 0, 0, Fate.OPEN);
 
   private static final int MOST_HOLDERS = 8;
 
   /** The time of a key whose replies say nothing of its own action. */
   private static final long LONG_AGO = 1;
 
-  private static final Use OLD_FORM = new Use(Purpose.CALL, 0, 0, 0);
+  private static final Use OLD_FORM = new Use(Purpose.CALL, 0, 0, 0, 0);
 
   static KeyClaims decode(byte[] value) {
     ByteReader in = new ByteReader(value);
@@ -45,15 +48,24 @@ record KeyClaims(
     boolean shared = in.bool();
     return in.hasMore()
         ? new KeyClaims(
-            call, first, in.list(ByteReader::text), in.bool(), in.int32(), in.varint(), in.varint())
-        : new KeyClaims(call, first, List.of(first), shared, 0, 0, 0);
+            call,
+            first,
+            in.list(ByteReader::text),
+            in.bool(),
+            in.int32(),
+            in.varint(),
+            in.varint(),
+            in.int64(),
+            in.oneOf(Fate.values()))
+        : new KeyClaims(call, first, List.of(first), shared, 0, 0, 0, 0, Fate.UNTOLD);
   }
 
   /** A node below level 8 reads the first three fields, and ignores the rest. */
   byte[] encode() {
     ByteWriter out = new ByteWriter().int64(call).text(first).bool(isHeldBeside(first));
     out.list(holders, (each, item) -> item.text(each)).bool(pinned);
-    return out.int32(account).varint(sinceMillis).varint(lifetimeMillis).toArray();
+    out.int32(account).varint(sinceMillis).varint(lifetimeMillis);
+    return out.int64(request).int8(fate.ordinal()).toArray();
   }
 
   Claimed answer(ClaimKey claim) {
@@ -64,58 +76,76 @@ record KeyClaims(
             : sinceMillis == 0
                 ? Long.MAX_VALUE
                 : sinceMillis + Math.min(lifetimeMillis, use.lifetimeMillis());
-    return new Claimed(standing(claim), first, expiresMillis);
+    boolean isElsewhere = fate == Fate.ANSWERED && !isSameCall(claim);
+    return new Claimed(standing(claim), first, expiresMillis, isElsewhere ? Fate.UNTOLD : fate);
   }
 
   /** The row after a claim, or null if the claim neither changes it nor makes it last longer. */
   @Nullable KeyClaims after(ClaimKey claim) {
-    Standing standing = standing(claim);
-    Use use = useOf(claim);
+    boolean holds = holders.contains(claim.effect());
     List<String> others = holders.stream().filter(it -> !it.equals(claim.effect())).toList();
+    return switch (useOf(claim).purpose()) {
+      case CALL, REPEAT -> afterCall(claim);
+      case ANSWERED -> holds ? knowing(Fate.ANSWERED) : null;
+      case REFUSED -> holds && fate != Fate.ANSWERED ? with(others, pinned, Fate.REFUSED) : null;
+      case RELEASE -> holds ? with(others, pinned, fate) : null;
+      case CLASH -> standing(claim) == Standing.SOLE ? soleOf(claim, LONG_AGO) : null;
+      case READ -> null;
+    };
+  }
+
+  private @Nullable KeyClaims afterCall(ClaimKey claim) {
+    Use use = useOf(claim);
+    Standing standing = standing(claim);
+    KeyClaims fresh = soleOf(claim, use.sinceMillis());
     if (standing == Standing.TAKEN) {
       return null;
     } else if (standing == Standing.SOLE) {
       // A sole holder's mark is new whenever none of its attempts has acted, and its address may
       // be.
-      return switch (use.purpose()) {
-        case CALL, REPEAT ->
-            claim.use() == null && call == claim.call() && !holders.isEmpty()
-                ? this
-                : soleOf(claim, use.sinceMillis());
-        case CLASH -> soleOf(claim, LONG_AGO);
-        case RELEASE -> holders.isEmpty() ? null : with(others, false);
-        case READ, JOIN -> null;
-      };
+      boolean stands =
+          fate == Fate.REFUSED
+              || (fate == Fate.ANSWERED && use.purpose() == Purpose.CALL && isSameCall(claim));
+      return claim.use() == null && call == claim.call() && !holders.isEmpty()
+          ? knowing(fresh.fate)
+          : stands ? fresh.knowing(fate) : fresh;
+    } else if (use.purpose() == Purpose.REPEAT) {
+      return fresh.with(holders, true, Fate.OPEN).adding(claim.effect());
     }
-    KeyClaims known =
-        new KeyClaims(
+    return new KeyClaims(
             call,
             first,
             holders,
             pinned,
             account == 0 ? use.account() : account,
             least(sinceMillis, use.sinceMillis()),
-            least(lifetimeMillis, use.lifetimeMillis()));
-    return switch (use.purpose()) {
-      case CALL -> known.adding(claim.effect());
-      // The effect's release may arrive once more, and must not undo this.
-      case JOIN -> known.with(holders, true);
-      case REPEAT -> soleOf(claim, use.sinceMillis()).with(holders, true);
-      case RELEASE -> with(others, pinned);
-      case READ, CLASH -> null;
-    };
+            least(lifetimeMillis, use.lifetimeMillis()),
+            request == 0 ? use.request() : request,
+            fate)
+        .knowing(fresh.fate)
+        .adding(claim.effect());
   }
 
   private Standing standing(ClaimKey claim) {
+    if (!isHeldBeside(claim.effect())) {
+      boolean isSpent = fate == Fate.REFUSED && holders.isEmpty() && call != claim.call();
+      return isSpent ? Standing.TAKEN : Standing.SOLE;
+    }
+    // An action that was done at another address or account cannot be fetched here, but is done.
     Use use = useOf(claim);
-    boolean sameAccount =
-        account == 0
+    boolean asksIfDone = use.purpose() == Purpose.READ || use.purpose() == Purpose.RELEASE;
+    return isSameCall(claim) || (asksIfDone && request == use.request())
+        ? Standing.SHARED
+        : Standing.TAKEN;
+  }
+
+  private boolean isSameCall(ClaimKey claim) {
+    Use use = useOf(claim);
+    return call == claim.call()
+        && (account == 0
             || use.account() == 0
             || account == use.account()
-            || use.purpose() == Purpose.REPEAT;
-    return !isHeldBeside(claim.effect())
-        ? Standing.SOLE
-        : call == claim.call() && sameAccount ? Standing.SHARED : Standing.TAKEN;
+            || use.purpose() == Purpose.REPEAT);
   }
 
   private boolean isHeldBeside(String effect) {
@@ -124,11 +154,17 @@ record KeyClaims(
 
   private KeyClaims adding(String effect) {
     List<String> all = Stream.concat(holders.stream(), Stream.of(effect)).distinct().toList();
-    return all.size() > MOST_HOLDERS ? with(holders, true) : with(all, pinned);
+    return all.size() > MOST_HOLDERS ? with(holders, true, fate) : with(all, pinned, fate);
   }
 
-  private KeyClaims with(List<String> effects, boolean pin) {
-    return new KeyClaims(call, first, effects, pin, account, sinceMillis, lifetimeMillis);
+  private KeyClaims knowing(Fate reported) {
+    return with(holders, pinned, reported);
+  }
+
+  private KeyClaims with(List<String> effects, boolean pin, Fate reported) {
+    Fate known = reported.compareTo(fate) > 0 ? reported : fate;
+    return new KeyClaims(
+        call, first, effects, pin, account, sinceMillis, lifetimeMillis, request, known);
   }
 
   private static KeyClaims soleOf(ClaimKey claim, long sinceMillis) {
@@ -140,7 +176,9 @@ record KeyClaims(
         false,
         use.account(),
         sinceMillis,
-        use.lifetimeMillis());
+        use.lifetimeMillis(),
+        use.request(),
+        claim.use() == null ? Fate.UNTOLD : Fate.OPEN);
   }
 
   private static Use useOf(ClaimKey claim) {

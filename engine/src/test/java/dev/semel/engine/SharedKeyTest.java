@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,8 @@ class SharedKeyTest {
     ReplyRules rules =
         ReplyRules.HTTP_STATUS.withRules(
             List.of(
-                new ReplyRules.Rule(ReplyRules.Match.status(409), ReplyRules.Meaning.DUPLICATE)));
+                new ReplyRules.Rule(ReplyRules.Match.status(409), ReplyRules.Meaning.DUPLICATE),
+                new ReplyRules.Rule(ReplyRules.Match.status(400), ReplyRules.Meaning.REFUSED)));
     group.destinations =
         List.of(
             Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(100))
@@ -206,17 +208,113 @@ class SharedKeyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 7", "7, 8", "8, 8"})
-  void anActionThatWasDoneIsNotWithdrawn(int firstLevel, int nextLevel) {
+  @CsvSource({"7, 7, 0,", "7, 8, 1,", "8, 8, 0, done"})
+  void anActionThatWasDoneIsNotWithdrawn(
+      int firstLevel, int nextLevel, int unknown, @Nullable String outcome) {
     group.featureLevel = firstLevel;
     start();
     emit("first");
     group.featureLevel = nextLevel;
+    cancelASecond();
+    assertThat(heard.get("second")).isEqualTo(outcome);
+    assertThat(group.report("pay").unknown()).isEqualTo(unknown);
+  }
+
+  private void cancelASecond() {
     pause(true);
     emit("second");
     cancel("second");
     pause(false);
-    assertThat(heard).containsEntry("second", "done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneThatWasDoneElsewhere(boolean atAnotherUrl) {
+    start();
+    useUrls("a", "b");
+    emit("first");
+    if (atAnotherUrl) {
+      useUrls("b", "a");
+    } else {
+      account = 2;
+    }
+    cancelASecond();
+    assertThat(heard).containsOnlyKeys("first");
+    assertThat(pay.calls).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  private void useUrls(String... urls) {
+    group.destinations = List.of(group.destinations.getFirst().withAddresses(List.of(urls)));
+    group.newView();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelledEffectIsWithdrawnAfterTheOtherWasRefused(boolean byAnOperator) {
+    start();
+    pay.instead = _ -> FakeServices.response(byAnOperator ? 429 : 400, "{}");
+    EffectId first = emit("first");
+    if (byAnOperator) {
+      pause(true);
+      group.ask(
+          new GroupRequest.ResolveEffect(
+              first, new ServiceAnswer(false, 400, new byte[0]), null, 0));
+    }
+    pay.instead = _ -> null;
+    pay.calls.clear();
+    cancelASecond();
+    emit("could get the first's refusal", "key", "another body");
+    assertThat(heard).isEqualTo(Map.of("first", "refused", "second", "withdrawn"));
+    assertThat(pay.calls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, withdrawn, 0", "false, done, 2"})
+  void aCancelledEffectEndsAsTheOtherDoesAfterAnOutage(boolean both, String outcome, int taken) {
+    start();
+    pay.down = true;
+    emit("first");
+    emit("second");
+    cancel("first");
+    group.runSeconds(10);
+    if (both) {
+      cancel("second");
+    }
+    pay.down = false;
+    group.runSeconds(40);
+    assertThat(heard).isEqualTo(Map.of("first", outcome, "second", outcome));
+    assertThat(pay.actions).hasSize(taken);
+  }
+
+  @Test
+  void aCancellationDuringAnUpgradeClaimsNothing() {
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS - 1;
+    start();
+    pause(true);
+    emit("first");
+    cancel("first");
+    cancelASecond();
+    assertThat(pay.calls).isEmpty();
+    emit("mended", "key", "another body");
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
+    group.runSeconds(5);
+    assertThat(heard)
+        .isEqualTo(Map.of("first", "withdrawn", "second", "withdrawn", "mended", "done"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDuplicateBesideAnOverlappingCallIsASuccessOnlyIfThatOneIs(boolean oneActs) {
+    start();
+    pay.instead = _ -> oneActs && pay.calls.size() == 1 ? null : FakeServices.response(409, "{}");
+    pause(true);
+    emit("first");
+    emit("second");
+    pause(false);
+    group.runSeconds(60);
+    assertThat(heard).isEqualTo(oneActs ? Map.of("first", "done", "second", "done") : Map.of());
+    assertThat(group.report("pay").unknown()).isEqualTo(oneActs ? 0 : 2);
   }
 
   @ParameterizedTest

@@ -218,6 +218,9 @@ public final class OperatorControls {
       OpenEffect effect,
       Consumer<OpenEffect> runOutcome,
       Consumer<OpenEffect> close) {
+    if (change instanceof GroupRequest.ResolveEffect given && !given.answer().succeeded()) {
+      effect.onRefused();
+    }
     switch (change) {
       case GroupRequest.RetryEffect _ -> retryNow(effect);
       case GroupRequest.RepeatEffect repeat -> repeat(effect, repeat.andFollowOns());

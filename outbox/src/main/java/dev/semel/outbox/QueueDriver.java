@@ -281,6 +281,9 @@ final class QueueDriver {
     if (effect.hasTerms) {
       withdrawals.removeRows(effect);
     }
+    if (effect.choosesKey) {
+      withdrawals.keys().onClosing(effect);
+    }
     if (effect.hasHandler || effect.answer().succeeded() || effect.answer().isWithdrawn()) {
       return acknowledgements.close(effect);
     }

@@ -55,6 +55,7 @@ public record Parcel(
         out.int64(claim.call()).text(claim.effect()).varint(claim.seconds());
         if (use != null) {
           out.int8(use.purpose().ordinal())
+              .int64(use.request())
               .int32(use.account())
               .varint(use.sinceMillis())
               .varint(use.lifetimeMillis());
@@ -66,7 +67,7 @@ public record Parcel(
             .int8(claimed.standing().ordinal())
             .text(claimed.first());
         if (claimed.expiresMillis() != 0) {
-          out.varint(claimed.expiresMillis());
+          out.varint(claimed.expiresMillis()).int8(claimed.fate().ordinal());
         }
       }
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
@@ -104,7 +105,10 @@ public record Parcel(
           new ClaimAnswer(
               in.int64(),
               new Claimed(
-                  in.oneOf(Claimed.Standing.values()), in.text(), tag == 1 ? 0 : in.varint()));
+                  in.oneOf(Claimed.Standing.values()),
+                  in.text(),
+                  tag == 1 ? 0 : in.varint(),
+                  tag == 1 ? Claimed.Fate.UNTOLD : in.oneOf(Claimed.Fate.values())));
       case 2 -> new Mail(in.bytes());
       case 3 ->
           new Claim(
@@ -123,6 +127,7 @@ public record Parcel(
   }
 
   private static Use readUse(ByteReader in) {
-    return new Use(in.oneOf(ClaimKey.Purpose.values()), in.int32(), in.varint(), in.varint());
+    return new Use(
+        in.oneOf(ClaimKey.Purpose.values()), in.int64(), in.int32(), in.varint(), in.varint());
   }
 }

@@ -12,10 +12,12 @@ import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.Waiter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +34,10 @@ public record ChosenKeys(
   /** Begins the reason of an effect that is unknown because of its key. */
   private static final String TAKEN = "it was not sent, because its idempotency key belongs to";
 
+  /** Why a cancelled effect can be neither withdrawn nor sent. */
+  public static final String UNSETTLED =
+      "it is cancelled and was not sent, but another effect with its key may have acted";
+
   private static final String UNANSWERED = "the group that keeps its chosen key has not answered";
 
   /** Whether the effect is unknown because its key belongs to a different call. */
@@ -44,14 +50,16 @@ public record ChosenKeys(
     Purpose purpose =
         effect.row().repeats() > 0
             ? Purpose.REPEAT
-            : effect.key().hasReleased() && !effect.isInDoubt() ? Purpose.JOIN : Purpose.CALL;
+            : effect.key().hasReleased() && !effect.isInDoubt() ? Purpose.RELEASE : Purpose.CALL;
     ask(
         effect,
         purpose,
         claimed -> {
           if (claimed == null) {
             instead.accept(new Result.Unsent(UNANSWERED, false));
-          } else if (claimed.standing() == Standing.TAKEN && purpose != Purpose.JOIN) {
+          } else if (purpose == Purpose.RELEASE && effect.key().isUnsettled()) {
+            instead.accept(new Result.Unsent(UNSETTLED, true));
+          } else if (claimed.standing() == Standing.TAKEN && purpose != Purpose.RELEASE) {
             instead.accept(
                 new Result.Unsent(
                     TAKEN
@@ -83,19 +91,77 @@ public record ChosenKeys(
         });
   }
 
-  /** Gives a cancelled effect's key back, and tells {@code then} whether its group has answered. */
+  /**
+   * Gives a cancelled effect's key back. Tells {@code then} false if it must ask again later, since
+   * another holder may yet act or give up.
+   */
   public void release(OpenEffect effect, Consumer<Boolean> then) {
     ask(
         effect,
         Purpose.RELEASE,
         claimed -> {
-          if (claimed != null) {
-            effect.key().onReleased();
-          } else {
+          KeyStanding key = effect.key();
+          if (claimed == null) {
             effect.explain(UNANSWERED);
+          } else if (key.awaitsReport()
+              && destinationState.time().likelyMillis() < key.expiresMillis()) {
+            effect.explain("it is cancelled, and waits for the end of another effect with its key");
+          } else {
+            key.onReleased();
           }
-          then.accept(claimed != null);
+          then.accept(key.hasReleased());
         });
+  }
+
+  /** Tells the key's group at once of a verdict that the provider will repeat. */
+  public void onVerdict(OpenEffect effect, boolean succeeded) {
+    // After doubt, a refusal is a verdict only if it is a replay.
+    if (succeeded || effect.isActionInDoubt()) {
+      reportsOf(effect, Purpose.ANSWERED).forEach(this::report);
+    } else {
+      effect.onRefused();
+    }
+  }
+
+  /**
+   * Tells it of a refusal once that has committed. Until then the next primary could call again.
+   */
+  public void onClosing(OpenEffect effect) {
+    if (!effect.key().isRefused()) {
+      return;
+    }
+    List<ClaimKey> reports = reportsOf(effect, Purpose.REFUSED);
+    log.await(
+        new Waiter() {
+          @Override
+          public void release() {
+            reports.forEach(ChosenKeys.this::report);
+          }
+
+          @Override
+          public void abandon(boolean mayCommit) {
+            // It stays a holder, which errs towards doubt.
+          }
+        });
+  }
+
+  private List<ClaimKey> reportsOf(OpenEffect effect, Purpose purpose) {
+    DestinationChannel channel = destinationState.channel();
+    return channel.destination().origins().stream()
+        .map(origin -> claim(channel, origin, effect.sequence, effect.row(), purpose))
+        .toList();
+  }
+
+  private void report(ClaimKey claim) {
+    if (!log.isStopped() && knowsPurposes()) {
+      ports.claim(
+          claim,
+          reply -> {
+            if (!(reply instanceof Claimed)) {
+              report(claim);
+            }
+          });
+    }
   }
 
   /**
@@ -150,11 +216,13 @@ public record ChosenKeys(
 
   private void hear(OpenEffect effect, Claimed claimed) {
     if (wasSharedToItsEnd(effect.row())) {
-      effect.key().onAnswer(true, effect.row().fields().number(EffectField.SHARED_KEY_END));
+      effect
+          .key()
+          .onAnswer(true, effect.row().fields().number(EffectField.SHARED_KEY_END), Fate.UNTOLD);
       return;
     }
     boolean shared = claimed.standing() == Standing.SHARED;
-    effect.key().onAnswer(shared, claimed.expiresMillis());
+    effect.key().onAnswer(shared, claimed.expiresMillis(), claimed.fate());
     logEnd(effect, shared ? claimed.expiresMillis() : 0);
   }
 
@@ -169,7 +237,8 @@ public record ChosenKeys(
     }
   }
 
-  private boolean knowsPurposes() {
+  /** If not, any question about a key would claim it. */
+  public boolean knowsPurposes() {
     return Math.min(log.featureLevel(), ports.peersLevel()) >= FeatureLevel.RECORDED_DOUBTS;
   }
 
@@ -205,7 +274,7 @@ public record ChosenKeys(
     send(
         claim(
             destinationState.channel(), origins.getFirst(), effect.sequence, effect.row(), purpose),
-        knowsPurposes(),
+        purpose == Purpose.RELEASE || knowsPurposes(),
         claimed -> {
           if (claimed == null) {
             then.accept(null);
@@ -236,7 +305,7 @@ public record ChosenKeys(
             return;
           } else if (reply instanceof Claimed claimed) {
             then.accept(claimed);
-          } else if (withUse && purpose != Purpose.RELEASE && purpose != Purpose.JOIN) {
+          } else if (withUse && purpose != Purpose.RELEASE) {
             send(
                 claim,
                 false,
@@ -274,6 +343,7 @@ public record ChosenKeys(
     ByteBuffer key = hash(new ByteWriter().text(origin).text(intent.idempotencyKey()));
     ByteBuffer call =
         hash(new ByteWriter().text(channel.address()).text(intent.head()).bytes(intent.body()));
+    long request = hash(new ByteWriter().text(intent.head()).bytes(intent.body())).getLong();
     // It is short, so that a copy of the log cannot confirm a guess at a strong secret.
     int account =
         hash(new ByteWriter().text(channel.address()).int64(destination.account().getAsLong()))
@@ -285,7 +355,8 @@ public record ChosenKeys(
         call.getLong(),
         channel.effectId(sequence).toString(),
         destination.keyMemory().toSeconds(),
-        new ClaimKey.Use(purpose, account, sinceMillis, destination.keyLifetime().toMillis()));
+        new ClaimKey.Use(
+            purpose, request, account, sinceMillis, destination.keyLifetime().toMillis()));
   }
 
   private static ByteBuffer hash(ByteWriter text) {

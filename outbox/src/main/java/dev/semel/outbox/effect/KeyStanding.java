@@ -1,5 +1,7 @@
 package dev.semel.outbox.effect;
 
+import dev.semel.primary.request.GroupReply.Claimed.Fate;
+
 /**
  * What an effect has last heard of its chosen key. It is not logged, because the key's group is
  * asked again before every call, verdict and withdrawal.
@@ -7,7 +9,9 @@ package dev.semel.outbox.effect;
 public final class KeyStanding {
   private boolean shared;
   private boolean released;
+  private boolean refused;
   private long expiresMillis;
+  private Fate fate = Fate.OPEN;
 
   /** Whether another effect may have done the action. */
   public boolean isShared() {
@@ -24,7 +28,26 @@ public final class KeyStanding {
     return shared && expiresMillis != 0 ? expiresMillis : Long.MAX_VALUE;
   }
 
-  void onAnswer(boolean isShared, long millis) {
+  /** Whether another effect holds the key, and has yet to report how its call ended. */
+  public boolean awaitsReport() {
+    return shared && (fate == Fate.OPEN || fate == Fate.REFUSED);
+  }
+
+  /** Whether another effect may have done the action, and yet a call might be the first to. */
+  public boolean isUnsettled() {
+    return shared && fate != Fate.ANSWERED;
+  }
+
+  boolean isRefused() {
+    return refused;
+  }
+
+  void onRefused() {
+    refused = true;
+  }
+
+  void onAnswer(boolean isShared, long millis, Fate reported) {
+    fate = reported;
     shared = isShared;
     expiresMillis = millis;
   }

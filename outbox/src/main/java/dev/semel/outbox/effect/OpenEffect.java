@@ -50,7 +50,8 @@ public final class OpenEffect {
 
         case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
         case IN_FLIGHT -> this == HANDLING || this == MARKING || isSetAside();
-        case BACKING_OFF, PARKED -> this == QUEUED || this == HANDLING || this == CHECKING;
+        case BACKING_OFF -> this == PARKED || mayFollow(PARKED);
+        case PARKED -> this == QUEUED || this == HANDLING || this == CHECKING;
         case HANDLING -> this == CLOSED || this == BACKING_OFF;
         case CLOSED -> false;
       };
@@ -240,6 +241,13 @@ public final class OpenEffect {
   public void onDoubtfulRefusal(long clockMillis) {
     expect(Stage.IN_FLIGHT);
     firstRefusalMillis = firstRefusalMillis == 0 ? clockMillis : firstRefusalMillis;
+  }
+
+  /** Notes that the service or an operator is about to end it as refused. */
+  public void onRefused() {
+    if (choosesKey && !isInDoubt() && row.repeats() == 0) {
+      key().onRefused();
+    }
   }
 
   public void backOff(long untilNanos) {

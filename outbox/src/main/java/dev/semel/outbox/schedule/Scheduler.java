@@ -8,6 +8,7 @@ import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -309,9 +310,13 @@ public final class Scheduler {
       return;
     }
     Consumer<Boolean> then =
-        answered -> {
-          if (releasing.remove(effect)) {
-            waitOn(effect, answered ? 0 : SECOND_NANOS);
+        released -> {
+          if (!releasing.remove(effect)) {
+            return;
+          } else if (released && effect.key().isUnsettled()) {
+            makeUnknown(effect, ChosenKeys.UNSETTLED);
+          } else {
+            waitOn(effect, released ? 0 : SECOND_NANOS);
           }
         };
     if (withdrawals.releaseKey(effect, then)) {

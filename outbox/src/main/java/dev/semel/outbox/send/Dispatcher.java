@@ -452,6 +452,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       case CallProtocol.Final(ServiceAnswer answer) -> {
         permits.onAnswer(permitOf(effect), effect.attempts(), effect.calledNanos(), nowNanos);
         noteIfOld(effect, true);
+        if (effect.choosesKey) {
+          chosenKeys.onVerdict(effect, answer.succeeded());
+        }
         acknowledgements.acknowledge(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {

@@ -267,9 +267,16 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   /**
    * A duplicate is a success only if an attempt under the same key may have acted. An effect that
-   * an operator has repeated may have clashed with another action before, so it never is.
+   * an operator has repeated may have clashed with another action before, so it never is. Another
+   * holder of the key may have met the same clash, so its report is awaited.
    */
   private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
+    if (effect.doubt() != Doubt.UNANSWERED
+        && effect.row().repeats() == 0
+        && effect.sharesKey()
+        && effect.key().awaitsReport()) {
+      return beWary(effect, response);
+    }
     return (effect.doubt() == Doubt.UNANSWERED || effect.sharesKey()) && effect.row().repeats() == 0
         ? verdict(true, response)
         : unknown(effect, response + " says that it was done before, perhaps by another action");
@@ -281,15 +288,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
    */
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
     if (effect.isActionInDoubt() && !reading.replay()) {
-      effect.addDoubt(Doubt.REJECTED); // Its mark must stay, to keep the time of this refusal.
-
-      destinationState.onReply();
-      String why = response + " came after an attempt that may have acted";
-      effect.onDoubtfulRefusal(clock.millis());
-      long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
-      return clock.millis() - effect.firstRefusalMillis() < patienceMillis
-          ? new Again(why, true, response.retryAfterMillis())
-          : new Unknown(why);
+      return beWary(effect, response);
     } else if (reading.fromService()) {
       return verdict(false, response);
     } else if (destinationState.address().believes(response, ports.nanos())) {
@@ -297,6 +296,18 @@ public final class ThirdPartyProtocol implements CallProtocol {
       return new Final(answer(false, response));
     }
     return doubt(effect, response);
+  }
+
+  /** Retries for a while after a reply that may only mean that another attempt still runs. */
+  private Verdict beWary(OpenEffect effect, Result.Response response) {
+    effect.addDoubt(Doubt.REJECTED); // Its mark must stay, to keep the time of this reply.
+    destinationState.onReply();
+    String why = response + " came after an attempt that may have acted";
+    effect.onDoubtfulRefusal(clock.millis());
+    long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
+    return clock.millis() - effect.firstRefusalMillis() < patienceMillis
+        ? new Again(why, true, response.retryAfterMillis())
+        : new Unknown(why);
   }
 
   private Verdict verdict(boolean succeeded, Result.Response response) {

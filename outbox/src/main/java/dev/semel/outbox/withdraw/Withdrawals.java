@@ -149,14 +149,25 @@ public record Withdrawals(
    * primary could send it while the release is still on its way.
    */
   public boolean mustReleaseKey(OpenEffect effect) {
-    return effect.choosesKey && !effect.key().hasReleased() && isDue(effect);
+    if (!effect.choosesKey || effect.key().hasReleased() || !isDue(effect)) {
+      return false;
+    } else if (!keys().knowsPurposes()) {
+      effect.explain(
+          "it is cancelled, and its chosen key can be checked once every node is upgraded");
+      return false;
+    }
+    return true;
+  }
+
+  public ChosenKeys keys() {
+    return new ChosenKeys(ports, log, destinationState, progress);
   }
 
   /** See {@link ChosenKeys#release}. Returns false, and does nothing, if that is too early. */
   public boolean releaseKey(OpenEffect effect, Consumer<Boolean> then) {
     boolean isFinal = log.mayLeave(effect.op());
     if (isFinal) {
-      new ChosenKeys(ports, log, destinationState, progress).release(effect, then);
+      keys().release(effect, then);
     }
     return isFinal;
   }

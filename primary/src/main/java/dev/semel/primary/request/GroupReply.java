@@ -125,7 +125,20 @@ public sealed interface GroupReply {
    * @param expiresMillis the wall time from which the provider may not repeat its answer for a
    *     shared key; 0 if the claim named no use
    */
-  record Claimed(Standing standing, String first, long expiresMillis) implements OfClaim {
+  record Claimed(Standing standing, String first, long expiresMillis, Fate fate)
+      implements OfClaim {
+    /** What the key's holders have reported. Each outranks those before it. The order is stored. */
+    public enum Fate {
+      /** Nothing yet. */
+      OPEN,
+      /** One was refused. The provider may repeat that, so no different call gets the key. */
+      REFUSED,
+      /** No report will help: it was claimed below level 8, or answered at another address. */
+      UNTOLD,
+      /** The provider has the key, so an equal call only fetches its answer. */
+      ANSWERED
+    }
+
     /** Which other effects have claimed the key. */
     public enum Standing {
       SOLE,

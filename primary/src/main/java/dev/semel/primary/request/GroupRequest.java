@@ -116,10 +116,12 @@ public sealed interface GroupRequest {
     /**
      * What the effect means to do with the key.
      *
+     * @param request a hash of the call without its address
      * @param account a short hash of the account at which it would use it; never 0
      * @param sinceMillis the wall time of its mark, or 0 if it has none
      */
-    public record Use(Purpose purpose, int account, long sinceMillis, long lifetimeMillis) {}
+    public record Use(
+        Purpose purpose, long request, int account, long sinceMillis, long lifetimeMillis) {}
 
     /** Why a key is asked about. The order is part of the wire format. */
     public enum Purpose {
@@ -129,8 +131,10 @@ public sealed interface GroupRequest {
        * The same after an operator's word that the provider lacks the key, whose age starts again.
        */
       REPEAT,
-      /** The same for a cancelled effect, but only if another still holds the key. */
-      JOIN,
+      /** The provider has given this holder an answer that it will repeat. */
+      ANSWERED,
+      /** This holder has closed as refused, and none of its attempts has acted. */
+      REFUSED,
       /** Nothing changes. */
       READ,
       /** The effect is cancelled, and none of its own attempts has acted. */
