@@ -121,6 +121,9 @@ final class TestGroup {
   /** How far the primary's own clock is ahead of the others. */
   long ownClockErrorMillis;
 
+  /** The error of the only other clock that the primary hears. */
+  long loneBackupErrorMillis;
+
   long view;
   int commit;
 
@@ -483,11 +486,16 @@ final class TestGroup {
 
     @Override
     public boolean isOverdue(Terms terms) {
-      return terms.isOverdue(wallMillis);
+      return terms.isOverdue(wallMillis + Math.max(0, loneBackupErrorMillis));
     }
 
     @Override
     public AgreedTime agreedTime() {
+      if (loneBackupErrorMillis != 0) {
+        long earliest = wallMillis + Math.min(0, loneBackupErrorMillis);
+        return new AgreedTime(
+            earliest, AgreedTime.UNKNOWN, AgreedTime.UNKNOWN, Math.abs(loneBackupErrorMillis));
+      }
       return clocksDisagree
           ? new AgreedTime(wallMillis - 3_600_000, AgreedTime.UNKNOWN)
           : new AgreedTime(wallMillis, wallMillis);

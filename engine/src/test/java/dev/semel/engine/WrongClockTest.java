@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One wrong clock, a primary's, changes nothing that a third party sees. Keys last 100 s. */
+/** One wrong clock changes nothing that a third party sees. Keys last 100 s. */
 class WrongClockTest {
   private final TestGroup group = new TestGroup(1);
   private final FakeServices.Service pay = group.services.get("pay");
@@ -35,5 +38,46 @@ class WrongClockTest {
 
     assertThat(pay.calls).hasSize(1);
     assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200_000, -200_000})
+  void aLoneBackupsWrongClockStopsNoRetry(long error) {
+    failOnce(error);
+    group.runSeconds(30);
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  @Test
+  void aRetryWaitsIfThatClockHasRunOnByTheKeysLifetime() {
+    failOnce(200_000);
+    group.loneBackupErrorMillis += 100_000;
+    group.runSeconds(30);
+    assertThat(pay.actions).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: backups-clock-stops-keyed-retries")
+  void mendingThatClockStopsNoRetry() {
+    failOnce(-200_000);
+    group.loneBackupErrorMillis = 0;
+    group.runSeconds(30);
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  private void failOnce(long backupsError) {
+    group.loneBackupErrorMillis = backupsError;
+    pay.instead =
+        _ -> {
+          if (((EffectCall.ThirdParty) pay.sent.getLast()).deadline().hasPassed()) {
+            return new Result.Unsent("too late", false);
+          }
+          return pay.calls.size() == 1
+              ? new Result.Response(503, _ -> null, new byte[0], false, 5_000)
+              : null;
+        };
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY).runSeconds(1);
+    group.order("o");
+    group.runSeconds(1);
   }
 }

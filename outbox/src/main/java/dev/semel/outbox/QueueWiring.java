@@ -182,7 +182,13 @@ final class QueueWiring {
         fence != null
             ? fence
             : new ThirdPartyProtocol(
-                primaryLog, ports, clock, destinationState, unanswered, formerPrimaries);
+                primaryLog,
+                ports,
+                clock,
+                destinationState,
+                unanswered,
+                formerPrimaries,
+                restartCheck);
     dispatcher =
         new Dispatcher(
             ports,

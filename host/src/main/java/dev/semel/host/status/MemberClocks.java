@@ -152,7 +152,7 @@ public final class MemberClocks {
             .mapToLong(it -> it.shown - TOLERANCE_MILLIS)
             .min()
             .orElse(AgreedTime.UNKNOWN);
-    return new AgreedTime(reached, AgreedTime.UNKNOWN, vouched);
+    return new AgreedTime(reached, AgreedTime.UNKNOWN, vouched, latest - earliest);
   }
 
   /**

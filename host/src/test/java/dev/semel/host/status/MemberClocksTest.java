@@ -43,7 +43,7 @@ class MemberClocksTest {
     run(0, 0L, 0L, 0L, 0L);
     run(DAY, DAY, 0L, null, null);
     assertThat(time())
-        .isEqualTo(new AgreedTime(trueMillis - 1, AgreedTime.UNKNOWN, trueMillis - 5_001));
+        .isEqualTo(new AgreedTime(trueMillis - 1, AgreedTime.UNKNOWN, trueMillis - 5_001, DAY + 1));
     run(0, 0L, null, null, null);
     assertThat(time().reachedMillis()).isEqualTo(AgreedTime.UNKNOWN);
   }

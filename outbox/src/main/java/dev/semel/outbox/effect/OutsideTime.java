@@ -13,11 +13,16 @@ public final class OutsideTime {
   private static final long FRESH_MILLIS = 100;
 
   /** This node's clock counts as wrong once it is this far from the others'. */
-  private static final long TOLERANCE_MILLIS = 5_000;
+  static final long TOLERANCE_MILLIS = 5_000;
 
   /** What was known when this node's two clocks showed {@code nanos} and {@code ownMillis}. */
   private record Reading(
-      long nanos, long ownMillis, long likelyMillis, long earliestMillis, boolean isSettled) {}
+      long nanos,
+      long ownMillis,
+      long likelyMillis,
+      long earliestMillis,
+      long spreadMillis,
+      boolean isSettled) {}
 
   private final PrimaryPorts ports;
   private volatile Reading last;
@@ -41,6 +46,11 @@ public final class OutsideTime {
     return reading.earliestMillis + ownMillis - reading.ownMillis;
   }
 
+  /** See {@link AgreedTime#spreadMillis}. */
+  long spreadMillis() {
+    return readingAt(ports.wallMillis()).spreadMillis;
+  }
+
   /** False from a jump of this node's clock until its peers show whether the machine had slept. */
   public boolean isSettled() {
     return readingAt(ports.wallMillis()).isSettled;
@@ -60,19 +70,21 @@ public final class OutsideTime {
   private static Reading read(PrimaryPorts ports, long nanos, long ownMillis, long runOnMillis) {
     AgreedTime agreed = ports.agreedTime();
     if (agreed.presentMillis() != AgreedTime.UNKNOWN) {
-      return new Reading(nanos, ownMillis, agreed.presentMillis(), agreed.presentMillis(), true);
+      return new Reading(nanos, ownMillis, agreed.presentMillis(), agreed.presentMillis(), 0, true);
     } else if (agreed.reachedMillis() == AgreedTime.UNKNOWN) {
       return new Reading(
           nanos,
           ownMillis,
           runOnMillis,
           runOnMillis,
+          0,
           Math.abs(ownMillis - runOnMillis) <= TOLERANCE_MILLIS);
     }
     long likelyMillis = Math.max(runOnMillis, agreed.deadlinesMillis());
     if (agreed.vouchedMillis() != AgreedTime.UNKNOWN) {
       likelyMillis = Math.min(likelyMillis, agreed.vouchedMillis() + 2 * TOLERANCE_MILLIS);
     }
-    return new Reading(nanos, ownMillis, likelyMillis, agreed.deadlinesMillis(), true);
+    return new Reading(
+        nanos, ownMillis, likelyMillis, agreed.deadlinesMillis(), agreed.spreadMillis(), true);
   }
 }

@@ -10,6 +10,8 @@ import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.OutsideTime;
+import dev.semel.outbox.effect.RestartCheck;
+import dev.semel.outbox.effect.SteadySpread;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.Destination;
@@ -56,6 +58,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private final GroupClock clock;
   private final OutsideTime time;
+  private final SteadySpread spread;
+  private final RestartCheck restartCheck;
   private final LongSupplier signingTime;
   private final DestinationState destinationState;
   private final Destination destination;
@@ -77,13 +81,16 @@ public final class ThirdPartyProtocol implements CallProtocol {
       GroupClock clock,
       DestinationState destinationState,
       UnansweredCalls unanswered,
-      FormerPrimaries formerPrimaries) {
+      FormerPrimaries formerPrimaries,
+      RestartCheck restartCheck) {
     this.unanswered = unanswered;
     this.ports = ports;
     this.primaryLog = primaryLog;
 
     this.clock = clock;
     this.time = destinationState.time();
+    this.spread = new SteadySpread(time, clock.millis());
+    this.restartCheck = restartCheck;
     this.signingTime = time::likelyMillis;
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();
@@ -133,8 +140,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public EffectProgress.Marked mark() {
     long lifetimeMillis = destination.keyLifetime().toMillis();
     String address = destinationState.keyScope();
+    long clockMillis = clock.millis();
+    spread.onMark(clockMillis);
     return new EffectProgress.Marked(
-        time.earliestMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
+        time.earliestMillis(), clockMillis, address, lifetimeMillis, false, 0, 0);
   }
 
   @Override
@@ -212,9 +221,18 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   /** If so, a repeat waits until a majority's clocks show that its key is young enough. */
   private boolean mayKeyBeOlder(OpenEffect effect) {
-    return effect.isActionInDoubt()
-        && destination.kind() == DestinationKind.IDEMPOTENCY_KEY
-        && ports.isOverdue(new Terms("", time.likelyMillis() + keyMillisLeft(effect)));
+    if (!effect.isActionInDoubt() || destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
+      return false;
+    }
+    long spreadMillis = steadySpreadMillis(effect);
+    long nowMillis = spreadMillis == 0 ? time.likelyMillis() : time.earliestMillis() + spreadMillis;
+    return ports.isOverdue(new Terms("", nowMillis + keyMillisLeft(effect)));
+  }
+
+  /** It is 0 for a key whose age does not count from this mark's making. */
+  private long steadySpreadMillis(OpenEffect effect) {
+    long millis = spread.millisFor(markOf(effect));
+    return millis == 0 || effect.sharesKey() || restartCheck.covers(effect.row()) ? 0 : millis;
   }
 
   @Override
@@ -379,8 +397,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
         mark.keyLifetimeMillis() > 0
             ? mark.keyLifetimeMillis()
             : destinationState.record().keyLifetimeMillis();
-    long byWall =
-        (effect.isInDoubt() ? time.likelyMillis() : time.earliestMillis()) - mark.wallMillis();
+    boolean mayBeOlder = effect.isInDoubt() && steadySpreadMillis(effect) == 0;
+    long byWall = (mayBeOlder ? time.likelyMillis() : time.earliestMillis()) - mark.wallMillis();
     long byGroup = clock.elapsedSince(mark.clockMillis());
     long left = lifetime - Math.max(byWall, byGroup);
     if (effect.sharesKey()) {

@@ -8,12 +8,14 @@ package dev.semel.primary.port;
  * @param presentMillis the time from which to count a delay; or {@link #UNKNOWN}
  * @param vouchedMillis if the present is unknown, a time that those clocks have passed for which
  *     the absent members vouch; or {@link #UNKNOWN}
+ * @param spreadMillis how far apart the clocks are, if a majority is heard and disagrees; else 0
  */
-public record AgreedTime(long reachedMillis, long presentMillis, long vouchedMillis) {
+public record AgreedTime(
+    long reachedMillis, long presentMillis, long vouchedMillis, long spreadMillis) {
   public static final long UNKNOWN = 0;
 
   public AgreedTime(long reachedMillis, long presentMillis) {
-    this(reachedMillis, presentMillis, UNKNOWN);
+    this(reachedMillis, presentMillis, UNKNOWN, 0);
   }
 
   /** The time before which every deadline has passed, or {@link #UNKNOWN}. */
