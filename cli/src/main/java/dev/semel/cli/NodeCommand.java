@@ -60,8 +60,11 @@ final class NodeCommand implements Callable<Integer> {
   /** See journal/bugs/load/compiler-takes-the-wrong-branch.md. */
   private static void checkCompiler() {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    if (Boolean.parseBoolean(jvm.getVMOption("SplitIfBlocks").getValue())
-        && jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")) {
+    // Without tiers the JVM uses its optimising compiler, whatever TieredStopAtLevel says.
+    boolean optimises =
+        !Boolean.parseBoolean(jvm.getVMOption("TieredCompilation").getValue())
+            || jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
+    if (optimises && Boolean.parseBoolean(jvm.getVMOption("SplitIfBlocks").getValue())) {
       throw new IllegalArgumentException(
           "a node needs the JVM option -XX:-SplitIfBlocks, without which Java 25 can take the wrong side of an if; add it, or start the node with bin/semel");
     }

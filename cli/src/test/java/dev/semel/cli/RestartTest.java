@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartTest extends ProcessTest {
   @Test
@@ -34,12 +36,17 @@ class RestartTest extends ProcessTest {
     }
   }
 
-  @Test
-  void aNodeDoesNotStartWithTheOptimisationThatTakesWrongBranches() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-XX:+SplitIfBlocks",
+        "-XX:+SplitIfBlocks -XX:-TieredCompilation -XX:TieredStopAtLevel=1"
+      })
+  void aNodeDoesNotStartWithTheOptimisationThatTakesWrongBranches(String options) throws Exception {
     List<String> arguments = List.of("node", "--id=1", "--data=" + cluster.data(1));
     try (var node =
         new JavaProcess(
-            List.of("-XX:+SplitIfBlocks"), Semel.class, arguments, folder.resolve("log"))) {
+            List.of(options.split(" ")), Semel.class, arguments, folder.resolve("log"))) {
       assertThat(node.process().waitFor()).isEqualTo(2);
       assertThat(node.output()).contains("needs the JVM option -XX:-SplitIfBlocks");
     }
