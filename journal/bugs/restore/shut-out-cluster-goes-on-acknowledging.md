@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A take-over has the old nodes refuse commands and upload the rest. Then it seals, and tells them so. It names the groups that it could not drain, and the nodes that it could not tell. See [the decision](../../decisions/restore/the-named-storage.md).
 
+**Still open.** [A restart without the archive](restarted-node-forgets-its-shut-out.md) undoes the shut-out.
+
 **Tests.** `ArchiveGateScriptsTest.aDrainEndsWithEveryAnswerArchivedAndLapsesWithoutASeal`, and `BackupTest.aTakeOverShutsOutNodesThatCannotSeeItsSeal`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A take-over first [tries its plan](../../decisions/restore/trial-before-the-seal.md). The refusal stays, since the first missing entry may be a command from before the cut. It now names the times on both sides of the gap.
 
+**Still open.** [A lost message](lost-message-is-refused-after-the-seal.md) can be refused after the seal.
+
 **Test.** `FolderRestoreTest`, with a gap and with a damaged part.

@@ -16,6 +16,6 @@ Status: in force.
 | What if a restore dies during a drain? | The drain lapses after 30 s. | A logged drain, which would leave a sound cluster refusing commands. |
 | What if an old node cannot be drained? | The restore goes on, and names the groups. | Refusing, which would block the restore in the very disasters that it is for. |
 
-**Limits.** The logged op lags by about a second. If all nodes stop and the archive loses only that second, it counts as complete until they have uploaded it again. An old node that cannot reach the archive forgets at its next start that it was shut out. A group of level 7 cannot know the names of its earlier detachments.
+**Open bugs.** The logged op lags by about a second. If all nodes stop and the archive [loses only that second](../../bugs/restore/archives-lost-last-second-passes-for-complete.md), it counts as complete until they have uploaded it again. An old node that cannot reach the archive [forgets at its next start](../../bugs/restore/restarted-node-forgets-its-shut-out.md) that it was shut out. A group of level 7 [cannot know the names](../../bugs/restore/detachment-name-of-level-7-is-taken-again.md) of its earlier detachments.
 
 **Costs.** A move or a `chown` needs a detach and an attach. After a start, a node's calls wait for its peers to find its token, by estimate under a second. An attached group that has work logs about 40 bytes a second more, and one more entry and upload after each burst. A webhook's answer takes one upload longer, and is 503 while an attached archive fails.

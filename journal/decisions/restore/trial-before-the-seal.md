@@ -15,4 +15,4 @@ Status: in force.
 
 The old nodes are asked before the trial and after it, and the plan takes its time after the seal, since waits for the old cluster's calls count from then.
 
-**What can still come after the seal.** An object that is lost in between. And in a restore to the end, a group that has heard a message which the archive has lost: that needs the state, and `--incomplete` then finishes the restore.
+**What can still come after the seal.** An object that is lost in between. And in a restore to the end, a group that has heard a message which the archive has lost: that needs the state, and is [an open bug](../../bugs/restore/lost-message-is-refused-after-the-seal.md). `--incomplete --afresh` then finishes the restore.

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of a history with two groups, whose entries and times each test chooses. */
 class FolderRestoreTest {
@@ -126,6 +127,26 @@ class FolderRestoreTest {
 
   @Test
   void aDrillReportsALossOnlyIfTheArchiveStillLacksWhatAGroupHasHeard() throws IOException {
+    hearOfAnEntryThatTheArchiveLacks();
+    Planner planner = planner(false, null, Trust.AS_FOUND);
+    assertThatThrownBy(() -> restore(planner)).hasMessageContaining("has lost entries of group 1");
+
+    archive(1, decide(1, 9));
+
+    assertThat(restore(planner).messageGaps()).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: lost-message-is-refused-after-the-seal")
+  void aTakeOverThatIsRefusedForALostMessageSealsNothing() throws IOException {
+    hearOfAnEntryThatTheArchiveLacks();
+
+    assertThatThrownBy(() -> restore(planner(true, null, Trust.AS_FOUND)))
+        .hasMessageContaining("has lost entries of group 1");
+    assertThat(history.isSealed()).as("sealed").isFalse();
+  }
+
+  private void hearOfAnEntryThatTheArchiveLacks() throws IOException {
     archive(
         0,
         decide(
@@ -139,12 +160,6 @@ class FolderRestoreTest {
                   Row.PERMANENT,
                   Row.PERMANENT);
             }));
-    Planner planner = planner(false, null, Trust.AS_FOUND);
-    assertThatThrownBy(() -> restore(planner)).hasMessageContaining("has lost entries of group 1");
-
-    archive(1, decide(1, 9));
-
-    assertThat(restore(planner).messageGaps()).containsExactly(1);
   }
 
   private static long millis(int second) {

@@ -1,0 +1,123 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.read.GroupEnd;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.status.ArchiveStatus.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.FakeArchive;
+import dev.semel.simulator.world.FakeArchive.Trouble;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What nodes remember of a loss, a seal or a detachment that they cannot read from the archive. */
+class ArchiveWitnessScriptsTest {
+  private final ScriptedCluster semel =
+      new ScriptedCluster(3, 1, HostSettings.DEFAULTS).allowingLoss();
+  private final FakeArchive archive = new FakeArchive(semel.world, true, Duration.ofDays(1));
+  private final ArchivedHistory history = semel.cluster.archiveTo(archive);
+
+  @BeforeEach
+  void attach() {
+    restartAll();
+    serve(15);
+    archiveAChange();
+  }
+
+  @Test
+  void restartedNodesNoticeALostEndThatWasArchivedSecondsBeforeTheyStopped() throws IOException {
+    assertThat(endAfterLosingTheLastChange(2 * SECOND).complete()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: archives-lost-last-second-passes-for-complete")
+  void restartedNodesNoticeALostEndThatWasArchivedJustBeforeTheyStopped() throws IOException {
+    assertThat(endAfterLosingTheLastChange(0).complete()).as("counts as complete").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restarted-node-forgets-its-shut-out")
+  void nodesThatWereShutOutAcknowledgeNothingAfterARestartWithoutTheArchive() throws IOException {
+    var _ = archive.suffer(Trouble.DOWN, _ -> true);
+    history.seal();
+    semel.cluster.machines().forEach(it -> it.process().host().onSealed());
+    restartAll();
+    semel.run(10 * SECOND);
+    var late =
+        new GroupRequest.Command("ballast", "counter", "count", "late", "1".getBytes(UTF_8), 0);
+
+    assertThat(semel.cluster.machines())
+        .map(it -> semel.ask(it, 0, late))
+        .noneMatch(GroupReply.Done.class::isInstance);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: backup-with-a-primary-hides-a-detachment")
+  void aBackupThatHearsItsPrimaryTellsOfADetachment() {
+    var _ = archive.suffer(Trouble.DOWN, _ -> true);
+    var _ = semel.ask(semel.primary(0), 0, new GroupRequest.SetDetached(true, true, "first"));
+    serve(3);
+    Machine primary = semel.primary(0);
+    assertThat(primary.process().host().archiveStatus().groups()).containsOnlyKeys(State.DETACHED);
+
+    assertThat(semel.cluster.machines())
+        .filteredOn(it -> !it.equals(primary))
+        .map(it -> it.process().host().archiveStatus().ungatedOps())
+        .allMatch(ops -> ops.containsKey(0));
+  }
+
+  /** An outage after the restart trims the log, so only a checkpoint can replace the lost end. */
+  private GroupEnd endAfterLosingTheLastChange(long nanosBeforeStop) throws IOException {
+    semel.run(3 * SECOND);
+    archiveAChange();
+    Runnable putBack = archive.snapshot();
+    archiveAChange();
+    long archivedOp = end().op();
+    semel.run(nanosBeforeStop);
+    semel.cluster.machines().forEach(Machine::kill);
+    putBack.run();
+
+    Runnable mend = archive.suffer(Trouble.DOWN, _ -> true);
+    restartAll();
+    serve(45);
+    var _ = archive.stallCheckpoints();
+    mend.run();
+    restartAll();
+    serve(5);
+    assertThat(end().op()).isLessThan(archivedOp);
+    return end();
+  }
+
+  /** An operator's change is confirmed only once it is archived. */
+  private void archiveAChange() {
+    semel.store(0, 10);
+    assertThat(semel.ask(semel.primary(0), 0, new GroupRequest.SetTimersPaused(true)))
+        .isInstanceOf(GroupReply.TimerList.class);
+  }
+
+  private GroupEnd end() throws IOException {
+    return new HistoryReader(history).end(0);
+  }
+
+  private void restartAll() {
+    semel.cluster.machines().forEach(Machine::kill);
+    semel.cluster.machines().forEach(Machine::start);
+  }
+
+  private void serve(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      semel.store(0, 10);
+      semel.run(SECOND);
+    }
+  }
+}
