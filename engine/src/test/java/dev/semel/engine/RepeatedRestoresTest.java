@@ -21,6 +21,7 @@ import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore may send and must list, given all that other histories have done. */
 class RepeatedRestoresTest {
@@ -439,6 +441,35 @@ class RepeatedRestoresTest {
 
     assertThat(pay.actions).containsExactly("1", "2", "3");
     assertThat(group.primary.report().destinations()).allMatch(it -> it.alarm() == null);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: lost-claim-gives-another-calls-answer")
+  void aCallIsNotSentWithAChosenKeyWhoseClaimTheArchiveHasLost() {
+    List<String> names = List.of("pay", "other");
+    app.destinations = Set.copyOf(names);
+    group.isArchived = true;
+    group.destinations =
+        names.stream()
+            .map(name -> Destination.of(name, DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1)))
+            .map(it -> it.withAddresses(List.of("https://provider.test/")))
+            .toList();
+    group.newView();
+    for (String name : names) {
+      group.ask(new GroupRequest.SetPaused(name, true));
+      app.run(tx -> tx.emit(Effect.call(name, "/" + name, 1).withIdempotencyKey("one")));
+    }
+    group.runSeconds(5);
+    TestRestore shorter = archive().incomplete();
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+    assertThat(pay.actions).hasSize(1);
+
+    shorter.run();
+    group.ask(new GroupRequest.SetPaused("other", false));
+    resume();
+
+    assertThat(group.services.get("other").calls).isEmpty();
   }
 
   @Test
