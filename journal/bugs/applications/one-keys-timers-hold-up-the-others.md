@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The timers behind it filled the 512 places in memory.
 
-**Fix.** A key takes at most half of them, and its other timers are [deferred](../../decisions/applications/deferring-timers.md). So are those of a key that is being purged. They can then be a second later, and count as stuck meanwhile.
+**Fix.** Timers that wait only for their own key take no place, up to 4 MiB in a group. Beyond that a key takes at most half of the places, and its other timers are [deferred](../../decisions/applications/deferring-timers.md). The first fix deferred far sooner, which [was a mistake](other-keys-outage-holds-a-sound-keys-timers.md).
 
 **Test.** `DeferredTimersTest.oneKeysManyTimersHoldUpNoOthersWhileTheyWaitForARead`.

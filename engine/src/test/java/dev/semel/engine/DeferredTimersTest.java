@@ -2,7 +2,9 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
+import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.TimerReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -108,6 +111,87 @@ class DeferredTimersTest {
     reads.forEach(Runnable::run);
     lone.runSeconds(3);
     assertThat(fired("busy").split(" ")).isSorted().hasSize(isPurged ? 1 : 600);
+  }
+
+  private void fillTheBacklog() {
+    group.destinations = List.of(Destination.fenced("pay").withBacklogQuota(1));
+    group.services.get("pay").down = true;
+    group.newView();
+    lone.run("order", tx -> tx.emit(Effect.call("pay", "/book", "").named("booking")));
+  }
+
+  private void scheduleACall(String key, Duration delay) {
+    byte[] input = lone.input(tx -> tx.emit(Effect.call("pay", "/chase", "")));
+    lone.run(key, tx -> tx.schedule("call", delay, "run", input));
+  }
+
+  @Test
+  void aFullBacklogHoldsBackOnlyTimersThatEmitAndThoseBehindThem() {
+    schedule("order", "before", group.wallMillis + 1000);
+    scheduleACall("order", Duration.ofSeconds(2));
+    schedule("order", "after", group.wallMillis + 3000);
+    fillTheBacklog();
+    lone.runSeconds(5);
+    assertThat(fired("order")).isEqualTo("before");
+    assertThat(group.primary.report().timers().stuck()).isEqualTo(2);
+    assertThat(group.openEffects()).isEqualTo(1);
+  }
+
+  @Test
+  void thoseThatWaitForAPurgeAreNotStuckAndFireAsSoonAsItIsSwept() {
+    int keys = 600;
+    byte[] input = lone.input(tx -> tx.put("fired", "kept"));
+    for (int i = 0; i < keys; i++) {
+      schedule("purged" + i, "gone", group.wallMillis + 100);
+      lone.run(
+          "purged" + i,
+          tx -> {
+            tx.purge();
+            tx.schedule("kept", Duration.ofMillis(200), "run", input);
+          });
+    }
+    schedule("other", "own", group.wallMillis + 300);
+    group.run(Duration.ofMillis(500));
+    assertThat(fired("other")).isEqualTo("own");
+    assertThat(group.primary.report().timers().pending()).isEqualTo(2L * keys);
+    assertThat(group.primary.report().timers().stuck()).isZero();
+
+    group.checkpoint();
+    group.run(Duration.ofMillis(200));
+    assertThat(IntStream.range(0, keys).mapToObj(i -> fired("purged" + i))).containsOnly("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 12_000})
+  void oneKeysBurstIsDeferredOnlyBeyondItsMemory(int timers) {
+    for (int i = 0; i < timers; i++) {
+      int own = i;
+      byte[] input =
+          lone.input(
+              tx -> {
+                if (tx.get("fired", String.class).orElse("0").equals("" + own)) {
+                  tx.put("fired", "" + (own + 1));
+                }
+              });
+      Instant due = Instant.ofEpochMilli(group.wallMillis + 100);
+      lone.run("busy", tx -> tx.schedule("t" + (100_000 + own), due, "run", input));
+    }
+    lone.run("other", tx -> tx.schedule("own", Duration.ofMillis(200), "run", lone.input(_ -> {})));
+    group.run(Duration.ofMillis(50));
+    List<Runnable> reads = new ArrayList<>();
+    group.heldReads = reads;
+    group.rows.cold = () -> true;
+    group.run(Duration.ofMillis(300));
+    group.heldReads = null;
+    Runnable slow = reads.removeFirst();
+    reads.forEach(Runnable::run);
+    group.runSeconds(1);
+    assertThat(group.primary.report().timers().pending()).isEqualTo(timers);
+    assertThat(group.primary.report().timers().stuck() > 0).isEqualTo(timers > 2000);
+
+    slow.run();
+    lone.runSeconds(3);
+    assertThat(fired("busy")).isEqualTo("" + timers);
   }
 
   @ParameterizedTest

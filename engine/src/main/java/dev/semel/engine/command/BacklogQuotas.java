@@ -1,5 +1,6 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.Decision;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import java.util.List;
@@ -8,6 +9,16 @@ import org.jspecify.annotations.Nullable;
 /** Holds back the commands that can lead to a destination whose backlog is full. */
 final class BacklogQuotas {
   private BacklogQuotas() {}
+
+  /** Whether it emits a call, or a message whose outcome handler could. */
+  static boolean mayGrowBy(Decision<?> decision) {
+    for (Decision.Emitted effect : decision.effects()) {
+      if (effect.target() == null || effect.intent().hasHandler()) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /**
    * Why one of the command's destinations can take no more, or null. One that is held until

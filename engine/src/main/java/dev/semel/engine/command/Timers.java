@@ -59,6 +59,12 @@ public final class Timers {
   /** This many may wait for their records at once, which keeps the reader threads busy. */
   private static final int MOST_WAITING = 512;
 
+  /** Those that only wait for their own key take none of those places, while they fit in this. */
+  private static final int MOST_PARKED_BYTES = 4 << 20;
+
+  /** What a {@link Firing} takes besides two copies of its row's bytes. */
+  private static final int FIRING_BYTES = 400;
+
   private static final int LONGEST_FAILURE = 300;
 
   /** A sleeping group wakes this long before a timer may be due, which leaves time to read it. */
@@ -85,7 +91,8 @@ public final class Timers {
   /** Those of them that are first of their keys, and wait only for a turn. */
   private final ArrayDeque<Firing> ready = new ArrayDeque<>();
 
-  private int waitingCount;
+  private int placesTaken;
+  private int parkedBytes;
   private int failedRetries;
 
   /** Since the last tick. While commits are late, timers get only one turn between two ticks. */
@@ -150,11 +157,13 @@ public final class Timers {
     ArrayDeque<Firing> earlier = waiting.isEmpty() ? null : waiting.get(firing.key());
     if (earlier == null) {
       firing.run();
-    } else if (earlier.size() >= MOST_WAITING / 2) { // One key leaves room for the others.
-      queue.defer(row, List.of(), "it waits for its key's earlier timers");
-    } else {
+    } else if (firing.park()) {
       earlier.add(firing);
-      waitingCount++;
+    } else if (earlier.size() < MOST_WAITING / 2) { // One key leaves room for the others.
+      firing.takePlace();
+      earlier.add(firing);
+    } else {
+      queue.defer(row, List.of(), "it waits for its key's earlier timers");
     }
   }
 
@@ -205,7 +214,7 @@ public final class Timers {
 
   /** The queue whose first timer is next, if any is due. */
   private @Nullable DeferringQueue next() {
-    if (waitingCount >= MOST_WAITING) {
+    if (placesTaken >= MOST_WAITING) {
       return null;
     }
     long nowMillis = timers.reachedMillis();
@@ -228,6 +237,8 @@ public final class Timers {
     private final AppKey appKey;
     private final StoredTimer timer;
     private Restarts restarts = new Restarts();
+    private boolean hasPlace;
+    private boolean isParked;
 
     Firing(DeferringQueue queue, DueRow row) {
       this.queue = queue;
@@ -252,24 +263,16 @@ public final class Timers {
         }
         return;
       }
-      Purge purge = runs.purgeOf(appKey);
-      if (purge != null && !purge.isSwept()) { // That takes too long to hold a place for.
-        defer("its key is being purged");
-        return;
-      }
-      String backlog = BacklogQuotas.overQuota(outbox, declared.destinations());
-      if (backlog != null) {
-        defer(backlog);
-        return;
-      }
       HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
       run.fires(timers.restartMillis(timer, row.due()));
       long twinMillis = timers.twinMillis(timer, row.due());
       run.mayHaveTwin(twinMillis == 0 ? null : runs.twins().since(twinMillis, root()));
       switch (run.run("command", timer.command(), declared::run, this::fail)) {
         case HandlerRun.NeedsRow(RowRef ref) -> {
-          if (waiting.putIfAbsent(key(), new ArrayDeque<>(List.of(this))) == null) {
-            waitingCount++;
+          waiting.putIfAbsent(key(), new ArrayDeque<>(List.of(this)));
+          Purge purge = runs.purgeOf(appKey);
+          if (purge == null || purge.isSwept() || !park()) {
+            takePlace();
           }
           pending.whenLoaded(ref, run.rowsWith(List.of()), this::resume, null);
         }
@@ -278,6 +281,9 @@ public final class Timers {
         case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
         case HandlerRun.Returned(var decision) -> {
           String whyNot = admission.whyNot(DecisionAdmission.Source.of(timer), decision);
+          if (whyNot == null && BacklogQuotas.mayGrowBy(decision)) {
+            whyNot = BacklogQuotas.overQuota(outbox, declared.destinations());
+          }
           if (whyNot != null) {
             defer(whyNot);
           } else {
@@ -350,8 +356,8 @@ public final class Timers {
       List<DueRow> later = List.of();
       if (ofKey != null) {
         later = ofKey.stream().filter(this::holdsBack).map(other -> other.row).toList();
+        ofKey.stream().filter(this::holdsBack).forEach(Firing::release);
         ofKey.removeIf(this::holdsBack);
-        waitingCount -= later.size();
       }
       queue.defer(row, later, why);
       end();
@@ -361,12 +367,36 @@ public final class Timers {
       return !other.equals(this) && other.queue.equals(queue);
     }
 
+    /** Returns whether there was memory for it to wait without a place. */
+    boolean park() {
+      release();
+      isParked = parkedBytes < MOST_PARKED_BYTES;
+      parkedBytes += isParked ? bytes() : 0;
+      return isParked;
+    }
+
+    void takePlace() {
+      release();
+      hasPlace = true;
+      placesTaken++;
+    }
+
+    private void release() {
+      placesTaken -= hasPlace ? 1 : 0;
+      parkedBytes -= isParked ? bytes() : 0;
+      hasPlace = false;
+      isParked = false;
+    }
+
+    private int bytes() {
+      return FIRING_BYTES + 2 * (row.id().length + row.value().length);
+    }
+
     /** Lets the next timer of its key go on, if one has waited for it. */
     private void end() {
       ArrayDeque<Firing> ofKey = waiting.isEmpty() ? null : waiting.get(key());
       if (ofKey != null) {
-        ofKey.remove();
-        waitingCount--;
+        ofKey.remove().release();
         if (ofKey.isEmpty()) {
           waiting.remove(key());
         } else {
