@@ -8,6 +8,7 @@
 |---|---|
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
+| [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
@@ -27,7 +28,9 @@
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
+| [A purged key's timer raised a false alarm](applications/purge-with-a-timer-raises-a-false-alarm.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
+| [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
@@ -55,6 +58,7 @@
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
 | [One slow message starved a worker with one thread](applications/one-slow-message-starves-a-typescript-worker.md) | fixed |
+| [Other keys' outage held a sound key's timers](applications/other-keys-outage-holds-a-sound-keys-timers.md) | fixed |
 | [Outcome handlers that purged blocked each other](applications/purging-outcomes-block-each-other.md) | fixed |
 | [Paging through many names never ended](applications/paging-through-names-never-ends.md) | fixed |
 | [Slow messages locked out a sound worker](applications/slow-messages-lock-out-a-sound-worker.md) | fixed |
@@ -127,6 +131,8 @@
 
 | Page | Status |
 |---|---|
+| [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | open |
+| [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
@@ -140,6 +146,7 @@
 | [A call that was cancelled before it was emitted acted after a fail-over](effects/call-cancelled-before-it-was-emitted-acts.md) | fixed |
 | [A call that was held after a full restart was shown as not having acted](effects/held-call-shows-as-not-acted.md) | fixed |
 | [A call with a chosen key left after the archive's gate had shut](effects/claimed-call-passes-a-shut-gate.md) | fixed |
+| [A cancelled call acted after its twin had been refused](effects/cancelled-call-acts-after-its-twin-was-refused.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
@@ -161,6 +168,7 @@
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
+| [A paid key was withdrawn after a new token](effects/paid-key-is-withdrawn-after-a-new-token.md) | fixed |
 | [A pause did not hold when a destination went back to an earlier kind](effects/kind-changed-again-ends-a-pause.md) | fixed |
 | [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
 | [A paused primary was forgotten once its group had moved](effects/paused-primary-leaves-its-group.md) | fixed |
@@ -175,6 +183,7 @@
 | [A reserved call acted long after its deadline](effects/reserved-call-acts-long-after-its-deadline.md) | fixed |
 | [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
 | [A rolling upgrade from an unreleased build halted its nodes](effects/kept-refusal-halts-b95889b1.md) | fixed |
+| [A rolling upgrade sent a cancelled call](effects/upgrade-sends-a-cancelled-call.md) | fixed |
 | [A rule for an empty text matched any object or list](effects/empty-text-rule-matches-any-object.md) | fixed |
 | [A rule missed a decimal code](effects/rule-misses-a-decimal-code.md) | fixed |
 | [A rule read only the first header of its name](effects/header-rule-reads-one-value.md) | fixed |
@@ -235,6 +244,8 @@
 | [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
 | [Tracing rewrote a call's own header](effects/tracing-rewrites-a-calls-own-header.md) | fixed |
+| [Two clashes with one key read as successes](effects/two-clashes-with-one-key-read-as-success.md) | fixed |
+| [Two overdue calls with one key acted](effects/two-overdue-calls-with-one-key-act.md) | fixed |
 | [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
 | [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
@@ -253,6 +264,7 @@
 | Page | Status |
 |---|---|
 | [Stalls under peak load whose cause is not known](load/unexplained-stalls.md) | open |
+| [A JVM without tiers passed the compiler check](load/untiered-jvm-passes-the-compiler-check.md) | fixed |
 | [A checkpoint's thread held up its whole node, which was then taken for down](load/writer-holds-up-a-safepoint.md) | fixed |
 | [A cold node refused its first group's requests](load/grace-stays-on-the-old-loop.md) | fixed |
 | [Compiled code took the wrong side of an if](load/compiler-takes-the-wrong-branch.md) | fixed |
@@ -373,9 +385,17 @@
 
 | Page | Status |
 |---|---|
+| [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | open |
+| [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
+| [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | open |
+| [A take-over refuses a lost message only after the seal](restore/lost-message-is-refused-after-the-seal.md) | open |
+| [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | open |
+| [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | open |
 | [Disks from different moments lose or repeat a message's run](restore/snapshots-of-different-moments.md) | open |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A bucket's replica at another port counted as the original](restore/bucket-copy-at-another-port-passes-for-complete.md) | fixed |
+| [A call that a lost history had repeated was said never to have acted](restore/lost-repeat-reads-as-never-acted.md) | fixed |
+| [A cancellation that a restore dropped still withdrew a follow-on](restore/dropped-cancellation-still-withdraws-a-follow-on.md) | fixed |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
 | [A chosen key took a dropped call's answer](restore/chosen-key-takes-a-dropped-calls-answer.md) | fixed |
@@ -403,6 +423,7 @@
 | [A node on a copy of the archive split it](restore/node-on-a-copy-splits-the-archive.md) | fixed |
 | [A payout in a backup's uncommitted entries got another's outcome](restore/restored-tail-takes-anothers-outcome.md) | fixed |
 | [A purge made a dropped event count as taken](restore/purge-acknowledges-a-dropped-event.md) | fixed |
+| [A receiver's former store halted its destination after an ordinary restore](restore/old-store-halts-an-ordinary-restore.md) | fixed |
 | [A receiver's restore hides an action that it never reported](restore/restore-hides-an-unreported-action.md) | fixed |
 | [A release forgot to ask for the address check](restore/release-forgets-the-address-check.md) | fixed |
 | [A release without receivers booked twice when the receiver came back](restore/release-without-receivers-books-twice.md) | fixed |
@@ -425,6 +446,7 @@
 | [A take-over shut a sound cluster out, and then refused](restore/take-over-before-a-gap-seals-and-then-refuses.md) | fixed |
 | [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
+| [A withdrawn call could not be repeated after a restore of too early a time](restore/withdrawn-later-cannot-be-repeated-after-a-wrong-time.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
@@ -443,6 +465,7 @@
 | [Restoring again with `--incomplete` sent the calls of retried commands](restore/restoring-again-with-incomplete-repeats-retries.md) | fixed |
 | [The findings listed a charge that no service had got](restore/findings-list-a-charge-that-was-never-made.md) | fixed |
 | [The loss of a checkpoint's list of parts went unmended](restore/lost-checkpoint-object-goes-unnoticed.md) | fixed |
+| [The manual did not say that an older archive's retries are held despite `stable-names`](restore/stable-names-ignored-for-an-old-archive.md) | fixed |
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
 | [The retry of a dropped command got 422](restore/dropped-command-gets-422.md) | fixed |
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
