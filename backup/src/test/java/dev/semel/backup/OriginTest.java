@@ -29,12 +29,31 @@ class OriginTest {
         .isTrue();
   }
 
+  @Test
+  void aReplicaInAnotherBucketOrFolderOfOneServerHasAnotherOrigin() throws IOException {
+    BucketStore.Access server = newServer();
+
+    assertThat(archiveIn(server, "semel", "").origin())
+        .isNotIn(
+            archiveIn(server, "replica", "").origin(),
+            archiveIn(server, "semel", "copy (1)/").origin());
+  }
+
   @AfterEach
   void stop() {
     servers.forEach(it -> it.stop(0));
   }
 
   private String placeAtANewPort() throws IOException {
+    return archiveIn(newServer(), "semel", "").placeAt("s3://semel");
+  }
+
+  private static Archive archiveIn(BucketStore.Access server, String bucket, String prefix) {
+    return new Archive(
+        new Vault(new BucketStore(server, bucket, prefix), new ArchiveKey("k".repeat(32))));
+  }
+
+  private BucketStore.Access newServer() throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     servers.add(server);
@@ -48,9 +67,6 @@ class OriginTest {
         });
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    var access = new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret");
-    return new Archive(
-            new Vault(new BucketStore(access, "semel", ""), new ArchiveKey("k".repeat(32))))
-        .placeAt("s3://semel");
+    return new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret");
   }
 }

@@ -32,7 +32,7 @@ public record Archive(Vault vault) {
 
   /** Whether a history that was written at one place is the original at another. */
   public static boolean isSamePlace(String written, String found) {
-    return written.equals(found) || written.equals(withoutPort(found));
+    return written.equals(found) || written.equals(asOfLevel7(found));
   }
 
   /** A number that no copy shares, as far as the store can tell. The archive must exist. */
@@ -48,12 +48,12 @@ public record Archive(Vault vault) {
 
   /** What nodes of any release compare, to see that they have one archive. It must exist. */
   public long fingerprint() throws IOException {
-    return id() + withoutPort(vault.origin(IDENTITY)).hashCode();
+    return id() + asOfLevel7(vault.origin(IDENTITY)).hashCode();
   }
 
-  /** Level 7 noted only the host of a bucket's endpoint. */
-  private static String withoutPort(String place) {
-    return place.replaceFirst("by port \\S+ ", "");
+  /** Level 7 noted only a bucket's time, and the host of its endpoint. */
+  private static String asOfLevel7(String place) {
+    return place.replaceFirst(" in bucket [^ )]+", "").replaceFirst("by port \\S+ ", "");
   }
 
   /** Stores what shows other nodes that they share this storage, in place of the node's last. */

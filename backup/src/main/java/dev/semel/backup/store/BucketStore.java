@@ -2,6 +2,8 @@ package dev.semel.backup.store;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,6 +159,8 @@ public final class BucketStore implements ObjectStore {
     try {
       return "made "
           + client.headObject(it -> it.bucket(bucket).key(prefix + name)).lastModified()
+          + " in bucket "
+          + URLEncoder.encode(bucket + "/" + prefix, StandardCharsets.UTF_8)
           + client
               .serviceClientConfiguration()
               .endpointOverride()

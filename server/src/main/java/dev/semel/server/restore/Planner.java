@@ -108,7 +108,16 @@ public final class Planner {
           new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
       if (request.takeOver()) {
         trial.run(plan);
-        survivors.drain(parent, addresses);
+        // Nodes that write to another archive can add nothing to this one, and would forget its
+        // seal.
+        boolean isTheirs =
+            manifest == null
+                || request.trust() == RestoreRequest.Trust.MOVED
+                || Archive.originIn(manifest.description().place()) == archive.origin()
+                || Archive.isSamePlace(manifest.description().place(), plan.place());
+        if (isTheirs) {
+          survivors.drain(parent, addresses);
+        }
         // The trial takes time, in which a witness may learn more, or die.
         heard =
             Stream.concat(heard.stream(), survivors.ask(parent, addresses).stream())
@@ -119,7 +128,9 @@ public final class Planner {
           last.note(HexFormat.of().toHexDigits(random.nextLong()), each);
         }
         last.seal();
-        survivors.shutOut(parent, addresses);
+        if (isTheirs) {
+          survivors.shutOut(parent, addresses);
+        }
         plan =
             new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
       }

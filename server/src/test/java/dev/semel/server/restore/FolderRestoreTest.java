@@ -7,6 +7,7 @@ import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamWriter;
 import dev.semel.backup.store.ArchiveKey;
@@ -33,6 +34,7 @@ import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -41,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of a history with two groups, whose entries and times each test chooses. */
@@ -146,6 +150,29 @@ class FolderRestoreTest {
     assertThat(history.isSealed()).as("sealed").isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"here, AS_FOUND, 1", "a copy, MOVED, 1", "a copy, AS_FOUND, 0"})
+  void onlyATakeOverOfTheirOwnArchiveShutsRunningNodesOut(String url, Trust trust, int times)
+      throws IOException {
+    List<String> shutOut = new ArrayList<>();
+    Planner.Survivors survivors =
+        new Planner.Survivors() {
+          @Override
+          public List<Shortfall> ask(String name, Map<Integer, String> addresses) {
+            return List.of();
+          }
+
+          @Override
+          public void shutOut(String name, Map<Integer, String> addresses) {
+            shutOut.add(name);
+          }
+        };
+
+    restore(planner(true, null, trust, url, survivors));
+
+    assertThat(shutOut).hasSize(times);
+  }
+
   private void hearOfAnEntryThatTheArchiveLacks() throws IOException {
     archive(
         0,
@@ -202,9 +229,14 @@ class FolderRestoreTest {
   }
 
   private Planner planner(boolean takeOver, Long atMillis, Trust trust) {
+    return planner(takeOver, atMillis, trust, "here", (_, _) -> List.of());
+  }
+
+  private Planner planner(
+      boolean takeOver, Long atMillis, Trust trust, String url, Planner.Survivors survivors) {
     RestoreRequest request =
         new RestoreRequest(NODES, takeOver, null, atMillis, trust, true, 60, null);
-    return new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of());
+    return new Planner(archive, url, archive.vault(), request, survivors);
   }
 
   private FolderRestore.Result restore(Planner planner) throws IOException {
