@@ -19,3 +19,5 @@ Status: in force.
 **Open bugs.** The logged op lags by about a second. If all nodes stop and the archive [loses only that second](../../bugs/restore/archives-lost-last-second-passes-for-complete.md), it counts as complete until they have uploaded it again. An old node that cannot reach the archive [forgets at its next start](../../bugs/restore/restarted-node-forgets-its-shut-out.md) that it was shut out. A group of level 7 [cannot know the names](../../bugs/restore/detachment-name-of-level-7-is-taken-again.md) of its earlier detachments.
 
 **Costs.** A move or a `chown` needs a detach and an attach. After a start, a node's calls wait for its peers to find its token, by estimate under a second. An attached group that has work logs about 40 bytes a second more, and one more entry and upload after each burst. A webhook's answer takes one upload longer, and is 503 while an attached archive fails.
+
+**Two costs that a model found from outside, and that stay.** A `chown -R` that changes nothing gives a folder a new origin, and nodes that reach one bucket by different ports have different origins. Both stop calls, where build e93facdb went on. A stale copy looks the same in each case, and there calls acted twice, which is worse. The changelog has both steps. After the `chown`, the advice of `semel status` is misleading, and has not been mended.

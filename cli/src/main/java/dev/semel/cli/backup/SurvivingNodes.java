@@ -44,23 +44,32 @@ public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Plan
           .gather(
               Gatherers.mapConcurrent(
                   Math.max(1, addresses.size()),
-                  it -> statusOf(admin.client(), it.getKey(), Address.parse(it.getValue()))))
+                  it -> statusOf(admin.client(), it.getKey(), Address.parse(it.getValue()), true)))
           .flatMap(Optional::stream)
           .flatMap(status -> evidence(history, status))
           .toList();
     }
   }
 
-  private Optional<NodeStatus> statusOf(OperatorClient client, int id, Address http) {
+  private Optional<NodeStatus> statusOf(
+      OperatorClient client, int id, Address http, boolean isFirstTry) {
     NodeEntry node = new NodeEntry(id, http, http, "", NodeEntry.State.ACTIVE);
     HttpResponse response;
     try {
-      response = client.get(node, "/v1/status", Duration.ofMillis(PATIENCE_MILLIS)).join();
+      response =
+          client
+              .get(
+                  node,
+                  "/v1/status",
+                  Duration.ofMillis(isFirstTry ? PATIENCE_MILLIS : 5 * PATIENCE_MILLIS))
+              .join();
     } catch (CompletionException failure) {
-      if (mustHear && answersHandshake(http)) {
-        throw unheard(node, OperatorClient.reason(failure));
+      if (!mustHear || !answersHandshake(http)) {
+        return Optional.empty();
+      } else if (isFirstTry) {
+        return statusOf(client, id, http, false); // It runs, and may only have been slow.
       }
-      return Optional.empty();
+      throw unheard(node, OperatorClient.reason(failure));
     }
     if (mustHear && (response.status() == 401 || response.status() == 403)) {
       throw unheard(node, "HTTP " + response.status());

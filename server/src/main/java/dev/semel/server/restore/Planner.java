@@ -113,7 +113,6 @@ public final class Planner {
         boolean isTheirs =
             manifest == null
                 || request.trust() == RestoreRequest.Trust.MOVED
-                || Archive.originIn(manifest.description().place()) == archive.origin()
                 || Archive.isSamePlace(manifest.description().place(), plan.place());
         if (isTheirs) {
           survivors.drain(parent, addresses);
