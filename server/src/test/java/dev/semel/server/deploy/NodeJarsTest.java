@@ -31,6 +31,7 @@ import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJarsTest {
   @TempDir private Path folder;
@@ -93,6 +94,26 @@ class NodeJarsTest {
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
     NodeJars jars = start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false);
     assertThat(jars.warnings()).singleElement().asString().contains("later is not a setting");
+    assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.greting = 'hi'", false))
+        .hasMessageContaining("greting");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: next-jars-setting-stops-a-restart")
+  void soItDoesIfThatSettingIsSpeltMuchLikeAnUnsetOne() throws IOException {
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    assertThat(start("['Spinner.jar']\nsettings.spinner.greeting2 = 'hi'", false).warnings())
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restart-after-a-deploy-takes-a-misspelt-setting")
+  void aMisspeltSettingStopsANodeAfterADeploymentToo() throws IOException {
+    Jar earlier = JarFiles.describe(Files.writeString(folder.resolve("earlier.jar"), "earlier"));
+    Jar running = JarFiles.describe(Jars.of(folder, Spinner.class));
+    start("['Spinner.jar']", false)
+        .keep(Deployment.NONE.next(List.of(earlier)).next(List.of(running)));
     assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.greting = 'hi'", false))
         .hasMessageContaining("greting");
   }

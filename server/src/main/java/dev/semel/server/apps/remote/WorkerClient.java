@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,9 +64,16 @@ final class WorkerClient {
     }
   }
 
-  /** A worker may go on with a run that has timed out, so that run is not sent again for a time. */
-  private record Rest(int timeouts, long untilNanos) {}
+  /**
+   * A worker may go on with a run that has timed out, so that run is not sent again for a time.
+   *
+   * @param signsOfLife the worker's, when the run last timed out
+   * @param isToBlame whether it timed out again after a sign of life. Until then the whole worker
+   *     may have been silent, and the next sign ends the rest.
+   */
+  private record Rest(int timeouts, long untilNanos, long signsOfLife, boolean isToBlame) {}
 
+  private final AtomicLong signsOfLife = new AtomicLong();
   private final RemoteSettings settings;
   private final Secrets secrets;
   private final List<OnLoop> loops;
@@ -138,6 +146,7 @@ final class WorkerClient {
     private final SequencedMap<Integer, Rest> slow = new LinkedHashMap<>();
 
     private long heldBytes;
+    private boolean isProbing;
 
     OnLoop(EventLoop loop, HttpClient client) {
       this.loop = loop;
@@ -151,7 +160,12 @@ final class WorkerClient {
       }
       heldBytes += line.json.length;
       Rest rest = slow.get(line.runHash());
-      if (rest != null && line.sinceNanos - rest.untilNanos < 0) {
+      if (rest != null
+          && line.sinceNanos - rest.untilNanos < 0
+          && (rest.isToBlame || rest.signsOfLife == signsOfLife.get())) {
+        if (!rest.isToBlame && !isProbing) {
+          new Probe().send();
+        }
         loop.execute(() -> end(line, null));
       } else if (rest != null) {
         ofSlowRuns.add(line);
@@ -160,10 +174,16 @@ final class WorkerClient {
       }
     }
 
-    private void onTimedOut(Line line) {
+    private void onTimedOut(Line line, long signsWhenSent) {
       Rest last = slow.get(line.runHash());
       int timeouts = last == null ? 2 : Math.min(2 * last.timeouts, LONGEST_REST_TIMEOUTS);
-      Rest rest = new Rest(timeouts, System.nanoTime() + timeouts * settings.timeout().toNanos());
+      boolean isToBlame = last != null && (last.isToBlame || signsWhenSent > last.signsOfLife);
+      Rest rest =
+          new Rest(
+              timeouts,
+              System.nanoTime() + timeouts * settings.timeout().toNanos(),
+              signsOfLife.get(),
+              isToBlame);
       slow.putLast(line.runHash(), rest);
       slow.putLast(line.handlerHash(), rest);
       while (slow.size() > MOST_REMEMBERED) {
@@ -185,6 +205,32 @@ final class WorkerClient {
         slow.remove(line.handlerHash());
       }
       line.then.accept(answer);
+    }
+
+    private void request(Headers with, byte[] body, ResponseHandler then) {
+      String path = settings.url().getRawPath().isEmpty() ? "/" : settings.url().getRawPath();
+      client.send(HttpRequest.post(path, with, body), settings.timeout().toMillis(), then);
+    }
+
+    /** Asks for a sign of life. It has no token, so a worker refuses it and runs nothing. */
+    private final class Probe implements ResponseHandler {
+      void send() {
+        isProbing = true;
+        request(Headers.of(HttpHeaderNames.USER_AGENT, "Semel"), new byte[0], this);
+      }
+
+      @Override
+      public void onResponse(HttpResponse response) {
+        isProbing = false;
+        if (response.status() < 500) {
+          signsOfLife.incrementAndGet();
+        }
+      }
+
+      @Override
+      public void onFailure(HttpFailure failure) {
+        isProbing = false;
+      }
     }
 
     /** Lines that wait only for each other. */
@@ -251,6 +297,7 @@ final class WorkerClient {
       private final List<Line> lines;
       private final Lane lane;
       private final long sentNanos = System.nanoTime();
+      private final long signsWhenSent = signsOfLife.get();
 
       Batch(List<Line> lines, Lane lane) {
         this.lines = lines;
@@ -263,12 +310,8 @@ final class WorkerClient {
           body.writeBytes(line.json);
           body.write('\n');
         }
-        String path = settings.url().getRawPath().isEmpty() ? "/" : settings.url().getRawPath();
         lane.requests++;
-        client.send(
-            HttpRequest.post(path, headers, body.toByteArray()),
-            settings.timeout().toMillis(),
-            this);
+        request(headers, body.toByteArray(), this);
       }
 
       @Override
@@ -288,6 +331,7 @@ final class WorkerClient {
         } else if (answers.size() != lines.size()) {
           repeatSingly("it answers " + lines.size() + " lines with " + answers.size());
         } else {
+          signsOfLife.incrementAndGet();
           for (int i = 0; i < lines.size(); i++) {
             end(lines.get(i), answers.get(i).getBytes(ISO_8859_1));
           }
@@ -305,7 +349,7 @@ final class WorkerClient {
             if (lines.size() > 1) {
               repeatSingly(why);
             } else {
-              onTimedOut(lines.getFirst());
+              onTimedOut(lines.getFirst(), signsWhenSent);
               fail(lines, why);
             }
           }

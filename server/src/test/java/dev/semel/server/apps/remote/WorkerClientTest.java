@@ -22,17 +22,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerClientTest {
   private final EventLoopGroup loops = Transport.loops("worker", 1);
   private final Set<String> answered = ConcurrentHashMap.newKeySet();
   private final Queue<String> requests = new ConcurrentLinkedQueue<>();
+  private volatile boolean isPaused;
+  private volatile Duration slowRunsBlockFor = Duration.ZERO;
   private HttpServer worker;
   private WorkerClient client;
 
@@ -45,7 +49,9 @@ class WorkerClientTest {
         exchange -> {
           byte[] lines = exchange.getRequestBody().readAllBytes();
           requests.add(new String(lines, UTF_8));
-          if (!new String(lines, UTF_8).contains("slow")) {
+          if (new String(lines, UTF_8).contains("slow")) {
+            LockSupport.parkNanos(slowRunsBlockFor.toNanos());
+          } else if (!isPaused) {
             exchange.sendResponseHeaders(200, lines.length);
             exchange.getResponseBody().write(lines);
             exchange.close();
@@ -90,6 +96,36 @@ class WorkerClientTest {
       post(1, _ -> "report", _ -> "slow");
     }
     assertThat(requests).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aRestEndsWhenASilentWorkerIsBack() throws InterruptedException {
+    isPaused = true;
+    while (requests.stream().filter(it -> it.contains("milk")).count() < 4) {
+      post(1, _ -> "take", _ -> "milk");
+      Thread.sleep(50);
+    }
+    isPaused = false;
+    for (int tries = 0; tries < 30 && answered.isEmpty(); tries++) {
+      post(1, _ -> "take", _ -> "milk");
+      Thread.sleep(80);
+    }
+    assertThat(answered).containsExactly("milk");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: twenty-slow-messages-starve-a-worker")
+  void slowRunsDoNotPileUpAtAWorkerWithOneThread() throws InterruptedException {
+    slowRunsBlockFor = Duration.ofMillis(500);
+    for (int round = 0; round < 3; round++) {
+      post(20, _ -> "report", i -> "slow" + i);
+    }
+    int begun = requests.size();
+    while (answered.isEmpty() && requests.size() < begun + 3) {
+      post(1, _ -> "take", _ -> "quick" + System.nanoTime());
+    }
+    slowRunsBlockFor = Duration.ZERO;
+    assertThat(answered).isNotEmpty();
   }
 
   /** Posts lines in one turn of the loop, and waits until each has ended. */
