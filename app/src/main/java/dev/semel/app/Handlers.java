@@ -38,6 +38,15 @@ public final class Handlers {
     }
   }
 
+  /** A handler that is registered for bytes, and binds them to {@code input} itself. */
+  public record Binding(Class<?> input, CommandHandler<byte[]> handler)
+      implements CommandHandler<byte[]> {
+    @Override
+    public Object handle(Transaction transaction, byte[] json) {
+      return handler.handle(transaction, json);
+    }
+  }
+
   /** Why no handler can be given a request. If it is not too large, it is malformed. */
   public record BadRequest(boolean tooLarge, String detail) {}
 
@@ -179,6 +188,15 @@ public final class Handlers {
             byte[].class,
             List.of(),
             (tx, input) -> atWorker(tx, new Worker.OfCommand(name, input, isCarried(tx))));
+  }
+
+  /** The class that a jar's command takes, or null if there is no such command. */
+  public @Nullable Class<?> inputOf(String name) {
+    Command<?> command = commands.get(name);
+    if (command == null) {
+      return null;
+    }
+    return command.handler() instanceof Binding own ? own.input() : command.input();
   }
 
   private Object atWorker(Records run, Worker.Task task) {

@@ -95,6 +95,9 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   /** Whether this key's application has such a command. */
   protected abstract boolean hasCommand(String name);
 
+  /** As {@link Handlers#inputOf}, of any application. It is null if the owner lacks that one. */
+  protected abstract @Nullable Class<?> inputOf(String app, String command);
+
   protected abstract long wallMillis();
 
   /** As {@link Handlers#isJar}, of any application. One that is yet to be deployed is a jar's. */
@@ -226,9 +229,18 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     effects().add(effect, json, shape);
   }
 
+  private @Nullable Class<?> targetOf(String app, String command) {
+    enterOwner();
+    try {
+      return inputOf(app, command);
+    } finally {
+      leaveOwner();
+    }
+  }
+
   private byte[] bodyOf(Effect effect) {
     return effect.targetKey() != null && askOwner(() -> isJar(effect.destination()))
-        ? Codecs.writeInput(effect.body())
+        ? Codecs.writeInput(effect.body(), targetOf(effect.destination(), effect.path()))
         : Codecs.writeMessage(effect.body());
   }
 
@@ -300,7 +312,10 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   public final void schedule(String name, Instant due, String command, Object input) {
     HandlerStack.requireSomeRoom();
     requireNonNull(input, "a timer's input");
-    byte[] json = input instanceof byte[] own ? own.clone() : Codecs.writeInput(input);
+    byte[] json =
+        input instanceof byte[] own
+            ? own.clone()
+            : Codecs.writeInput(input, targetOf(appKey.app(), command));
     if (!askOwner(() -> hasCommand(command))) {
       throw new IllegalArgumentException(appKey.app() + " has no command named " + command);
     }

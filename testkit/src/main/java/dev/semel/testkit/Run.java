@@ -55,6 +55,11 @@ final class Run extends WriteSet<Store.Name> {
   }
 
   @Override
+  protected @Nullable Class<?> inputOf(String app, String command) {
+    return app.equals(appKey.app()) ? handlers.inputOf(command) : null;
+  }
+
+  @Override
   protected long wallMillis() {
     return store.now().toEpochMilli();
   }

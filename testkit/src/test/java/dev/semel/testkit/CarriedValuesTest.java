@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
 import java.time.ZonedDateTime;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one handler passes to another arrives equal, or fails the run that wrote it. */
 class CarriedValuesTest {
@@ -132,6 +135,92 @@ class CarriedValuesTest {
         .contains(new Moment(IN_BERLIN.toInstant()));
     assertThat(Courier.carry(way, new OnlyWritten(new Card("tok")), Map.class))
         .contains(Map.of("means", Map.of("token", "tok")));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void anInputThatIsForwardedToAnotherClassHoldsWhatItsAccessorsGive(Way way) {
+    record Payment(String card) {
+      @Override
+      public String card() {
+        return "**" + card.substring(2);
+      }
+    }
+    record Receipt(String card) {}
+    assertArrives(way, new Payment("4042"));
+    assertThat(Courier.carry(way, new Payment("4042"), Receipt.class))
+        .contains(new Receipt(new Payment("4042").card()));
+  }
+
+  @Test
+  void anAccessorMayGiveWhatARequiredFieldLacks() {
+    record Remind(List<String> tags) {
+      @Override
+      public List<String> tags() {
+        return tags == null ? List.of() : tags;
+      }
+    }
+    assertThat(Courier.carry(Way.TIMER, new Remind(null), Remind.class))
+        .contains(new Remind(new Remind(null).tags()));
+  }
+
+  @Test
+  void anEmptyFieldThatIsToBeLeftOutStrandsNoMessage() {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Paid(String order, List<String> coupons) {}
+    record Ship(String order) {}
+    assertThat(Courier.carry(Way.MESSAGE, new Paid("o", List.of()), Ship.class))
+        .contains(new Ship("o"));
+  }
+
+  record Slot(String due) {}
+
+  @Test
+  void onlyACommandThatReadsATimeGetsItsZoneId() {
+    assertThat(Courier.carry(Way.MESSAGE, Map.of("due", IN_BERLIN), Slot.class))
+        .contains(new Slot("2027-01-01T00:00:00+01:00"));
+    assertThat(Courier.carry(Way.MESSAGE, Map.of("due", IN_BERLIN), Renewal.class))
+        .contains(new Renewal(IN_BERLIN));
+    String text = "2027-01-01T00:00:00+01:00[Europe/Berlin]";
+    assertThat(Courier.carry(Way.MESSAGE, Map.of("due", text), Slot.class))
+        .contains(new Slot(text));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: tidy-message-is-stuck-and-zone-leaks")
+  void aReplysTimeThatIsReadAsTextHasNoZoneId() {
+    assertThat(Courier.carry(Way.REPLY, new Renewal(IN_BERLIN), Slot.class))
+        .contains(new Slot("2027-01-01T00:00:00+01:00"));
+  }
+
+  public record Money(@JsonValue long cents) {
+    public Money(String euros) {
+      this(Long.parseLong(euros) * 100);
+    }
+  }
+
+  record Vouchers(Map<Money, Integer> counts) {}
+
+  @Test
+  void anInputThatItsSpellingWouldChangeFailsTheSender() {
+    record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) Money amount) {}
+    for (Object value :
+        List.of(new Vouchers(Map.of(new Money(25), 1)), new Quoted(new Money(25)))) {
+      assertThat(Courier.carry(Way.MESSAGE, value, value.getClass())).isEmpty();
+    }
+  }
+
+  @Test
+  void aBooleanThatIsWrittenAsANumberFailsTheSender() {
+    record Flag(@JsonFormat(shape = JsonFormat.Shape.NUMBER) boolean on) {}
+    assertThat(Courier.carry(Way.MESSAGE, new Flag(true), Flag.class)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: own-input-arrives-a-hundredfold")
+  void aReplysKeysArriveEqualOrFailItsCommand() {
+    Vouchers sent = new Vouchers(Map.of(new Money(25), 1));
+    assertThat(Courier.carry(Way.REPLY, sent, Vouchers.class).orElse(sent)).isEqualTo(sent);
   }
 
   sealed interface Means {}

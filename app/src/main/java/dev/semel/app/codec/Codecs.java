@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.app.json.ApplicationTypes;
+import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Renames;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
@@ -162,25 +164,47 @@ public final class Codecs {
   /**
    * Writes the input of a timer or a message.
    *
-   * @throws IllegalArgumentException if a command takes its class, and would not get it as it is
+   * @param target the class that its command takes, or null if that is not known
+   * @throws IllegalArgumentException if that is the value's, and would not get it as it is
    */
-  public static byte[] writeInput(@Nullable Object value) {
-    if (value == null || !ValueJson.isInput(value.getClass())) {
+  public static byte[] writeInput(@Nullable Object value, @Nullable Class<?> target) {
+    if (value == null || target == null) {
       return writeReply(value);
+    } else if (!ApplicationTypes.of(value.getClass()).contains(target)) {
+      byte[] whole = writeReply(value);
+      return PLAIN.get(value.getClass()).isPresent()
+          ? whole
+          : ForeignInput.fit(whole, value, target);
     }
     byte[] json;
     try {
       JsonOutput out = new JsonOutput(true);
       BY_CLASS.get(value.getClass()).codec.write(value, out);
       json = out.toArray();
-      if (!out.mayLackAValue) {
-        return json;
-      }
+      return out.mayLackAValue ? orFromAccessors(json, value) : json;
     } catch (NotStorable butMayArriveWhole) {
       json = ValueJson.writeCarried(value);
     }
     ValueJson.requireReadsBack(json, value);
     return json;
+  }
+
+  /** An accessor may give a default in the place of a null that the command would refuse. */
+  private static byte[] orFromAccessors(byte[] ofFields, Object value) {
+    try {
+      ValueJson.requireReadsBack(ofFields, value);
+      return ofFields;
+    } catch (IllegalArgumentException unfit) {
+      try {
+        byte[] given = writeReply(value);
+        if (Arrays.equals(given, writeReply(readCarried(given, value.getClass())))) {
+          return given;
+        }
+      } catch (MalformedInput | IllegalStateException alsoUnfit) {
+        unfit.addSuppressed(alsoUnfit);
+      }
+      throw unfit;
+    }
   }
 
   /**
@@ -274,7 +298,7 @@ public final class Codecs {
     Class<?> raw = type.getRawClass();
     ValueCodec scalar = raw.isEnum() ? Scalars.ofEnum(raw, mapper) : Scalars.of(raw);
     if (scalar != null) {
-      return format == null ? scalar : Scalars.formatted(raw, format);
+      return format == null ? scalar : formatted(raw, format);
     } else if (type.isArrayType()) {
       return Containers.array(of(type.getContentType(), format));
     } else if (Containers.isKnown(raw)) {
@@ -301,6 +325,17 @@ public final class Codecs {
     RecordCodec record = record(type);
     requireNoFormat(format);
     return record;
+  }
+
+  private static ValueCodec formatted(Class<?> scalar, JsonFormat format) {
+    ValueCodec codec = Scalars.formatted(scalar, format);
+    if (scalar != boolean.class && scalar != Boolean.class) {
+      return codec;
+    }
+    return (value, out) -> {
+      out.mayLackAValue = true;
+      codec.write(value, out);
+    };
   }
 
   private ValueCodec map(JavaType type, ValueCodec values) {

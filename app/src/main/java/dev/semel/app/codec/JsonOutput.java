@@ -41,7 +41,7 @@ final class JsonOutput {
   /** The record classes that the document may not hold, each with why. */
   final Map<Class<?>, String> refused;
 
-  /** Whether it has a null that a command's input may refuse. */
+  /** Whether it has a null, or a boolean in another shape, that a command's input may refuse. */
   boolean mayLackAValue;
 
   /** See {@link Renames}. */
@@ -83,6 +83,10 @@ final class JsonOutput {
   /** False for a reply or an effect's body, which nobody reads back. */
   boolean isRecord() {
     return isRecord;
+  }
+
+  boolean isOutermost() {
+    return depth == 1;
   }
 
   int size() {

@@ -169,7 +169,7 @@ final class RecordCodec implements ValueCodec {
     for (Part field : fields.all()) {
       for (String alias : field.namesRead()) {
         if (!alias.equals(field.name())) {
-          out.addRename(Renames.of(alias, field.name()));
+          out.addRename(Renames.of(out.isOutermost() ? null : type, alias, field.name()));
         }
       }
     }

@@ -80,6 +80,11 @@ final class Mappers {
               LogicalType.Integer,
               it -> it.setCoercion(CoercionInputShape.String, CoercionAction.Fail))
           .withCoercionConfig(
+              LogicalType.Boolean,
+              it ->
+                  it.setCoercion(CoercionInputShape.String, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+          .withCoercionConfig(
               LogicalType.Textual,
               text ->
                   text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
@@ -87,7 +92,7 @@ final class Mappers {
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail));
     }
     if (source.refusesUndeclared() || source == JsonSource.REPLY) {
-      builder.addModule(moduleOf(new NamelessParts()));
+      builder.addModule(moduleOf(new NamelessParts(Aliases::of)));
     }
     if (!source.isPickedFrom()) {
       builder.addModule(moduleOf(new Aliases(source)));

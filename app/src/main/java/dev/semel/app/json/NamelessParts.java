@@ -15,12 +15,15 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +31,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Jackson does write that map under its name, unless it has {@code @JsonAnyGetter}. So do
  * clients that share the class, and so did earlier releases for timers and messages. In inputs and
- * messages' replies, an object of that name therefore counts as the map's entries.
+ * messages' replies, an object of that name therefore counts as the map's entries. None of those
+ * may have a declared field's name.
  */
 final class NamelessParts extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  private final transient Function<BeanPropertyDefinition, Collection<String>> aliases;
+
+  NamelessParts(Function<BeanPropertyDefinition, Collection<String>> aliases) {
+    this.aliases = aliases;
+  }
 
   static boolean isOne(Annotated member) {
     JsonUnwrapped unwrapped = member.getAnnotation(JsonUnwrapped.class);
@@ -60,7 +70,13 @@ final class NamelessParts extends BeanDeserializerModifier {
       for (RecordComponent component : description.getBeanClass().getRecordComponents()) {
         if (component.getAccessor().isAnnotationPresent(JsonAnySetter.class)
             && !component.getAccessor().isAnnotationPresent(JsonAnyGetter.class)) {
-          return new Flattening(standard, component.getName());
+          Set<String> declared = new HashSet<>();
+          for (var property : description.findProperties()) {
+            declared.add(property.getName());
+            declared.addAll(aliases.apply(property));
+          }
+          declared.remove(component.getName());
+          return new Flattening(standard, component.getName(), declared);
         }
       }
     }
@@ -71,15 +87,17 @@ final class NamelessParts extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
 
     private final String map;
+    private final transient Set<String> declared;
 
-    Flattening(JsonDeserializer<?> standard, String map) {
+    Flattening(JsonDeserializer<?> standard, String map, Set<String> declared) {
       super(standard);
       this.map = map;
+      this.declared = declared;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Flattening(standard, map);
+      return new Flattening(standard, map, declared);
     }
 
     @Override
@@ -95,7 +113,7 @@ final class NamelessParts extends BeanDeserializerModifier {
       return super.deserialize(flat.asParserOnFirstToken(), context);
     }
 
-    private static void copyFields(
+    private void copyFields(
         JsonParser in, TokenBuffer out, @Nullable String map, Set<String> copied)
         throws IOException {
       String name = in.hasToken(JsonToken.FIELD_NAME) ? in.currentName() : in.nextFieldName();
@@ -104,7 +122,7 @@ final class NamelessParts extends BeanDeserializerModifier {
         if (name.equals(map) && value == JsonToken.START_OBJECT) {
           copyFields(in, out, null, copied);
         } else if (!name.equals(map) || value != JsonToken.VALUE_NULL) {
-          if (!copied.add(name)) {
+          if (!copied.add(name) || (map == null && declared.contains(name))) {
             throw new JsonParseException(in, "Duplicate field");
           }
           out.writeFieldName(name);

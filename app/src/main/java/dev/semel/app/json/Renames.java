@@ -3,6 +3,7 @@ package dev.semel.app.json;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The renames that a stored record's writer knew, each as a hash of a field's former and present
@@ -14,8 +15,13 @@ import java.util.Set;
 public final class Renames {
   private Renames() {}
 
-  public static int of(String former, String present) {
-    return (former + '"' + present).hashCode();
+  /**
+   * The hash of one rename, which holds only for the objects that it was written for.
+   *
+   * @param nested their class, or null for the record's outermost object, whatever it is read as
+   */
+  public static int of(@Nullable Class<?> nested, String former, String present) {
+    return ((nested == null ? "" : nested.getName() + '"') + former + '"' + present).hashCode();
   }
 
   public static byte[] append(byte[] json, Set<Integer> renames) {

@@ -34,6 +34,11 @@ final class SameValue {
 
   private final Set<Object> begun = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /**
+   * Whether this is within a field with {@code @JsonFormat}, which may change all but an amount.
+   */
+  private boolean isFormatted;
+
   private SameValue() {}
 
   /** The first field in which the copy differs, or null. */
@@ -48,12 +53,15 @@ final class SameValue {
   private @Nullable String compare(String place, @Nullable Object value, @Nullable Object copy)
       throws IllegalAccessException {
     if (value == null || copy == null) {
-      return value == null && copy == null ? null : place;
+      return isFormatted || (value == null && copy == null) ? null : place;
     } else if (value instanceof Object[] array && copy instanceof Object[] other) {
       return compare(place, Arrays.asList(array), Arrays.asList(other));
     } else if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> other) {
       // Keys that are declared as Object are read as text, in the same order.
       boolean hasSameKeys = new HashSet<Object>(other.keySet()).containsAll(map.keySet());
+      if (!hasSameKeys && compare(place, map.keySet(), other.keySet()) != null) {
+        return place;
+      }
       return compare(
           place,
           map.values(),
@@ -70,14 +78,19 @@ final class SameValue {
       }
       return found;
     } else if (value.getClass() != copy.getClass()) {
-      return isPlainJson(copy) ? null : place;
+      return isFormatted || isPlainJson(copy) ? null : place;
     } else if (ApplicationTypes.of(value.getClass()).isEmpty() || value instanceof Enum) {
-      return Objects.deepEquals(value, copy) || value.toString().equals(copy.toString())
+      return (isFormatted && !(value instanceof Number))
+              || Objects.deepEquals(value, copy)
+              || value.toString().equals(copy.toString())
           ? null
           : place;
     }
     for (Field field : begun.add(value) ? FIELDS.get(value.getClass()) : List.<Field>of()) {
+      boolean outer = isFormatted;
+      isFormatted |= field.isAnnotationPresent(JsonFormat.class);
       String found = compare(field.getName(), field.get(value), field.get(copy));
+      isFormatted = outer;
       if (found != null) {
         return found;
       }
@@ -87,8 +100,7 @@ final class SameValue {
 
   private static boolean isChangedOnPurpose(Field field) {
     JsonProperty property = field.getAnnotation(JsonProperty.class);
-    return field.isAnnotationPresent(JsonFormat.class)
-        || (property != null && property.access() == JsonProperty.Access.READ_ONLY);
+    return property != null && property.access() == JsonProperty.Access.READ_ONLY;
   }
 
   /** Whether it is what a place that is declared as {@code Object} holds after a read. */

@@ -86,6 +86,7 @@ final class StoredNames extends BeanDeserializerModifier {
           || (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME))) {
         return super.deserialize(parser, context);
       }
+      Class<?> nested = parser.getParsingContext().getParent().inRoot() ? null : handledType();
       TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
       UndeclaredFields record = UndeclaredFields.of(context);
       Set<String> absent = new HashSet<>(names.declared);
@@ -106,7 +107,7 @@ final class StoredNames extends BeanDeserializerModifier {
               names.declared.contains(name)
                   ? name
                   : absent.stream()
-                      .filter(former -> record.renames.contains(Renames.of(former, name)))
+                      .filter(former -> record.renames.contains(Renames.of(nested, former, name)))
                       .findAny()
                       .orElse(name));
           fields.nextToken();

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ class ValueAnnotations extends JacksonAnnotationIntrospector {
   /**
    * A record that is written as its one component is read through its canonical constructor.
    * Jackson would prefer another that suits the token, such as one that takes euros for cents. One
-   * for another kind of token, such as "25.50" for those cents, still applies.
+   * for another kind of token, such as "25.50" or 25.50 for those cents, still applies.
    */
   @Override
   public JsonCreator.@Nullable Mode findCreatorAnnotation(
@@ -62,6 +63,10 @@ class ValueAnnotations extends JacksonAnnotationIntrospector {
     MethodType types =
         MethodType.methodType(written.getType(), creator.getRawParameterType(0)).wrap();
     Class<?> own = types.returnType() == UUID.class ? String.class : types.returnType();
+    if (List.of(Long.class, Integer.class).contains(own)
+        && List.of(BigDecimal.class, Double.class).contains(types.parameterType(0))) {
+      return true;
+    }
     return Stream.of(Number.class, CharSequence.class, Boolean.class, Collection.class, Map.class)
         .anyMatch(
             kind -> kind.isAssignableFrom(own) && !kind.isAssignableFrom(types.parameterType(0)));

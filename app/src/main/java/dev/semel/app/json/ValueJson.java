@@ -8,7 +8,6 @@ import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class ValueJson {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
-
-  /** Whether any command takes the class as its input. */
-  private static final ClassValue<AtomicBoolean> IS_INPUT =
-      new ClassValue<>() {
-        @Override
-        protected AtomicBoolean computeValue(Class<?> type) {
-          return new AtomicBoolean();
-        }
-      };
 
   private ValueJson() {}
 
@@ -88,11 +78,9 @@ public final class ValueJson {
   }
 
   /**
-   * Notes that a command takes this class. Builds its reader now, so that the first command need
-   * not wait for that.
+   * Builds the reader of a command's input now, so that the first command need not wait for that.
    */
   public static void expectInput(Class<?> type) {
-    IS_INPUT.get(type).set(true);
     var _ = Mappers.INPUTS.reader(type);
   }
 
@@ -130,16 +118,6 @@ public final class ValueJson {
       refuseRootName(value.getClass());
     }
     return write(value, Mappers.ANSWERS);
-  }
-
-  /** Whether a command takes this class, or an interface of it. */
-  public static boolean isInput(Class<?> type) {
-    for (Class<?> each : ApplicationTypes.of(type)) {
-      if (IS_INPUT.get(each).get()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Writes for another handler a value that no codec takes. It keeps zeros and zone IDs. */

@@ -154,6 +154,78 @@ class NothingIsDroppedTest {
   }
 
   @Test
+  @ExpectedToFail("Known issue: rename-note-is-lost-by-a-carrier")
+  void soDoesOneAfterARewriteByAClassThatKnowsNeitherName() {
+    First carried = reread(new Newer(BigDecimal.TEN, Map.of()), First.class);
+    Older rolledBack = reread(carried, Older.class);
+    assertThat(rolledBack.limit).isEqualTo("10");
+    Newer again = reread(new Older(BigDecimal.ZERO, rolledBack.others), Newer.class);
+    assertThat(again.creditLimit).isZero();
+  }
+
+  @Test
+  void aRenameTouchesNoObjectOfAnotherClass() {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Part(
+        @Nullable Long limit, @Nullable Newer inner, @JsonAnySetter Map<String, Object> others) {}
+    record Whole(
+        @JsonAlias("limit") long creditLimit,
+        Part part,
+        List<Part> more,
+        @JsonAnySetter Map<String, Object> others) {}
+    Part part = new Part(null, new Newer(BigDecimal.TEN, Map.of()), Map.of("creditLimit", 900));
+    Whole whole = new Whole(5, part, List.of(part), Map.of());
+    assertThat(reread(whole, Whole.class)).isEqualTo(whole);
+    assertThat(reread(part, Part.class)).isEqualTo(part);
+  }
+
+  @Test
+  void aNestedObjectsRenameIsNotedForItsClass() {
+    byte[] list = json("[{'creditLimit':10}]");
+    assertThat(Codecs.write(List.of(new Newer(BigDecimal.TEN, Map.of()))))
+        .isEqualTo(Renames.append(list, Set.of(Renames.of(Newer.class, "limit", "creditLimit"))));
+    byte[] ofNextJar =
+        Renames.append(list, Set.of(Renames.of(Older.class, "limit", "creditLimit")));
+    assertThat(Codecs.read(ofNextJar, Older[].class).value())
+        .containsExactly(new Older(BigDecimal.TEN, Map.of()));
+  }
+
+  @Test
+  void anEntryOfTheMapOfOtherFieldsSetsNoDeclaredField() {
+    assertRefused("{'others':{'owner':'eve'}}", First.class, "");
+    assertRefused("{'others':{'limit':5}}", Newer.class, "");
+  }
+
+  @Test
+  void aMessagesNumberOrTextIsNoBoolean() {
+    record Capture(boolean now) {}
+    for (String input : List.of("{'now':1}", "{'now':'true'}")) {
+      assertThatThrownBy(() -> Codecs.readCarried(json(input), Capture.class), "%s", input)
+          .isInstanceOf(MalformedInput.class);
+    }
+  }
+
+  public record Fee(@JsonValue long cents) {
+    public Fee(BigDecimal euros) {
+      this(euros.movePointRight(2).longValueExact());
+    }
+  }
+
+  public record Tip(@JsonValue long cents) {
+    public Tip(double euros) {
+      this(Math.round(euros * 100));
+    }
+  }
+
+  @Test
+  void aConstructorForFractionsReadsOnlyFractions() {
+    record Bill(Fee fee, Tip tip) {}
+    Bill bill = new Bill(new Fee(2550), new Tip(150));
+    assertThat(Codecs.readInput(json("{'fee':25.50,'tip':1.5}"), Bill.class)).isEqualTo(bill);
+    assertThat(reread(bill, Bill.class)).isEqualTo(bill);
+  }
+
+  @Test
   void leavingOutZerosGivesNoDefault() {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record Wallet(long balance) {}

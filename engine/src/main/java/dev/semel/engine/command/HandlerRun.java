@@ -4,6 +4,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Touched;
+import dev.semel.app.Handlers;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.app.WriteSet;
@@ -93,6 +94,11 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
     boolean hasCommand(String app, String name) {
       return Objects.requireNonNull(apps.get(app)).command(name) != null;
+    }
+
+    @Nullable Class<?> inputOf(String app, String command) {
+      Handlers handlers = apps.get(app);
+      return handlers == null ? null : handlers.inputOf(command);
     }
 
     boolean isJar(String app) {
@@ -495,6 +501,11 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected boolean hasCommand(String name) {
     return primary.hasCommand(appKey.app(), name);
+  }
+
+  @Override
+  protected @Nullable Class<?> inputOf(String app, String command) {
+    return primary.inputOf(app, command);
   }
 
   @Override

@@ -92,7 +92,9 @@ final class GuardedApplication implements Application {
           name,
           byte[].class,
           destinations,
-          (tx, _) -> guard.run(tx, () -> replyOf(tx, Handlers.run(handler, input, tx))));
+          new Handlers.Binding(
+              input,
+              (tx, _) -> guard.run(tx, () -> replyOf(tx, Handlers.run(handler, input, tx)))));
     }
 
     @Override
