@@ -7,9 +7,12 @@
 | Page | Status |
 |---|---|
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
+| [A setting for the next jar can stop a restart](applications/next-jars-setting-stops-a-restart.md) | open |
+| [After a deployment, a restart takes a misspelt setting](applications/restart-after-a-deploy-takes-a-misspelt-setting.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
+| [Twenty slow messages starve a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | open |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -23,6 +26,7 @@
 | [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
+| [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
@@ -443,6 +447,7 @@
 | [A short-lived history made the archive's checks fail for good](restore/short-lived-history-spoils-the-archives-checks.md) | fixed |
 | [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
+| [A take-over of a copy stopped the live cluster](restore/take-over-of-a-copy-stops-the-live-cluster.md) | fixed |
 | [A take-over shut a sound cluster out, and then refused](restore/take-over-before-a-gap-seals-and-then-refuses.md) | fixed |
 | [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
@@ -455,9 +460,11 @@
 | [Held effects shut out the retries that their release waited for](restore/held-twins-shut-out-the-retries.md) | fixed |
 | [New certificates silenced the old nodes](restore/new-certificates-silence-the-witnesses.md) | fixed |
 | [Nodes answered each other's notes of a loss without end](restore/notes-of-a-loss-never-end.md) | fixed |
+| [Nodes on a replica in another bucket split the archive](restore/nodes-on-a-replica-bucket-split-the-archive.md) | fixed |
 | [On nearly full disks a restore never ended, and no node could be added](restore/full-disks-block-restore-and-add.md) | fixed |
 | [One fast clock made a later restore drop commands from before its time](restore/restore-after-a-fast-clock-drops-earlier-commands.md) | fixed |
 | [One fast clock pruned the archive's whole past](restore/one-fast-clock-empties-the-retention.md) | fixed |
+| [One slow reply of an old node refused a take-over](restore/short-pause-refuses-a-take-over.md) | fixed |
 | [Pruning hid an idle node's next segment](restore/pruning-hides-an-idle-nodes-next-segment.md) | fixed |
 | [Restarted nodes took the archive's lost end for a gap](restore/restarted-nodes-hide-the-archives-lost-end.md) | fixed |
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
@@ -574,11 +581,16 @@
 
 | Page | Status |
 |---|---|
+| [A class that knows neither name drops a rename's note](values/rename-note-is-lost-by-a-carrier.md) | open |
 | [A rename that was not recorded can undo a zero](values/rename-without-the-map-undoes-a-zero.md) | open |
+| [A reply's amount can be read by the wrong constructor](values/own-input-arrives-a-hundredfold.md) | open |
+| [A reply's time that is read as text ends in its zone ID](values/tidy-message-is-stuck-and-zone-leaks.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
+| [A client's `metadata.order` set the field `order`](values/clients-metadata-sets-a-declared-field.md) | fixed |
 | [A command could not read an object of its own input class](values/own-input-class-strands-timer-and-message.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
+| [A constructor for euros no longer read 25.50](values/euros-as-a-number-are-refused.md) | fixed |
 | [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
 | [A deep input stranded a timer and a message](values/deep-input-strands-timer-and-message.md) | fixed |
 | [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
@@ -588,11 +600,13 @@
 | [A float was rounded twice](values/float-is-rounded-twice.md) | fixed |
 | [A format dropped a stored time's zone](values/format-drops-a-zone.md) | fixed |
 | [A format hid a changed number](values/format-hides-a-changed-number.md) | fixed |
+| [A forwarded input bypassed its accessors](values/forwarded-input-bypasses-its-accessors.md) | fixed |
 | [A helper method changed what a record stored](values/helper-method-changes-a-record.md) | fixed |
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
 | [A message turned false into true](values/message-turns-false-into-true.md) | fixed |
+| [A message's 1 or "true" ran as a boolean](values/messages-number-runs-as-a-boolean.md) | fixed |
 | [A missing amount read as zero](values/missing-amount-reads-as-zero.md) | fixed |
 | [A narrower array or key rewrote a code](values/narrower-array-or-key-rewrites-a-code.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
@@ -631,6 +645,7 @@
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
 | [Inputs lost fields in silence](values/inputs-lose-fields-in-silence.md) | fixed |
+| [One class's rename changed an object of another](values/rename-hits-another-class.md) | fixed |
 | [One emoji stopped the manual's feed into PostgreSQL](values/one-emoji-stops-the-postgresql-feed.md) | fixed |
 | [Some of Jackson's annotations were passed over](values/shared-annotations-are-passed-over.md) | fixed |
 | [The TypeScript worker stored rounded numbers](values/typescript-put-takes-rounded-numbers.md) | fixed |
