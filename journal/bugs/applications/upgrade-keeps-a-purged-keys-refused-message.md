@@ -10,4 +10,4 @@ Status: open.
 
 **Fix.** None has been tried. Purge the key again, or discard the refusal.
 
-**Test.** None yet. It needs a store in which the earlier release has purged such a key.
+**Test.** `OrphansTest.andOfOneWhosePurgeTheEarlierReleaseHasEndedAndForgotten` is expected to fail. It keeps the refusal and deletes the purge's row, as the earlier release did. The test before it leaves the row, and passes.

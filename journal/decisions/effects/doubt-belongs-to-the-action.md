@@ -25,7 +25,7 @@ The key's row now has the first time, the account, and the *holders*: the effect
 | Becomes unknown | Safe, but a cancelled double click needs an operator. |
 | **Waits for the holder's report** | Chosen. Holders report their verdicts to the row. Only a reported answer lets another effect build on it, with a call or by trusting a `duplicate`. |
 
-No outcome waits for its report, which would add a commit to every chain. So a report can be lost with its primary, and an operator's word on an effect in doubt makes none. The other effect then becomes unknown, a cancelled one when the key expires. A refusal does not free the key for a different call, since the provider may replay it.
+No outcome waits for its report, which would add a commit to every chain. So a report can be lost with its primary. The other effect then becomes unknown, a cancelled one [only when the key expires](../../bugs/effects/cancelled-call-waits-for-a-lost-report.md). A holder that an operator ends though it may have acted [leaves the row pinned](../../bugs/effects/cancelled-call-waits-for-nobody.md). A refusal does not free the key for a different call, since the provider may replay it.
 
 **Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once the group and every heard peer are at level 8. Nodes that share no group do not hear each other, so a claim that gets no answer is also tried in the old form. That delays such a call by 4 s until the key's group has been upgraded.
 

@@ -77,7 +77,14 @@ record KeyClaims(
                 ? Long.MAX_VALUE
                 : sinceMillis + Math.min(lifetimeMillis, use.lifetimeMillis());
     boolean isElsewhere = fate == Fate.ANSWERED && !isSameCall(claim);
-    return new Claimed(standing(claim), first, expiresMillis, isElsewhere ? Fate.UNTOLD : fate);
+    // Only a cancelled effect hears this. A live one would trust a duplicate because of it.
+    boolean awaitsNobody =
+        useOf(claim).purpose() == Purpose.RELEASE
+            && pinned
+            && holders.isEmpty()
+            && fate != Fate.ANSWERED;
+    return new Claimed(
+        standing(claim), first, expiresMillis, isElsewhere || awaitsNobody ? Fate.UNTOLD : fate);
   }
 
   /** The row after a claim, or null if the claim neither changes it nor makes it last longer. */
@@ -89,6 +96,7 @@ record KeyClaims(
       case ANSWERED -> holds ? knowing(Fate.ANSWERED) : null;
       case REFUSED -> holds && fate != Fate.ANSWERED ? with(others, pinned, Fate.REFUSED) : null;
       case RELEASE -> holds ? with(others, pinned, fate) : null;
+      case LEAVE -> holds && fate != Fate.ANSWERED ? with(others, true, fate) : null;
       case CLASH -> standing(claim) == Standing.SOLE ? soleOf(claim, LONG_AGO) : null;
       case READ -> null;
     };

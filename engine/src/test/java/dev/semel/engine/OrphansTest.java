@@ -23,10 +23,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of the calls and messages that a purged key has left. */
 class OrphansTest {
@@ -236,6 +238,45 @@ class OrphansTest {
     lone.runSeconds(3);
 
     assertThat(heard).containsOnly("first", "own");
+  }
+
+  @Test
+  void anUpgradeBlanksTheRefusedMessageOfAKeyThatWasPurgedDuringIt() {
+    upgradeAfterAPurge(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: upgrade-keeps-a-purged-keys-refused-message")
+  void andOfOneWhosePurgeTheEarlierReleaseHasEndedAndForgotten() {
+    upgradeAfterAPurge(
+        () ->
+            group
+                .rows
+                .rows
+                .subMap(SystemTable.PURGES.key().toArray(), SystemTable.PURGES.endKey())
+                .clear());
+  }
+
+  private void upgradeAfterAPurge(Runnable beforeUpgrade) {
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS - 1;
+    group.newView();
+    isMended = true;
+    Effect message = lone.message("bob", this::refuseOnceMended);
+    lone.run("ann", tx -> tx.emit(message));
+    lone.runSeconds(2);
+    var kept = new TreeMap<>(group.rows.rows);
+    kept.values().removeIf(it -> !new String(it.value(), ISO_8859_1).contains(MARKER));
+    assertThat(kept).isNotEmpty();
+    lone.run("ann", Transaction::purge);
+    lone.runSeconds(3);
+    group.rows.rows.putAll(kept); // The earlier release's purge left the refusal as it was.
+    beforeUpgrade.run();
+
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
+    group.newView();
+    lone.runSeconds(10);
+    assertThat(lone.messages().refused()).isOne();
+    assertThat(stored()).noneMatch(it -> it.contains(MARKER));
   }
 
   @Test

@@ -244,6 +244,24 @@ class SharedKeyTest {
     assertThat(group.report("pay").unknown()).isOne();
   }
 
+  @Test
+  @ExpectedToFail("Known issue: paid-key-is-withdrawn-after-a-rename")
+  void norIsOneWhoseDestinationWasRenamed() {
+    start();
+    useUrls("a");
+    emit("first");
+    pause(true);
+    emit("second");
+    group.destinations =
+        List.of(
+            Destination.of("cards", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(100))
+                .withAddresses(List.of("a")));
+    group.newView();
+    cancel("second");
+    group.runSeconds(10);
+    assertThat(heard).doesNotContainEntry("second", "withdrawn");
+  }
+
   private void useUrls(String... urls) {
     group.destinations = List.of(group.destinations.getFirst().withAddresses(List.of(urls)));
     group.newView();
@@ -285,6 +303,87 @@ class SharedKeyTest {
     group.runSeconds(40);
     assertThat(heard).isEqualTo(Map.of("first", outcome, "second", outcome));
     assertThat(pay.actions).hasSize(taken);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aCancelledEffectIsUnknownOnceAnOperatorEndsTheOtherInDoubt(
+      boolean succeeded, boolean hasHandler) {
+    start();
+    pay.instead = _ -> FakeServices.response(503, "{}");
+    if (hasHandler) {
+      emit("first");
+    } else {
+      emitWithNoHandler();
+    }
+    cancelASecond();
+    pause(true);
+    assertThat(group.report("pay").unknown()).isZero();
+    var listed =
+        (GroupReply.Effects) group.ask(new GroupRequest.ListEffects("pay", false, null, 10));
+    EffectReport first = listed.effects().getFirst();
+    ServiceAnswer answer = new ServiceAnswer(succeeded, succeeded ? 200 : 400, new byte[0]);
+    assertThat(group.ask(new GroupRequest.ResolveEffect(first.id(), answer, first.state(), 0)))
+        .isInstanceOf(GroupReply.Effects.class);
+    pay.calls.clear();
+    pause(false);
+    group.runSeconds(30);
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: cancelled-call-waits-for-a-lost-report")
+  void aCancelledEffectEndsThoughTheOtherClosesUnderALaterPrimary() {
+    start();
+    var handler = app.onOutcome;
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("not yet");
+        };
+    pay.instead = _ -> FakeServices.response(400, "{}");
+    emit("first");
+    app.onOutcome = handler;
+    group.newView();
+    cancelASecond();
+    group.runSeconds(40);
+    assertThat(group.report("pay").unknown())
+        .as("heard %s", heard)
+        .isEqualTo(group.report("pay").open());
+  }
+
+  @Test
+  void moreCancelledEffectsThanARowNamesDoNotWaitForEachOther() {
+    start();
+    pay.down = true;
+    String[] names = "a b c d e f g h i".split(" ", -1);
+    List.of(names).forEach(this::emit);
+    group.runSeconds(20);
+    cancel(names);
+    pay.down = false;
+    group.runSeconds(40);
+    assertThat(pay.actions).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(group.report("pay").open());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostAnswerAfterTwoClashesMakesNoSuccess(boolean failsOver) {
+    start();
+    pay.instead = _ -> FakeServices.response(!failsOver && pay.calls.size() == 3 ? 503 : 409, "{}");
+    pause(true);
+    emit("first");
+    emit("second");
+    pause(false);
+    if (failsOver) {
+      pay.instead = _ -> FakeServices.TIMED_OUT;
+      group.runSeconds(5);
+      pay.instead = _ -> FakeServices.response(409, "{}");
+      group.newView();
+    }
+    group.runSeconds(60);
+    assertThat(heard).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
   }
 
   @Test

@@ -124,13 +124,14 @@ public record ChosenKeys(
   }
 
   /**
-   * Tells it of a refusal once that has committed. Until then the next primary could call again.
+   * Tells it of another end once that has committed. Until then the next primary could call again.
    */
   public void onClosing(OpenEffect effect) {
-    if (!effect.key().isRefused()) {
+    Purpose purpose = effect.key().lastReport();
+    if (purpose == null) {
       return;
     }
-    List<ClaimKey> reports = reportsOf(effect, Purpose.REFUSED);
+    List<ClaimKey> reports = reportsOf(effect, purpose);
     log.await(
         new Waiter() {
           @Override

@@ -1,6 +1,8 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.primary.request.GroupReply.Claimed.Fate;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an effect has last heard of its chosen key. It is not logged, because the key's group is
@@ -9,7 +11,7 @@ import dev.semel.primary.request.GroupReply.Claimed.Fate;
 public final class KeyStanding {
   private boolean shared;
   private boolean released;
-  private boolean refused;
+  private @Nullable Purpose lastReport;
   private long expiresMillis;
   private Fate fate = Fate.OPEN;
 
@@ -38,12 +40,13 @@ public final class KeyStanding {
     return shared && fate != Fate.ANSWERED;
   }
 
-  boolean isRefused() {
-    return refused;
+  /** What the key's group must hear once the effect has closed, if anything. */
+  @Nullable Purpose lastReport() {
+    return lastReport;
   }
 
-  void onRefused() {
-    refused = true;
+  void onEnding(Purpose report) {
+    lastReport = lastReport == null ? report : lastReport;
   }
 
   void onAnswer(boolean isShared, long millis, Fate reported) {

@@ -11,6 +11,7 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
 import dev.semel.outbox.limit.Permit;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,7 +247,16 @@ public final class OpenEffect {
   /** Notes that the service or an operator is about to end it as refused. */
   public void onRefused() {
     if (choosesKey && !isInDoubt() && row.repeats() == 0) {
-      key().onRefused();
+      key().onEnding(Purpose.REFUSED);
+    } else if (hasHandler) { // Otherwise it may be kept, and repeated.
+      onLeaving();
+    }
+  }
+
+  /** Notes that it is about to end for good, with no answer that another effect could fetch. */
+  public void onLeaving() {
+    if (choosesKey) {
+      key().onEnding(Purpose.LEAVE);
     }
   }
 

@@ -286,10 +286,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
   /**
    * A duplicate is a success only if an attempt under the same key may have acted. An effect that
    * an operator has repeated may have clashed with another action before, so it never is. Another
-   * holder of the key may have met the same clash, so its report is awaited.
+   * holder of the key may have met the same clash, so its report is awaited. A lost answer does not
+   * end that wait.
    */
   private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
-    if (effect.doubt() != Doubt.UNANSWERED
+    if ((effect.doubt() != Doubt.UNANSWERED || effect.firstRefusalMillis() != 0)
         && effect.row().repeats() == 0
         && effect.sharesKey()
         && effect.key().awaitsReport()) {

@@ -133,7 +133,9 @@ public sealed interface GroupReply {
       OPEN,
       /** One was refused. The provider may repeat that, so no different call gets the key. */
       REFUSED,
-      /** No report will help: it was claimed below level 8, or answered at another address. */
+      /**
+       * No report will help: it was claimed below level 8, answered at another address, or left.
+       */
       UNTOLD,
       /** The provider has the key, so an equal call only fetches its answer. */
       ANSWERED

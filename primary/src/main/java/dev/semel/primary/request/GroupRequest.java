@@ -140,7 +140,11 @@ public sealed interface GroupRequest {
       /** The effect is cancelled, and none of its own attempts has acted. */
       RELEASE,
       /** The provider calls it a duplicate. If no other holds the key, that is another action's. */
-      CLASH
+      CLASH,
+      /**
+       * This holder has closed with no verdict that the provider will repeat, and may have acted.
+       */
+      LEAVE
     }
 
     public ClaimKey(UUID key, long call, String effect, long seconds) {
