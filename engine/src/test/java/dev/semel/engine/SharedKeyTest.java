@@ -353,6 +353,28 @@ class SharedKeyTest {
   }
 
   @Test
+  void aLateAnswerAboutItsKeyLeavesAClosedEffectAlone() {
+    start();
+    emit("first");
+    pause(true);
+    List<Runnable> late = new ArrayList<>();
+    group.claimAnswers = late::add;
+    app.run(tx -> tx.emit(Effect.call("pay", "", "body").withIdempotencyKey("key")));
+    app.run(tx -> tx.purge());
+    group.checkpoint();
+    group.runSeconds(3);
+    group.claimAnswers = Runnable::run;
+    var listed =
+        (GroupReply.Effects) group.ask(new GroupRequest.ListEffects("pay", false, null, 10));
+    EffectReport second = listed.effects().getFirst();
+    ServiceAnswer done = new ServiceAnswer(true, 200, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(second.id(), done, second.state(), 0));
+    late.forEach(Runnable::run);
+    group.runSeconds(2);
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
   void moreCancelledEffectsThanARowNamesDoNotWaitForEachOther() {
     start();
     pay.down = true;

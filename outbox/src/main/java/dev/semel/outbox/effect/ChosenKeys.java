@@ -232,6 +232,7 @@ public record ChosenKeys(
     if (endMillis != Long.MAX_VALUE
         && endMillis != row.fields().number(EffectField.SHARED_KEY_END)
         && row.repeats() == 0
+        && effect.stage() != OpenEffect.Stage.CLOSED
         && !effect.isAnswered()) {
       progress.amend(
           effect, row.withFields(row.fields().with(EffectField.SHARED_KEY_END, endMillis)));
