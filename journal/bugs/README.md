@@ -137,7 +137,9 @@
 |---|---|
 | [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | open |
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
+| [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
+| [A paid key is withdrawn after a rename](effects/paid-key-is-withdrawn-after-a-rename.md) | open |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
@@ -151,6 +153,7 @@
 | [A call that was held after a full restart was shown as not having acted](effects/held-call-shows-as-not-acted.md) | fixed |
 | [A call with a chosen key left after the archive's gate had shut](effects/claimed-call-passes-a-shut-gate.md) | fixed |
 | [A cancelled call acted after its twin had been refused](effects/cancelled-call-acts-after-its-twin-was-refused.md) | fixed |
+| [A cancelled call waited for nobody](effects/cancelled-call-waits-for-nobody.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
@@ -166,6 +169,7 @@
 | [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
 | [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
 | [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
+| [A late answer about a key halted the primary](effects/late-key-answer-halts-the-primary.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
@@ -186,6 +190,7 @@
 | [A reply that was not HTTP was quoted, with its secret](effects/bad-reply-is-quoted.md) | fixed |
 | [A reserved call acted long after its deadline](effects/reserved-call-acts-long-after-its-deadline.md) | fixed |
 | [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
+| [A retried clash read as a success](effects/retried-clash-reads-as-success.md) | fixed |
 | [A rolling upgrade from an unreleased build halted its nodes](effects/kept-refusal-halts-b95889b1.md) | fixed |
 | [A rolling upgrade sent a cancelled call](effects/upgrade-sends-a-cancelled-call.md) | fixed |
 | [A rule for an empty text matched any object or list](effects/empty-text-rule-matches-any-object.md) | fixed |

@@ -30,9 +30,7 @@ public final class FeatureLevel {
   /** Calls' methods, headers and trace context, webhooks' events, and purged keys. */
   public static final int CALL_SHAPES = 7;
 
-  /**
-   * What level 7 had to guess is recorded: doubts, orphans, deferred keys and archives' origins.
-   */
+  /** What level 7 had to guess is recorded: shared keys' doubts, orphans and earlier restarts. */
   public static final int RECORDED_DOUBTS = 8;
 
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
