@@ -570,6 +570,7 @@
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
 | [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | open |
+| [A cold node's first command failed tests on a slow host](testing/cold-command-fails-the-harness.md) | fixed |
 | [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
 | [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |

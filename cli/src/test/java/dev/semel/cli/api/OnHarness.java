@@ -2,8 +2,10 @@ package dev.semel.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.client.Keys;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +29,26 @@ public abstract class OnHarness {
         awaitAnswer(node, "/v1/groups/" + group + "/effects");
       }
     }
+    for (int group = 0; group < Harness.GROUPS; group++) {
+      runARefusedCommand(group);
+    }
+  }
+
+  /**
+   * These nodes do not rehearse, so a first command loads classes on their only loop, and can
+   * outlast that time too. One that is refused writes no record and makes no call.
+   */
+  private void runARefusedCommand(int group) {
+    String key =
+        Stream.iterate(0, number -> number + 1)
+            .map(number -> "cold-" + number)
+            .filter(it -> Keys.groupOf(it, Harness.GROUPS) == group)
+            .findFirst()
+            .orElseThrow();
+    String target = "/v1/apps/outbox/" + key + "/transact";
+    String json = "{'expectedVersion':9,'effects':[{'name':'a','destination':'sms','path':'/ok'}]}";
+    eventually(
+        () -> assertThat(nodes.send(1, true, nodes.command(target, json)).status()).isEqualTo(409));
   }
 
   @AfterAll
