@@ -278,6 +278,7 @@
               <include>src/*/java/**/*.java</include>
               <include>examples/tickets/src/**/*.java</include>
               <include>examples/tutorial/*.java</include>
+              <include>testing/checker/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.34.1</version>

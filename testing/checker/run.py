@@ -1,0 +1,241 @@
+#!/usr/bin/env python3
+"""Runs Semel under load and faults, records what clients and services see, and checks the record."""
+
+import json
+import os
+import pathlib
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+from cluster import (
+    build_jar,
+    cli,
+    disk,
+    image,
+    insist,
+    lock,
+    make_disk,
+    members,
+    mount,
+    nodes,
+    note,
+    offsets,
+    over,
+    provide,
+    publish,
+    services,
+    set_clock,
+    sh,
+    spawn,
+    start,
+    start_service,
+    stop,
+    watch,
+    watch_cores,
+    write_cluster_file,
+)
+from node_faults import node_lane
+from other_faults import (
+    archive_lane,
+    backlog_lane,
+    burst_lane,
+    busy_lane,
+    churn_lane,
+    clock_lane,
+    deploy_lane,
+    heal_lane,
+    lull_lane,
+    member_lane,
+    service_lane,
+    timers_lane,
+)
+from restores import restore_lane
+from settings import HERE, KINDS, faults, folder, now, options, plan, shapes, skewed, state
+
+
+def lane(task: Callable[..., Any], number: int) -> threading.Thread:
+    def guarded() -> None:
+        try:
+            task(random.Random(f"{options.seed}/{number}"))
+        except Exception:
+            note("harness", said=traceback.format_exc())
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
+def phase(name: str, waits_for: list[str], seconds: float) -> None:
+    state["phase"], began = name, now()
+    publish("state.json", state)
+    while (
+        missing := [each for each in waits_for if not (folder / f"done-{each}-{name}").exists()]
+    ) and now() - began < seconds:
+        time.sleep(0.2)
+    note("phase", name=name, seconds=now() - began, finished=not missing)
+
+
+def main() -> None:
+    for number in signal.SIGTERM, signal.SIGINT:
+        signal.signal(number, lambda *_: os._exit(2))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    print(
+        json.dumps(
+            {
+                key: plan[key]
+                for key in ("seed", "groups", "loops", "tls", "h2", "large", "retention", "backup", "stable")
+            }
+        ),
+        *set(shapes) & set(faults),
+        folder,
+        flush=True,
+    )
+    sh(
+        "sh",
+        "-ec",
+        "ip link set lo up; ip link add br0 address 02:00:00:00:00:64 type bridge; ip addr add 10.77.0.100/24 dev br0; ip link set br0 up",
+    )
+    (folder / "images").mkdir()
+    sh("mount", "-t", "tmpfs", "-o", "size=6g", "images", folder / "images")
+    tools = pathlib.Path(
+        sh("bash", "-c", 'source bin/launch.sh; find_java javac; echo "$JAVA_HOME/bin"').stdout.strip()
+    )
+    (folder / "classes/META-INF/services").mkdir(parents=True)
+    (folder / "classes/META-INF/services/dev.semel.api.Application").write_text("Tally\nFlow\n")
+    sh(
+        tools / "javac",
+        "-cp",
+        f"{pathlib.Path('cli/target/lib').resolve()}/*",
+        "-d",
+        folder / "classes",
+        HERE / "Tally.java",
+        HERE / "Flow.java",
+    )
+    build_jar(0)
+    if plan["backup"]:
+        make_disk("archive", "archive", 200000)
+    if skewed:
+        sh("gcc", "-shared", "-fPIC", "-O", "-o", folder / "skew.so", HERE / "skew.c")
+    publish("plan.json", plan)
+    publish("state.json", state)
+    write_cluster_file(members)
+    for name in KINDS:
+        publish(f"mode-{name}", {"noise": 0.002 * ("services" in faults)})
+        start_service(name)
+    if plan["h2"]:
+        temporary = "".join(
+            f"{each}_temp_path {folder}/images;" for each in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+        )
+        (folder / "nginx.conf").write_text(
+            f"daemon off; master_process off; pid {folder}/nginx.pid; events {{ worker_connections 8000; }} http {{ access_log off; {temporary}"
+            + "".join(
+                f"upstream {name} {{ server 10.77.0.100:{port} max_fails=0; keepalive 64; }} server {{ listen 10.77.0.100:{port + 10} http2; location / {{ proxy_pass http://{name};"
+                " proxy_next_upstream off; proxy_http_version 1.1; proxy_set_header connection ''; } }"
+                for name, port in plan["services"].items()
+            )
+            + "}"
+        )
+        spawn("nginx", ["nginx", "-e", "stderr", "-c", folder / "nginx.conf"])
+    for node in members:
+        provide(node)
+        start(node)
+    for _ in range(5):
+        if not (founded := cli("init")).returncode:
+            break
+        time.sleep(1)
+    else:
+        raise RuntimeError("init failed: " + founded.stderr)
+    note("load")
+    if plan["backup"] and {"restore", "archive"} & set(faults):  # Effects do not wait for the first upload.
+        insist("backup", "status")
+    senders = ["p", "q"] * (options.rate > 0 and "restore" not in faults) + ["f"] * (options.flows > 0)
+    everyone = senders + ["operator"] + ["feed"] * ("f" in senders)
+    clients = [
+        spawn(
+            f"client-{name}",
+            [
+                sys.executable,
+                "-B",
+                HERE / ("flows.py" if name[0] == "f" else "attend.py" if name == "operator" else "tally.py"),
+                folder,
+                name,
+            ],
+        )
+        for name in everyone
+    ]
+    lane(watch, 0)
+    lane(watch_cores, 0)
+    time.sleep(3)
+    for source, target in [("{}", "{}.old"), ("{}.old", "{}")] * options.lose:
+        stop(list(members))
+        for node in members:
+            sh("umount", disk(node))
+            sh("cp", "--sparse=always", source.format(image(node)), target.format(image(node)))
+            mount(node)
+            start(node)
+        time.sleep(12)
+    tasks = [node_lane, node_lane] + [
+        task
+        for name, task in (
+            ("services", service_lane),
+            ("backlog", backlog_lane),
+            ("members", member_lane),
+            ("churn", churn_lane),
+            ("clock", clock_lane),
+            ("burst", burst_lane),
+            ("busy", busy_lane),
+            ("deploy", deploy_lane),
+            ("heal", heal_lane),
+            ("archive", archive_lane),
+            ("timers", timers_lane),
+            ("lull", lull_lane),
+            ("restore", restore_lane),
+        )
+        if name in faults
+    ]
+    lanes = [lane(task, number) for number, task in enumerate(tasks)]
+    time.sleep(options.seconds)
+    over.set()
+    phase("heal", [], 0)
+    deadline = now() + 200
+    for thread in lanes:
+        thread.join(max(0, deadline - now()))
+    note("healed", finished=not any(thread.is_alive() for thread in lanes))
+    for name in KINDS:
+        publish(f"mode-{name}", {})
+    phase("repeat", senders, 150)
+    phase("drain", ["operator"], 5 if options.lose else 150)
+    phase("sweep", everyone, 150)
+    for node in set(offsets) & set(members):
+        set_clock(node, 0)
+    status = cli("status", "--wait", "--timeout", "90s")
+    note("status", code=status.returncode, said=status.stdout[-3000:])
+    if plan["backup"]:
+        verified = cli("backup", "verify")
+        note("verified", code=verified.returncode, said=verified.stdout + verified.stderr)
+    state["phase"] = "over"
+    with lock:
+        for process in [*nodes.values(), *clients, *services.values()]:
+            process.kill()
+        nodes.clear()
+
+
+try:
+    main()
+except Exception:
+    traceback.print_exc()
+    sys.exit(2)
+verdict = subprocess.call([sys.executable, HERE / "check.py", folder])
+if not verdict and not options.folder:
+    sh("umount", "-lR", folder / "images")
+    shutil.rmtree(folder, ignore_errors=True)
+sys.exit(verdict)

@@ -1,0 +1,137 @@
+"""The options of a run, and the plan that its seed makes of them."""
+
+import argparse
+import os
+import pathlib
+import random
+import shutil
+import sys
+import tempfile
+import time
+
+from records import Json
+
+HERE, SEMEL, now = pathlib.Path(__file__).resolve().parent, str(pathlib.Path("bin/semel").resolve()), time.monotonic
+NODE_FAULTS = "kill term pause stutter isolate oneway link lossy reset unreachable power freeze".split()
+DISK_FAULTS = "wipe copy snapshot damage rot".split()
+CLUSTER_FAULTS = "killall powerall killthree split tangle pauseall roll bare".split()
+OTHER_FAULTS = "services backlog members churn clock burst busy deploy heal archive timers lull restore".split()
+ALL = NODE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS + OTHER_FAULTS
+parser = argparse.ArgumentParser(
+    description="Runs Semel under load and faults, records what clients and services see, and checks the record."
+)
+parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--seconds", type=int, default=60)
+parser.add_argument(
+    "--faults", default="all", help="all, none, or some of: " + ",".join(ALL) + "; all,-NAME leaves one out"
+)
+parser.add_argument("--rate", type=int, default=150, help="requests a second from each of the two clients in load.py")
+parser.add_argument("--flows", type=int, default=120, help="requests a second from the client in flows.py")
+parser.add_argument(
+    "--restores",
+    default="latest,latest,at,back,incomplete",
+    help="the kinds of restore to choose from; add lossy for an archive that loses its end, which weakens the rules for messages",
+)
+parser.add_argument(
+    "--pad", type=int, help="half the size of Flow's largest calls, messages and timers; by default the seed chooses"
+)
+parser.add_argument(
+    "--size",
+    type=int,
+    default=5,
+    help="5, 3 (without members, churn and heal) or 1 (for many restores, with no faults of disks, links or clocks)",
+)
+parser.add_argument("--backup", type=int, help="keep an archive; by default the seed chooses")
+parser.add_argument("--groups", type=int, help="by default the seed chooses, as for the next four")
+parser.add_argument("--loops", type=int)
+parser.add_argument("--tls", type=int)
+parser.add_argument("--h2", type=int, help="call the services over HTTP/2, through nginx")
+parser.add_argument("--large", type=int, help="half the size of the largest values")
+parser.add_argument("--effects", type=float, default=0.35, help="the share of commands with effects")
+parser.add_argument(
+    "--wide",
+    type=float,
+    default=0.005,
+    help="the share of those with 60 effects, and of Flow's commands with 60 timers, messages or calls",
+)
+parser.add_argument(
+    "--forget",
+    type=int,
+    default=0,
+    help="an idempotency-retention in seconds, which also hurries expiry past open effects",
+)
+parser.add_argument("--haste", type=float, default=1, help="makes faults so many times as short and as frequent")
+parser.add_argument(
+    "--lose",
+    action="store_true",
+    help="put all five disks back in time, which no promise covers; the check must then fail",
+)
+parser.add_argument("--heap", default="512m")
+parser.add_argument(
+    "--java",
+    default=os.environ.get("SEMEL_JAVA_OPTS", ""),
+    help="more options for every JVM, such as a class archive for quicker starts",
+)
+parser.add_argument(
+    "--folder", help="for the record and the logs; by default a temporary one, kept only after a failure"
+)
+options = parser.parse_args()
+if not os.environ.get(
+    "RECORD_INSIDE"
+):  # Every address, firewall rule, mount and process lives and ends in these namespaces.
+    os.execvpe(
+        "unshare",
+        ["unshare", "-nmpf", "--kill-child", "--mount-proc", sys.executable, *sys.argv],
+        os.environ | {"RECORD_INSIDE": "1"},
+    )
+
+words = options.faults.split(",")
+faults = [each for each in ALL if (each in words or "all" in words) and "-" + each not in words]
+if shapes := [each for each in ("members", "churn", "heal", "restore") if each in faults]:  # These exclude each other.
+    faults = [each for each in faults if each not in shapes or each == shapes[options.seed % len(shapes)]]
+skewed, roaming = {"clock", "bare"} & set(faults), {"churn", "heal"} & set(faults)
+rng = random.Random(options.seed)
+folder = pathlib.Path(options.folder or tempfile.mkdtemp(prefix="semel-record-")).resolve()
+folder.mkdir(parents=True, exist_ok=True)
+
+
+def chosen(given: int | None, choices: list[int]) -> int:
+    drawn = rng.choice(choices)
+    return drawn if given is None else given
+
+
+PORT, KINDS = 20001, {"fenced": "fenced", "reserving": "fenced", "keyed": "idempotency-key", "once": "at-most-once"}
+plan: Json = {
+    "seed": options.seed,
+    "port": PORT,
+    "rate": options.rate,
+    "groups": chosen(options.groups, [4, 8, 16, 32]),
+    "loops": chosen(options.loops, [1, 2, 3]),
+    "tls": chosen(options.tls, [0, 0, 1]),
+    "h2": chosen(options.h2, [0, 1]) and bool(shutil.which("nginx")),
+    "large": chosen(options.large, [500, 5000, 20000]),
+    "retention": rng.choice([10, 30, 604800]),
+    "keys": rng.choice([1000, 5000]),
+    "effects": options.effects,
+    "wide": options.wide,
+    "forget": options.forget,
+    "timeout": 2,
+    "faults": faults,
+    "key_seconds": 86400 if skewed else 40,
+    "destinations": ["fenced", "fenced", "reserving", "keyed", "keyed", "once"],
+    "services": {name: 20010 + index for index, name in enumerate(KINDS)},
+}
+plan |= {
+    "flows": options.flows,
+    "wall": time.time() - now(),
+    "backup": chosen(options.backup, [0, 1]) or "restore" in faults,
+    "erasure": rng.choice([5, 86400]),
+    "stable": rng.choice(["true", "false"]),
+    "lossy": "restore" in faults and "lossy" in options.restores,
+    "pad": chosen(options.pad, [0, 0, 2000, 20000]),
+}
+state: Json = {
+    "phase": "load",
+    "nodes": list(range(1, rng.choice([7, 8]) if "heal" in faults else options.size + 1)),
+    "pace": 1,
+}
