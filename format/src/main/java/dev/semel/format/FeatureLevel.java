@@ -33,11 +33,14 @@ public final class FeatureLevel {
   /** What level 7 had to guess is recorded: shared keys' doubts, orphans and earlier restarts. */
   public static final int RECORDED_DOUBTS = 8;
 
+  /** The group of the effect that holds a chosen key can be asked whether it is still open. */
+  public static final int ASKED_HOLDERS = 9;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
   public static final int LOWEST_WRITTEN = DUE_INDEX;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = RECORDED_DOUBTS;
+  public static final int HIGHEST = ASKED_HOLDERS;
 
   private FeatureLevel() {}
 
