@@ -122,6 +122,7 @@ export class Routing {
       } finally {
         this.#weigh(shown.set(node, map));
       }
+      if (this.#map === undefined) throw new SemelError("unreachable", "the given nodes belong to different clusters");
     };
     this.#fetch ??= Promise.any([...nodes].map(ask))
       .then(
@@ -155,13 +156,26 @@ export class Routing {
   /** An address may have passed to a stranger, so an unrelated cluster needs most seeds, and ours mostly gone. */
   #supersedes(map: ClusterMap, shown: Map<string, ClusterMap | undefined>): boolean {
     const ours = this.#map;
-    if (ours === undefined) return true;
+    if (ours === undefined) return this.#isFirstChoice(map, shown);
     if (map.cluster === ours.cluster) return map.version > ours.version;
     if (map.ancestors?.includes(ours.cluster)) return true;
     if (ours.ancestors?.includes(map.cluster)) return false;
     const seeds = this.seeds.filter((seed) => shown.get(seed)?.cluster === map.cluster);
     const mayStay = ours.nodes.filter(({ url }) => !shown.has(url) || shown.get(url)?.cluster === ours.cluster);
     return 2 * seeds.length > this.seeds.length && 2 * mayStay.length <= ours.nodes.length;
+  }
+
+  /** A cluster has the seeds that give it or that it lists. It needs most, or in the end more than any other has. */
+  #isFirstChoice(map: ClusterMap, shown: Map<string, ClusterMap | undefined>): boolean {
+    const seedsOf = ({ cluster, nodes }: ClusterMap) =>
+      this.seeds.filter((seed) => shown.get(seed)?.cluster === cluster || nodes.some(({ url }) => url === seed)).length;
+    const maps = [...shown.values()].filter((it) => it !== undefined);
+    const current = maps.filter(({ cluster }) => !maps.some(({ ancestors }) => ancestors?.includes(cluster)));
+    return (
+      current.includes(map) &&
+      current.every((it) => it.cluster === map.cluster || seedsOf(it) < seedsOf(map)) &&
+      (2 * seedsOf(map) > this.seeds.length || this.seeds.every((seed) => shown.has(seed)))
+    );
   }
 }
 

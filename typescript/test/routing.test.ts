@@ -84,6 +84,31 @@ for (const seeds of [1, 3])
     assert.equal(await answerer(), nodes[3].url);
   });
 
+async function firstAnswerer(context: TestContext, seeds: Node[], deadlineMillis = 30_000) {
+  const client = new Client({ nodes: seeds.map(({ url }) => url), deadlineMillis });
+  context.after(() => client.close());
+  return (await client.command("app", "key", "name")).result;
+}
+
+test("a client starts with the cluster of most seeds, though a stranger answers first", async (context) => {
+  const { nodes } = await start(context);
+  found("theirs", [nodes[3]]);
+  assert.equal(await firstAnswerer(context, [nodes[3], nodes[2], nodes[1]]), nodes[0].url);
+});
+
+test("a client starts with neither of two clusters that have one seed each", async (context) => {
+  const { nodes } = await start(context);
+  found("theirs", [nodes[3]]);
+  await assert.rejects(firstAnswerer(context, [nodes[3], nodes[0]], 500), { code: "unreachable" });
+});
+
+test("a client starts from its last seed when the others have left the cluster", async (context) => {
+  const { nodes } = await start(context);
+  found("ours", [nodes[3]]);
+  for (const node of nodes.slice(0, 3)) node.isSilent = true;
+  assert.equal(await firstAnswerer(context, nodes), nodes[3].url);
+});
+
 test("a restored cluster at most of the seeds is followed", async (context) => {
   const { nodes, answerer } = await start(context);
   found("restored", [nodes[3], nodes[0], nodes[1]]);

@@ -11,10 +11,15 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An address may pass to a node of another cluster, and a restored cluster has a new name too.
  * So another cluster is followed only if most seeds give it, and most of the present one's nodes no
- * longer give that.
+ * longer give that. The first cluster is likewise that of most seeds.
  */
 final class RoutingFetcher {
   static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_MILLIS = 5000;
+
+  /** The first choice waits for silent seeds during so many fetches, which take a second. */
+  private static final int PATIENT_FETCHES = 20;
 
   private final ClientLoop loop;
   private final List<URI> seeds;
@@ -39,6 +47,10 @@ final class RoutingFetcher {
   private final HttpRequest request;
   private final Consumer<Routing> onRouting;
 
+  /** What each seed last gave before any cluster was followed. */
+  private final Map<URI, @Nullable Routing> offers = new HashMap<>();
+
+  private int fetchesSinceOffer;
   private List<URI> sources;
   private @Nullable Routing followed;
   private @Nullable Survey survey;
@@ -69,7 +81,8 @@ final class RoutingFetcher {
       nextFetchNanos = nowNanos + INTERVAL_NANOS;
       URI source = preferred != null ? preferred : sources.get(nextSource % sources.size());
       nextSource = (nextSource + 1) % sources.size();
-      ask(source, this::onFetched);
+      fetchesSinceOffer += fetchesSinceOffer > 0 && followed == null ? 1 : 0;
+      ask(source, routing -> onFetched(source, routing));
     }
   }
 
@@ -78,12 +91,16 @@ final class RoutingFetcher {
     return trouble;
   }
 
-  private void onFetched(@Nullable Routing routing) {
+  private void onFetched(URI source, @Nullable Routing routing) {
+    if (followed == null) {
+      offers.put(source, routing);
+      chooseFirst();
+      return;
+    }
     if (routing == null) {
       return;
     }
-    if (followed == null
-        || routing.cluster().equals(followed.cluster())
+    if (routing.cluster().equals(followed.cluster())
         || routing.ancestors().contains(followed.cluster())) {
       follow(routing);
     } else if (!followed.ancestors().contains(routing.cluster())
@@ -91,6 +108,43 @@ final class RoutingFetcher {
       survey = new Survey(followed, routing);
       survey.begin();
     }
+  }
+
+  /** A cluster needs most seeds, or once the rest have had their time, more than any other has. */
+  private void chooseFirst() {
+    List<Routing> offered = new ArrayList<>(offers.values());
+    offered.removeIf(Objects::isNull);
+    List<String> replaced = offered.stream().flatMap(it -> it.ancestors().stream()).toList();
+    offered.removeIf(it -> replaced.contains(it.cluster()));
+    if (offered.isEmpty()) {
+      return;
+    }
+    Routing best = Collections.max(offered, Comparator.comparingLong(this::seedsOf));
+    long most = seedsOf(best);
+    if (offered.stream()
+        .anyMatch(it -> seedsOf(it) == most && !it.cluster().equals(best.cluster()))) {
+      trouble = SemelException.unreachable(seeds + " belong to different clusters");
+    } else if (2 * most > seeds.size()
+        || offers.keySet().containsAll(seeds)
+        || fetchesSinceOffer > PATIENT_FETCHES) {
+      follow(best);
+    } else if (fetchesSinceOffer == 0) {
+      fetchesSinceOffer = 1;
+      seeds.forEach(seed -> ask(seed, routing -> onFetched(seed, routing)));
+    }
+  }
+
+  /** How many seeds have given this cluster, or are among its nodes. */
+  private long seedsOf(Routing routing) {
+    Set<URI> own = new HashSet<>();
+    routing.nodes().forEach(node -> own.add(node.url()));
+    offers.forEach(
+        (seed, offer) -> {
+          if (offer != null && offer.cluster().equals(routing.cluster())) {
+            own.add(seed);
+          }
+        });
+    return seeds.stream().filter(own::contains).count();
   }
 
   private void follow(Routing routing) {

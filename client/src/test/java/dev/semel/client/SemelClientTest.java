@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class SemelClientTest {
@@ -222,13 +223,7 @@ class SemelClientTest {
   void staysWithItsClusterWhenAStrangerGetsANodesAddressEvenIfThatIsItsOnlySeed() {
     try (SemelClient oneSeed = builder(0).build()) {
       oneSeed.send(ORDER).join();
-      node(0).stranger =
-          new Routing(
-              "other",
-              9,
-              List.of(new Routing.Node(0, node(0).url)),
-              List.of(List.of(0)),
-              List.of());
+      estrange(0);
       cluster.primary = 1;
 
       for (int i = 0; i < 20; i++) {
@@ -255,6 +250,47 @@ class SemelClientTest {
 
     assertThat(client.send(ORDER).join().status()).isEqualTo(200);
     assertThat(node(0).calls).hasSize(3);
+  }
+
+  @Test
+  void startsWithTheClusterOfMostSeedsThoughAStrangerAnswersFirst() {
+    estrange(3);
+    node(2).silent = true;
+
+    try (SemelClient fresh = builder(3, 2, 1).build()) {
+      assertThat(fresh.send(ORDER).join().view()).isZero();
+    }
+  }
+
+  @Test
+  void startsWithNeitherOfTwoClustersThatHaveOneSeedEach() {
+    estrange(3);
+
+    try (SemelClient fresh = builder(3, 0).build()) {
+      assertFails(fresh.send(ORDER.withDeadline(BRIEF)), "unreachable", false);
+    }
+  }
+
+  @Test
+  void startsFromItsLastSeedWhenTheOthersHaveLeftTheCluster() {
+    cluster.place(2, 0);
+    node(1).server.close();
+    node(2).silent = true;
+
+    try (SemelClient fresh = builder(0, 1, 2).build()) {
+      assertThat(fresh.send(ORDER).join().view()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: client-starts-with-a-stranger")
+  void startsWithNoStrangerWhileItsOtherSeedsAreDown() {
+    estrange(0);
+    List.of(1, 2).forEach(id -> node(id).server.close());
+
+    try (SemelClient fresh = builder(0, 1, 2).build()) {
+      assertFails(fresh.send(ORDER), "unreachable", false);
+    }
   }
 
   @Test
@@ -404,6 +440,11 @@ class SemelClientTest {
   private SemelClient.Builder builder(Integer... seeds) {
     return SemelClient.builder(List.of(seeds).stream().map(id -> node(id).url).toList())
         .deadline(Duration.ofSeconds(30));
+  }
+
+  private void estrange(int id) {
+    List<Routing.Node> alone = List.of(new Routing.Node(id, node(id).url));
+    node(id).stranger = new Routing("other", 9, alone, List.of(List.of(id)), List.of());
   }
 
   private Node node(int id) {
