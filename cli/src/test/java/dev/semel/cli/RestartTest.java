@@ -18,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,11 +159,7 @@ class RestartTest extends ProcessTest {
       String second = rejoin(traffic, first);
 
       cluster.node(2).kill();
-      for (Path file : tree(cluster.data(2))) {
-        if (Files.isRegularFile(file)) {
-          Files.writeString(file, "not what was written");
-        }
-      }
+      damage(2);
       assertThat(Run.of("inspect", cluster.data(2).toString()).exitedWith(1).out())
           .contains("cluster-map fails its checksum", "catalog fails its checksum");
       rejoin(traffic, second);
@@ -170,6 +167,29 @@ class RestartTest extends ProcessTest {
       // Every commit now needs the node that came back.
       cluster.node(1).kill();
       traffic.round();
+    }
+  }
+
+  @Test
+  void aNodeWithNoReplicasDeletesItsOldFilesOnceEveryGroupIsWhole() throws Exception {
+    List<Integer> members =
+        cluster.configure("groups = 1\nloops = 1", 6).startAll().groups().getFirst().members();
+    int spare =
+        IntStream.rangeClosed(1, 6).filter(it -> !members.contains(it)).findAny().orElseThrow();
+    cluster.node(spare).kill();
+    damage(spare);
+
+    cluster.start(spare);
+    awaitLog(spare, "the old files are in");
+
+    eventually(() -> assertThat(cluster.data(spare).resolve("set-aside-1")).doesNotExist());
+  }
+
+  private void damage(int node) throws IOException {
+    for (Path file : tree(cluster.data(node))) {
+      if (Files.isRegularFile(file)) {
+        Files.writeString(file, "not what was written");
+      }
     }
   }
 

@@ -10,6 +10,8 @@ import dev.semel.host.port.Loop;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.admin.ClusterSurvey;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.DamagedDisk;
@@ -47,6 +49,9 @@ public final class HostSupervisor {
 
   /** The identity that blank files will get. It is used once. */
   private volatile long nextDisk;
+
+  /** Set before the first map. A node with no replicas knows of no group's state but by this. */
+  @Nullable ClusterSurvey survey;
 
   private volatile @Nullable Host host;
   private volatile boolean keepsOldFiles;
@@ -150,16 +155,37 @@ public final class HostSupervisor {
 
   /**
    * Deletes the files that were set aside, but only once every group here has all its members up to
-   * date. Until then they may be the last copy of a commit.
+   * date, or every group at all if none is here. Until then they may be the last copy of a commit.
    */
   private void cleanUp() throws IOException {
     keepsOldFiles = folder.hasSetAside();
-    if (keepsOldFiles && groupsAreWhole()) {
-      folder.deleteSetAside();
+    if (keepsOldFiles
+        && survey != null
+        && Objects.requireNonNull(map).placement().stream().noneMatch(it -> it.contains(node))) {
+      int earlierBadDisks = badDisks;
+      var _ =
+          survey
+              .next()
+              .thenApply(status -> status.groups().stream().allMatch(this::isWholeElsewhere))
+              .exceptionally(_ -> false)
+              .thenAccept(
+                  whole -> loop.execute(() -> endCleanUp(whole && badDisks == earlierBadDisks)));
+    } else {
+      endCleanUp(keepsOldFiles && groupsAreWhole());
+    }
+  }
+
+  private void endCleanUp(boolean delete) {
+    if (delete) {
+      unchecked(folder::deleteSetAside);
       keepsOldFiles = false;
       LOG.info("every group is whole again, so the files that were set aside are deleted");
     }
     loop.schedule(CLEAN_UP_NANOS, () -> unchecked(this::cleanUp));
+  }
+
+  private boolean isWholeElsewhere(ClusterStatus.Group group) {
+    return group.whole() && !group.members().contains(node);
   }
 
   private boolean groupsAreWhole() {

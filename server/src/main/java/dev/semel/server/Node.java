@@ -318,6 +318,7 @@ public final class Node implements AutoCloseable {
     OperatorClient peers = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     ClusterSurvey survey =
         new ClusterSurvey(hostAccess, this::status, peers, threads.blocking("survey"));
+    supervisor.survey = survey;
     new ReleaseRoutes(api, survey).addTo(router);
     new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
