@@ -286,6 +286,7 @@
 
 | Page | Status |
 |---|---|
+| [A client that started beside another cluster's node could follow that cluster](network/client-starts-with-a-stranger.md) | open |
 | [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | open |
 | [A 401, 425 or 429 from a gateway that had passed the call on](network/turned-away-after-forwarding.md) | fixed |
 | [A TLS reply that was cut short was kept as whole](network/cut-tls-reply-is-kept-as-whole.md) | fixed |
@@ -534,6 +535,7 @@
 | [A nearly full disk used up the file descriptors](storage/full-disk-uses-up-file-descriptors.md) | fixed |
 | [A node on a full disk halted over a file that nothing reads](storage/options-file-halts-a-full-node.md) | fixed |
 | [A node that has just caught up on large effects is slow to take groups over](storage/take-over-waits-for-a-long-checkpoint.md) | fixed |
+| [A node with no replicas kept its old files for good](storage/spare-node-keeps-its-old-files.md) | fixed |
 | [A primary whose checkpoints were stuck refused commands and kept its groups](storage/stuck-checkpoints-keep-the-primary.md) | fixed |
 | [A primary whose disk hung on reads alone kept its groups](storage/hung-reads-keep-the-primary.md) | fixed |
 | [A purged key's call kept its body on the disks](storage/late-call-escapes-erasure.md) | fixed |

@@ -201,6 +201,7 @@
 | [How Larkfield keeps an order](testing/larkfield-records.md) | in force |
 | [Measuring what users run, and counts that CI can judge](testing/counts-in-ci.md) | in force |
 | [The client and the server's own logic in the simulator](testing/server-in-the-simulator.md) | in force |
+| [The record checker lives in the tree, and excuses nothing](testing/record-checker.md) | in force |
 | [Third parties in the lab](testing/third-parties-in-the-lab.md) | in force |
 
 ## Values

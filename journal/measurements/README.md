@@ -20,6 +20,7 @@
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
 | [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
 | [Restores and upgrades under load](checks/restores-and-upgrades-under-load.md) | latest |
+| [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
 | [A second check from outside](checks/second-outside-check.md) | superseded |
