@@ -688,12 +688,28 @@ paths:
         "204": { description: The announcement was read. }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/histories/{cluster}/witness:
+    get:
+      operationId: witnessForRestore
+      tags: [Node]
+      summary: Tell a restore which groups' logs on this node say that effects do not wait for the archive
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
+      parameters:
+        - { name: cluster, in: path, required: true, description: This node's cluster., schema: { type: string } }
+        - { name: heard, in: query, description: "Nodes, separated by commas, whose groups need not be read.", schema: { type: string } }
+      responses:
+        "200":
+          description: The `archive` of the node's status, with its `ungatedOps`.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/histories/{cluster}/drain:
     post:
       operationId: drainForTakeOver
       tags: [Node]
       summary: Make this node refuse commands and queries for 30 s, as a take-over does before its seal
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
       parameters:
         - { name: cluster, in: path, required: true, description: This node's cluster., schema: { type: string } }
       responses:
@@ -708,7 +724,7 @@ paths:
       operationId: shutOut
       tags: [Node]
       summary: Tell this node that a take-over has sealed its history, so that it serves nothing more
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
       parameters:
         - { name: cluster, in: path, required: true, description: This node's cluster., schema: { type: string } }
       responses:

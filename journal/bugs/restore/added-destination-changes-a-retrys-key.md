@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A primary logs the length, and leaves the restored one in place until the release. If it differs from the node's, or an earlier release has logged none, a retry's keyed calls become unknown. A length that was changed and changed back in the lost time leaves no trace, so the manual still asks for that.
 
-**Test.** `RepeatedRestoresTest.aRetryIsHeldIfThePeriodsOfKeysHaveChangedTheirLength`.
+**Test.** `RestoredKeysTest.aRetryIsHeldIfThePeriodsOfKeysHaveChangedTheirLength`.

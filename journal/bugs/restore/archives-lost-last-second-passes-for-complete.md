@@ -1,6 +1,6 @@
 # An archive that lost only its last second passes for complete
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the fix of [a lost end](restarted-nodes-hide-the-archives-lost-end.md). It has been shown in a test, and not on real processes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** A primary logs how far the archive has come at most once a second, and calls do not wait for that entry. So restarted nodes take the lost second for entries that were never uploaded.
 
-**Why it is open.** Calls could wait for the entry, which adds a commit to each. Or restarted nodes could call the archive incomplete whenever it ends before their log, which costs a restore its exactness after an ordinary crash and outage. Neither has been tried.
+**Fix.** The log held a lower bound, where "complete" needs an upper one. A new primary now takes every inherited entry for one that may have let a call leave, and its marks call the archive incomplete until it has them. After an ordinary crash the same segment brings those entries. A primary that loses the archive logs the exact bound, and lets nothing leave until a later entry has ended that hold. So an outage that began before the restart still leaves the archive complete. The entry of every second is gone.
 
-**Test.** `ArchiveWitnessScriptsTest.restartedNodesNoticeALostEndThatWasArchivedJustBeforeTheyStopped` is expected to fail. The same run passes if the nodes are killed 2 s later.
+**Cost.** If a primary and the archive fail at the same moment, and the outage leaves a gap, the archive counts as incomplete from its return until the group's checkpoint arrives. The nodes' and the archive's bytes are then those of a lost second. Calls wait one more commit after an outage. Having each call wait for a logged bound would have added a commit to all of them.
+
+**Tests.** `ArchiveWitnessScriptsTest.restartedNodesNoticeALostEndThatWasArchivedJustBeforeTheyStopped`. `ArchiveGateScriptsTest.restartedNodesTellALostEndFromAnOutage` guards the outage.

@@ -1,6 +1,6 @@
 # A backup that hears its primary does not tell of a detachment
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the fix of [a surviving minority](surviving-node-hides-a-detachment.md). It has been shown in a test, and not on real processes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** `LoggedAttachment` reports only while the replica has no primary. It assumes that the restore can reach any primary that the replica can.
 
-**Why it is open.** A backup does not unpack its entries, so it would have to scan them for each request of its status, or for a new request that only a restore makes. The restore could instead refuse while a node names a primary that it has not heard, but must then tell that from a primary that has just died. Neither has been tried.
+**Fix.** A restore tells each old node which nodes it has heard, and the node then reads its log of every group that none of those leads. This replaces the scan after a second with no primary, which also left that second uncovered. A drill beside a whole cluster causes no scan.
 
-**Test.** `ArchiveWitnessScriptsTest.aBackupThatHearsItsPrimaryTellsOfADetachment` is expected to fail.
+Refusing while a node names an unheard primary would need a guess at how long a dead one is still named.
+
+**Tests.** `ArchiveWitnessScriptsTest.aBackupThatHearsItsPrimaryTellsOfADetachment`, which now asks as a restore does, and `RestoreCommandTest.aLoneBackupTellsOfADetachment`.

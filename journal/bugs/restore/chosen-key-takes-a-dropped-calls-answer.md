@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** `CarriedRows` carries both. A claim lasts for as long from the restore as it had left when it was made.
 
-**Test.** `RepeatedRestoresTest.aDroppedCallKeepsItsChosenKey`.
+**Test.** `RestoredKeysTest.aDroppedCallKeepsItsChosenKey`.

@@ -1,6 +1,6 @@
 # A detachment's name that was spent at level 7 is taken again
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the fix of [a reused name](reused-detachment-name-passes-for-complete.md). It has been shown in a test, and not on real processes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** Level 7 logged no names. The group refuses all names until a plain detach has been tried, and then guesses that it is given the new one.
 
-**Why it is open.** Only the archive has the old names, and it is out of reach just then. New names could have a form that level 7 never printed, though a group of level 7 could still spend one during an upgrade. That has not been tried.
+**Fix.** New names end in `n`, which no earlier build printed. A group that may have unlogged names takes no other. `semel backup attach` ends such a name in the archive only if no node of level 7 runs, so none is spent unlogged. The guess from the group's mode is gone.
 
-**Test.** `DetachmentNamesTest.theSpentNameIsRefusedAfterAPlainDetachHasFailed` is expected to fail. Without the plain detach, the name is refused.
+Printing the old form beside nodes of level 7 was rejected: groups raise their levels one by one, so some would refuse it during an upgrade.
+
+**Tests.** `DetachmentNamesTest`.

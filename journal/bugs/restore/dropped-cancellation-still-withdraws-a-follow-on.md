@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** The ledger counts such a withdrawal as dropped. The call stays withdrawn only if the handler cancels it again when it runs in the restored history. The findings are written before that run, so they list the call as `withdrawn-later` either way.
 
-**Test.** `RepeatedRestoresTest.aFollowOnStaysWithdrawnOnlyIfItsCancellationIsKept`.
+**Test.** `RestoredWithdrawalsTest.aFollowOnStaysWithdrawnOnlyIfItsCancellationIsKept`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A restore from a complete archive stores the highest sequence that it has read, the ledger included, and the receiver is compared with that. The destination numbers of discarded histories stay in the new one as retired numbers, so the receiver is asked about those too.
 
-**Test.** `RepeatedRestoresTest.anEarlierRestoreComparesTheReceiverWithTheLedger` and `theReceiverIsAskedAboutADiscardedHistoryToo`.
+**Test.** `RestoreWitnessesTest.anEarlierRestoreComparesTheReceiverWithTheLedger` and `theReceiverIsAskedAboutADiscardedHistoryToo`.

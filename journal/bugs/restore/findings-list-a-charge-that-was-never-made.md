@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** An effect that began answered or unknown is listed only if it was repeated. If the call that it stands for may be in no part of the archive that is read, it is listed as `open`. A call that a later history could still send is listed once that history has been read, with its last state.
 
-**Test.** `RepeatedRestoresTest.aCallIsListedOnceThoughLaterHistoriesTookItsAnswer` and `aWithdrawnCallThatALaterHistoryMadeIsNotListedAsWithdrawn`.
+**Test.** `RestoreFindingsTest.aCallIsListedOnceThoughLaterHistoriesTookItsAnswer` and `aWithdrawnCallThatALaterHistoryMadeIsNotListedAsWithdrawn`.

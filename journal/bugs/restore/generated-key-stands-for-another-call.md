@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** The restore stores a hash of each call that a follow-on, a timer or a message made under a generated key, for the key's lifetime. A different call with that key becomes unknown, and gets a key of its own in case it is repeated. So a body that holds a time now needs an operator after `--at`. A part of the log that the archive has lost leaves nothing to compare: there, a run that differs only in a time and one that means another action look alike, and `stable-names` is the operator's word.
 
-**Test.** `RepeatedRestoresTest.aGeneratedKeyIsSentAgainOnlyWithTheSameCall`.
+**Test.** `RestoredKeysTest.aGeneratedKeyIsSentAgainOnlyWithTheSameCall`.

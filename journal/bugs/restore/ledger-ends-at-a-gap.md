@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** `StoreBuilder` installs that checkpoint beside the group, and reads on from it. It has the idempotency records and claims of the gap, and its open effects. An effect that began and ended inside the gap has left only its ID, and is listed as `in-a-gap`. The restore still demands `--incomplete`, since it cannot tell an outage, in which no call left, from lost objects.
 
-**Test.** `RepeatedRestoresTest.theLedgerGoesOnAfterAGap`.
+**Test.** `RestoreFindingsTest.theLedgerGoesOnAfterAGap`.

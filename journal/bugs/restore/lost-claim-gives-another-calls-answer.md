@@ -10,4 +10,4 @@ Status: open.
 
 **Fix.** None has been tried. Holding every call with a chosen key would leave an operator with calls that are nearly all safe. A narrower fix is for every doubted call to register its key before the release, and to hold both calls where two differ. A key's claim may be in any group, so the release would have to wait for all of them. That would not cover a call whose command is lost and never retried.
 
-**Test.** `RepeatedRestoresTest.aCallIsNotSentWithAChosenKeyWhoseClaimTheArchiveHasLost`, which is expected to fail.
+**Test.** `RestoredKeysTest.aCallIsNotSentWithAChosenKeyWhoseClaimTheArchiveHasLost`, which is expected to fail.

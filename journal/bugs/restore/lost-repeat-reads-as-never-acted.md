@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** Each restore weighs the claim again. An open effect keeps it only if the archive is complete, every other history inherited the effect, and none has repeated it. A follow-on keeps it only if a single restore covers its chain. Otherwise the effect says that another history may have sent it.
 
-**Test.** `RepeatedRestoresTest.aWithdrawnCallThatALostHistoryRepeatedIsNotSaidNeverToHaveActed` and `aWithdrawnFollowOnThatALostHistoryRepeatedIsNotSaidNeverToHaveActed`.
+**Test.** `RestoredWithdrawalsTest.aWithdrawnCallThatALostHistoryRepeatedIsNotSaidNeverToHaveActed` and `aWithdrawnFollowOnThatALostHistoryRepeatedIsNotSaidNeverToHaveActed`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A restore forgets what a finished number knew of the receiver, as `clear-alarm` would have. The name's later numbers check the store. We did not stop asking about finished numbers, because a discarded history may have gone on calling under one, and the question also fences it out.
 
-**Test.** `RepeatedRestoresTest.aStoreThatWasAcceptedSinceAnEarlierRestoreRaisesNoAlarm`.
+**Test.** `RestoreWitnessesTest.aStoreThatWasAcceptedSinceAnEarlierRestoreRaisesNoAlarm`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** The restore writes each new number with its own reason. A destination that is declared later gets the reason for its own kind.
 
-**Test.** `RepeatedRestoresTest.theAddressOfAKeyedDestinationIsToBeCheckedUnderEveryPrimary`.
+**Test.** `RestoredKeysTest.theAddressOfAKeyedDestinationIsToBeCheckedUnderEveryPrimary`.

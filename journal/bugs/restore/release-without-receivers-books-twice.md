@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A release leaves a hold on every number of a receiver that has yet to confirm. It ends by itself when the receiver has. So the option frees only other destinations, and needs no second release.
 
-**Test.** `RepeatedRestoresTest.aReceiverThatWasDownAtTheReleaseGetsCallsOnlyOnceItHasConfirmed`.
+**Test.** `RestoreWitnessesTest.aReceiverThatWasDownAtTheReleaseGetsCallsOnlyOnceItHasConfirmed`.

@@ -1,6 +1,6 @@
 # An old node forgets its shut-out when it restarts without the archive
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the fix of [the shut-out](shut-out-cluster-goes-on-acknowledging.md). It has been shown in a test, and not on real processes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** `Host.onSealed` sets a flag in memory. A new process can learn of the seal only from the archive.
 
-**Why it is open.** The node must store the seal in its data folder, which changes that folder's format. An import or a restore into the folder must then clear it. Refusing commands until the archive has been read would instead stop a sound cluster that restarts during an outage. Neither has been tried.
+**Fix.** A node that hears of the seal, from the archive or from a restore, stores an empty file `shut-out-CLUSTER` in its data folder before it confirms. A host that finds the file serves nothing. The name has the cluster, so no import or restore need clear it. A node that was only pointed at a sealed copy now needs that file deleted.
 
-**Test.** `ArchiveWitnessScriptsTest.nodesThatWereShutOutAcknowledgeNothingAfterARestartWithoutTheArchive` is expected to fail.
+Refusing commands until the archive has been read would have stopped a sound cluster that restarts during an outage.
+
+**Tests.** `ArchiveWitnessScriptsTest.nodesThatWereShutOutAcknowledgeNothingAfterARestartWithoutTheArchive`, and on real processes `BackupTest.aTakeOverShutsOutNodesThatCannotSeeItsSeal`.

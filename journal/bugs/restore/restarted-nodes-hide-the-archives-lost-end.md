@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The log records that. A primary whose archive ends earlier first stores a mark with no entries, by which the archive is incomplete until it is that far again. See [the decision](../../decisions/restore/the-named-storage.md).
 
-**Still open.** [A loss of only the last second](archives-lost-last-second-passes-for-complete.md) is not noticed.
+**Later.** [A loss of only the last second](archives-lost-last-second-passes-for-complete.md) was still missed, and its fix replaced that record.
 
 **Tests.** `ArchiveGateScriptsTest.restartedNodesTellALostEndFromAnOutage`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A withdrawal stands only if the restored row is cancelled, or its deadline has passed. Any other is listed, and its effect becomes unknown. Leaving it open would book an order that its customer has cancelled. A fenced receiver has closed that ID, so `repeat` emits the call under a new one.
 
-**Test.** `RepeatedRestoresTest.aCallThatADroppedPurgeWithdrewIsListedAndWaitsForAnOperator`.
+**Test.** `RestoredWithdrawalsTest.aCallThatADroppedPurgeWithdrewIsListedAndWaitsForAnOperator`.

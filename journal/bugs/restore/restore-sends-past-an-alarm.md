@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** The new number inherits the store's identity. After any restore, a release leaves it held until the receiver has confirmed every retired number, and none is halted.
 
-**Test.** `RepeatedRestoresTest.aReceiverThatHasLostItsStoreGetsNoNewEffect`.
+**Test.** `RestoreWitnessesTest.aReceiverThatHasLostItsStoreGetsNoNewEffect`.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A node's status spoke only of the groups that it led, and a minority leads none.
 
-**Fix.** A replica that has had no primary for a second reads the attachment from its own log, off its loop, and reports the log's end if effects do not wait (`LoggedAttachment`). That counts against an archive which does not go beyond that op. So a stale replica cannot spoil a sound archive, and no replica can vouch for one. Following the attachment at all times would have made backups unpack every entry.
+**Fix.** A replica that has had no primary for a second reads the attachment from its own log, off its loop, and reports the log's end if effects do not wait (`LoggedAttachment`). That counts against an archive which does not go beyond that op. So a stale replica cannot spoil a sound archive, and no replica can vouch for one. Following the attachment at all times would have made backups unpack every entry. [A later fix](backup-with-a-primary-hides-a-detachment.md) has the restore ask for that reading.
 
 **Still open.** [A backup that hears its primary](backup-with-a-primary-hides-a-detachment.md) tells nothing.
 

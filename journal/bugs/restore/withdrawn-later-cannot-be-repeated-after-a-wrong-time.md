@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A second reason says that the ID is spent and that another history may have sent the call. `repeat` gives a new ID after either.
 
-**Test.** `RepeatedRestoresTest.aWithdrawnCallCanBeRepeatedAfterARestoreOfTooEarlyATime`.
+**Test.** `RestoredWithdrawalsTest.aWithdrawnCallCanBeRepeatedAfterARestoreOfTooEarlyATime`.

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Fix.** The checker was right. The ledger now [goes on after a gap](../restore/ledger-ends-at-a-gap.md), so history 3 refuses the retry, and history 4 lists every effect that was issued.
 
-**Test.** `RepeatedRestoresTest.theLedgerGoesOnAfterAGap`. The seed had stopped failing before the fix.
+**Test.** `RestoreFindingsTest.theLedgerGoesOnAfterAGap`. The seed had stopped failing before the fix.

@@ -10,14 +10,12 @@ Status: in force.
 |---|---|---|
 | Where do the new parts go? | After the attachment's old bytes. Level 7 ignores them, and drops them when it changes the mode, which is right. | Fields of their own, which such a primary would leave stale. |
 | How is a volume's clone told? | Each process stores a random token, and a majority must have found it. | A majority's fingerprint, which a clone shares. A segment's number, which the original may have from an earlier boot. |
-| How is a lost end told from an outage? | The archived op is logged. | Calling the archive incomplete whenever restarted nodes find a gap. It needs no entry, but an outage would then cost a restore its exactness. |
+| How is a lost end told from an outage? | A primary that loses the archive logs how far calls have left. With no such entry, the next assumes the whole log. | Logging the archived op each second, which was built first and [missed the last second](../../bugs/restore/archives-lost-last-second-passes-for-complete.md). Calling the archive incomplete whenever restarted nodes find a gap. It needs no entry, but an outage would then cost a restore its exactness. |
 | How is a fork seen in a trimmed log? | The log says from which op on nothing was uploaded. | Comparing with the logged archived op. That lags, so an ordinary crash and outage would look like a fork. |
 | How does an accepted fork reach the archive? | Empty entries, until the new log is the longer. | Archiving it at once. Marks, searches and pruning assume that ops never fall. |
 | What if a restore dies during a drain? | The drain lapses after 30 s. | A logged drain, which would leave a sound cluster refusing commands. |
 | What if an old node cannot be drained? | The restore goes on, and names the groups. | Refusing, which would block the restore in the very disasters that it is for. |
 
-**Open bugs.** The logged op lags by about a second. If all nodes stop and the archive [loses only that second](../../bugs/restore/archives-lost-last-second-passes-for-complete.md), it counts as complete until they have uploaded it again. An old node that cannot reach the archive [forgets at its next start](../../bugs/restore/restarted-node-forgets-its-shut-out.md) that it was shut out. A group of level 7 [cannot know the names](../../bugs/restore/detachment-name-of-level-7-is-taken-again.md) of its earlier detachments.
+**Costs.** A move to other storage needs a detach and an attach. After a start, a node's calls wait for its peers to find its token, by estimate under a second. A group logs two entries for each outage. A webhook's answer takes one upload longer, and is 503 while an attached archive fails.
 
-**Costs.** A move or a `chown` needs a detach and an attach. After a start, a node's calls wait for its peers to find its token, by estimate under a second. An attached group that has work logs about 40 bytes a second more, and one more entry and upload after each burst. A webhook's answer takes one upload longer, and is 503 while an attached archive fails.
-
-**Two costs that a model found from outside, and that stay.** A `chown -R` that changes nothing gives a folder a new origin, and nodes that reach one bucket by different ports have different origins. Both stop calls, where build e93facdb went on. A stale copy looks the same in each case, and there calls acted twice, which is worse. The changelog has both steps. After the `chown`, the advice of `semel status` is misleading, and has not been mended.
+**A wrong guess.** One archive was thought to have one origin. That [stopped calls](../../bugs/restore/chown-or-second-port-stops-calls.md) after a `chown`, and at a second port.

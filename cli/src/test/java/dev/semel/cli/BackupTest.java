@@ -279,6 +279,13 @@ class BackupTest extends ProcessTest {
         .contains("did not confirm that they have uploaded all")
         .doesNotContain("could not be told");
     awaitStatus(1, "a restore has taken over");
+
+    cluster.close();
+    edit("backup =", "#backup =");
+    for (int node = 1; node <= 3; node++) {
+      cluster.start(node);
+    }
+    awaitStatus(1, "a restore has taken over");
   }
 
   /** A volume's snapshot keeps the file by which a node tells a copy, as a hard link does. */

@@ -15,7 +15,6 @@ import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group whose detachment ended at feature level 7, and whose archive now fails again. */
 class DetachmentNamesTest {
@@ -50,12 +49,20 @@ class DetachmentNamesTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: detachment-name-of-level-7-is-taken-again")
   void theSpentNameIsRefusedAfterAPlainDetachHasFailed() {
     group.ask(new SetDetached(true, false, ""));
     group.run(Duration.ofSeconds(3));
 
     assertThat(detachUnderTheName()).isEqualTo(ArchiveGate.USED_NAME);
+  }
+
+  @Test
+  void aNewNameIsTakenOnce() {
+    String name = SPENT + Attachment.LOGGED_NAME_SUFFIX;
+
+    assertThat(group.ask(new SetDetached(true, true, name))).isInstanceOf(GroupReply.Effects.class);
+    group.ask(new SetDetached(false, false, name));
+    assertThat(group.ask(new SetDetached(true, true, name))).isEqualTo(ArchiveGate.USED_NAME);
   }
 
   private GroupReply detachUnderTheName() {

@@ -31,18 +31,27 @@ public record Attachment(
   /** Stands for the names that a primary of level 7 has not logged. */
   public static final String UNLOGGED_NAMES = "";
 
+  /** Ends each name that a restore ignores only once all groups have logged its end. */
+  public static final String LOGGED_NAME_SUFFIX = "n";
+
   /**
    * Bounds on the archive's end, which outlast both the nodes' memory and the entries at that end.
    *
-   * @param archivedOp the archive has had this op, so it has lost objects if it ends earlier. It is
-   *     -1 while a restored group awaits its first checkpoint.
+   * @param archivedOp entries through this op may have let something leave, so an archive that ends
+   *     earlier is incomplete. It is -1 while a restored group awaits its first checkpoint.
+   * @param held whether nothing leaves until an entry clears this. Only then is the logged {@code
+   *     archivedOp} current, since a primary otherwise raises it in memory alone.
    * @param uncompared whether a primary has begun without the archive, and none has compared it
    *     with the log since. Nothing from {@code op} on has then been uploaded, so an archive that
    *     reaches so far holds another log.
    * @param op the entry that last changed {@code uncompared}
    */
-  public record Sighting(long archivedOp, boolean uncompared, long op) {
-    public static final Sighting NONE = new Sighting(0, false, 0);
+  public record Sighting(long archivedOp, boolean held, boolean uncompared, long op) {
+    public static final Sighting NONE = new Sighting(0, false, false, 0);
+
+    public Sighting reaching(long nextOp, boolean isHeld) {
+      return new Sighting(Math.max(archivedOp, nextOp), isHeld, uncompared, op);
+    }
 
     /** Whether a replica with this commit number may add to the archive. */
     public boolean allowsUploadAt(long commit) {
@@ -68,7 +77,7 @@ public record Attachment(
   /** That of a restored group's first entry. */
   public static Attachment ofRestore(long cluster, long archive, long origin) {
     return new Attachment(
-        Mode.ATTACHED, cluster, archive, 1, origin, new Sighting(-1, false, 0), List.of());
+        Mode.ATTACHED, cluster, archive, 1, origin, new Sighting(-1, false, false, 0), List.of());
   }
 
   /** Level 7 writes only the first four parts, and ignores the rest. */
@@ -77,14 +86,18 @@ public record Attachment(
     if (!in.hasMore()) {
       return NONE;
     }
-    return new Attachment(
-        in.oneOf(Mode.values()),
-        in.varint(),
-        in.int64(),
-        in.varint(),
-        in.hasMore() ? in.int64() : 0,
-        in.hasMore() ? new Sighting(in.varint() - 1, in.bool(), in.varint()) : Sighting.NONE,
-        in.hasMore() ? in.list(ByteReader::text) : List.of(UNLOGGED_NAMES));
+    Attachment read =
+        new Attachment(
+            in.oneOf(Mode.values()),
+            in.varint(),
+            in.int64(),
+            in.varint(),
+            in.hasMore() ? in.int64() : 0,
+            in.hasMore()
+                ? new Sighting(in.varint() - 1, false, in.bool(), in.varint())
+                : Sighting.NONE,
+            in.hasMore() ? in.list(ByteReader::text) : List.of(UNLOGGED_NAMES));
+    return read.with(read.sighting.reaching(-1, in.hasMore() && in.bool()));
   }
 
   /** The next mode. What is known of an archive lasts only while effects wait for it. */
@@ -128,6 +141,7 @@ public record Attachment(
         .bool(sighting.uncompared)
         .varint(sighting.op)
         .list(endedNames, (name, item) -> item.text(name))
+        .bool(sighting.held)
         .toArray();
   }
 
@@ -136,12 +150,12 @@ public record Attachment(
   }
 
   /** Whether this is the archive that the log names, and no copy, as far as the log can tell. */
-  public boolean names(long anArchive, long itsOrigin) {
-    return archive != 0 && archive == anArchive && (origin == 0 || origin == itsOrigin);
+  public boolean names(long anArchive, List<Long> itsOrigins) {
+    return archive != 0 && archive == anArchive && (origin == 0 || itsOrigins.contains(origin));
   }
 
   /** The entry from which effects wait for this history in this archive, or 0 if they do not. */
-  public long waitsFromOp(long inCluster, long inArchive, long itsOrigin) {
-    return mode == Mode.ATTACHED && cluster == inCluster && names(inArchive, itsOrigin) ? op : 0;
+  public long waitsFromOp(long inCluster, long inArchive, List<Long> itsOrigins) {
+    return mode == Mode.ATTACHED && cluster == inCluster && names(inArchive, itsOrigins) ? op : 0;
   }
 }

@@ -16,6 +16,7 @@ import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.HostSettings;
+import dev.semel.host.port.SealNote;
 import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.TimedTasks;
@@ -41,6 +42,8 @@ import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,7 @@ public final class Host implements AutoCloseable {
   private final GroupLoops groupLoops;
   private final ControlLoop control;
   private final @Nullable Archiver archiver;
+  private final SealNote sealNote;
 
   /** Whether a restore has taken over from this cluster, which has ended the host. */
   private volatile boolean sealed;
@@ -86,6 +90,7 @@ public final class Host implements AutoCloseable {
     this.lifecycle = lifecycle;
     log = found.log();
     store = ports.store();
+    sealNote = ports.sealNote();
     Replay replay = found.replay();
     FrameSender frames = new FrameSender(cluster.self.node(), log::position, ports.network());
     if (IntStream.range(0, cluster.groupCount())
@@ -172,6 +177,9 @@ public final class Host implements AutoCloseable {
           host.writers,
           () -> host.start(found.replicas(), found.replay()),
           host.groupLoops::onLogDurable);
+      if (host.sealNote.exists()) {
+        host.stopServing();
+      }
       return host;
     }
   }
@@ -306,8 +314,19 @@ public final class Host implements AutoCloseable {
   }
 
   public ArchiveStatus archiveStatus() {
+    return archiveStatusWith(Map.of());
+  }
+
+  /** The same for a restore, which has heard these nodes itself. It reads other groups' logs. */
+  public CompletableFuture<ArchiveStatus> archiveStatusBeside(Set<Integer> heard) {
+    return sealed
+        ? CompletableFuture.completedFuture(archiveStatus())
+        : groupLoops.ungatedOps(heard).thenApply(this::archiveStatusWith);
+  }
+
+  private ArchiveStatus archiveStatusWith(Map<Integer, Long> ungatedOps) {
     return (archiver == null ? ArchiveStatus.NONE : archiver.status())
-        .with(sealed ? List.of() : groupLoops.archiveReports(), sealed);
+        .with(sealed ? List.of() : groupLoops.archiveReports(), ungatedOps, sealed);
   }
 
   /** See {@link Drain#renew}. A node with no archive has nothing to drain into. */
@@ -317,8 +336,13 @@ public final class Host implements AutoCloseable {
         : archiver.drain.renew();
   }
 
-  /** A restore has taken over, so the host serves nothing more. */
+  /** A restore has taken over, so the host serves nothing more, even after a restart. */
   public void onSealed() {
+    stopServing();
+    sealNote.write();
+  }
+
+  private void stopServing() {
     sealed = true;
     lifecycle.end();
     groupLoops.close();

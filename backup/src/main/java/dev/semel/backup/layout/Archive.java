@@ -1,14 +1,10 @@
 package dev.semel.backup.layout;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.base.Digests;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,20 +26,15 @@ public record Archive(Vault vault) {
     return url + " (" + vault.origin(IDENTITY) + ")";
   }
 
-  /** Whether a history that was written at one place is the original at another. */
-  public static boolean isSamePlace(String written, String found) {
-    return written.equals(found) || written.equals(asOfLevel7(found));
+  /** Whether a history that was written at a place is the original at this URL. */
+  public boolean isAt(String written, String url) throws IOException {
+    return written.equals(asOfLevel7(placeAt(url)))
+        || (written.startsWith(url + " (") && origins().all().contains(Origins.of(written)));
   }
 
-  /** A number that no copy shares, as far as the store can tell. The archive must exist. */
-  public long origin() throws IOException {
-    return originIn(placeAt(""));
-  }
-
-  /** The {@link #origin} of the archive that was at this place. It is never 0. */
-  public static long originIn(String place) {
-    byte[] words = place.substring(place.lastIndexOf(" (")).getBytes(UTF_8);
-    return ByteBuffer.wrap(Digests.sha256().digest(words)).getLong() | 1;
+  /** The archive must exist. */
+  public Origins origins() {
+    return new Origins(vault, IDENTITY);
   }
 
   /** What nodes of any release compare, to see that they have one archive. It must exist. */
@@ -64,7 +55,16 @@ public record Archive(Vault vault) {
         vault.delete(folder + "/" + earlier);
       }
     }
-    vault.put(folder + "/" + Long.toHexString(token), new byte[0]);
+    vault.put(
+        folder + "/" + Long.toHexString(token),
+        new ByteWriter().list(origins().all(), (origin, item) -> item.int64(origin)).toArray());
+  }
+
+  /** The origins by which a node knew the archive when it stored its token, if it has said. */
+  public List<Long> originsInToken(String history, int node, long token) throws IOException {
+    return vault.read(
+        tokensOf(history, node) + "/" + Long.toHexString(token),
+        in -> in.hasMore() ? in.list(ByteReader::int64) : List.of());
   }
 
   public boolean hasToken(String history, int node, long token) throws IOException {

@@ -9,10 +9,13 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,11 @@ public final class FolderStore implements ObjectStore {
    * An older temporary file is taken for a dead writer's. If not, its write fails and is repeated.
    */
   private static final Duration LONGEST_WRITE = Duration.ofSeconds(20);
+
+  /** The folder of the empty folders whose inodes make the {@link #lastingSign}. */
+  private static final String SIGN = ".sign";
+
+  private static final int SIGN_INODES = 16;
 
   private final Path root;
 
@@ -103,6 +111,46 @@ public final class FolderStore implements ObjectStore {
   @Override
   public String origin(String name) throws IOException {
     return "made " + Files.getAttribute(root.resolve(name), "unix:ctime");
+  }
+
+  @Override
+  public String lastingSign(String name) throws IOException {
+    List<Object> inodes = new ArrayList<>();
+    for (String each : list(SIGN)) {
+      Path folder = root.resolve(SIGN).resolve(each);
+      inodes.add(new TreeMap<>(Files.readAttributes(folder, "unix:ino,creationTime")));
+    }
+    return inodes.isEmpty() ? origin(name) : inodes.toString();
+  }
+
+  /**
+   * A copy often gets one inode's number again, and NFS may show no time of birth. So this keeps a
+   * random quarter of some new folders, whose numbers have gaps that a copy closes. Unlike files,
+   * they cannot be copied as hard links.
+   */
+  @Override
+  public void makeLastingSign() throws IOException {
+    if (!list(SIGN).isEmpty()) {
+      return;
+    }
+    String draft = TEMPORARY + UUID.randomUUID();
+    Path folder = Files.createDirectory(root.resolve(draft));
+    try {
+      for (int made = 0; made < 4 * SIGN_INODES; made++) {
+        Files.createDirectory(folder.resolve(UUID.randomUUID().toString()));
+      }
+      for (String each : list(draft).stream().skip(SIGN_INODES).toList()) {
+        Files.delete(folder.resolve(each));
+      }
+      Folders.sync(folder);
+      Files.move(folder, root.resolve(SIGN), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      Folders.delete(folder);
+      if (list(SIGN).isEmpty()) { // Otherwise another node was first.
+        throw failure;
+      }
+    }
+    Folders.sync(root);
   }
 
   /** Also deletes the unfinished writes beside these objects, which may hold the same data. */

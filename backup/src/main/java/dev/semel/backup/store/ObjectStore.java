@@ -30,6 +30,16 @@ public interface ObjectStore {
     return "";
   }
 
+  /**
+   * Words that no copy shares either, and that outlast whatever else changes an {@link #origin}.
+   */
+  default String lastingSign(String name) throws IOException {
+    return origin(name);
+  }
+
+  /** Until this has been called, that sign may last no longer than the origin. */
+  default void makeLastingSign() throws IOException {}
+
   /** Does nothing if there is no such object. */
   void delete(String name) throws IOException;
 

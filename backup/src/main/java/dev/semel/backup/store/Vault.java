@@ -69,6 +69,15 @@ public final class Vault {
     return store.origin(name);
   }
 
+  /** See {@link ObjectStore#lastingSign}. */
+  public String lastingSign(String name) throws IOException {
+    return store.lastingSign(name);
+  }
+
+  public void makeLastingSign() throws IOException {
+    store.makeLastingSign();
+  }
+
   public void delete(String name) throws IOException {
     store.delete(name);
   }

@@ -130,7 +130,7 @@ public final class ArchiveSummary {
           Instant.ofEpochMilli(latest).toString(),
           bytes,
           incomplete,
-          Archive.isSamePlace(written, archive.placeAt(url)) ? null : written,
+          archive.isAt(written, url) ? null : written,
           shortfall,
           null);
     } catch (BadArchive fault) {

@@ -5,6 +5,9 @@ import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamEnd;
+import dev.semel.format.Attachment;
+import dev.semel.format.FeatureLevel;
+import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
 import java.io.IOException;
@@ -20,13 +23,19 @@ public final class DetachmentEnd {
   private final ClusterFile file;
   private final String cluster;
   private final long[] heldOps;
+  private final boolean allLogNames;
   private @Nullable IOException failure;
 
   /** Make it before the groups are attached, so that entries are sure to follow what it reads. */
-  public DetachmentEnd(ClusterFile file, ClusterMap map) {
+  public DetachmentEnd(ClusterFile file, ClusterStatus status) {
+    ClusterMap map = status.map();
     this.file = file;
     cluster = map.cluster();
     heldOps = new long[map.groups()];
+    allLogNames =
+        status.answers().values().stream()
+            .mapToInt(it -> it.condition().featureLevel())
+            .allMatch(level -> level == 0 || level >= FeatureLevel.RECORDED_DOUBTS);
     try {
       if (!name().isEmpty()) {
         readHeldOps(ConfiguredArchive.open(file).history(cluster));
@@ -44,6 +53,10 @@ public final class DetachmentEnd {
 
   /** Takes the op at which each group was attached. */
   public void note(List<Long> attachedOps) throws IOException {
+    if (!allLogNames && name().endsWith(Attachment.LOGGED_NAME_SUFFIX)) {
+      throw new IOException(
+          "the groups are attached, but the archive counts as incomplete until you run this again with every node upgraded");
+    }
     List<Long> ops =
         IntStream.range(0, heldOps.length)
             .mapToObj(group -> Math.max(attachedOps.get(group), heldOps[group] + 1))

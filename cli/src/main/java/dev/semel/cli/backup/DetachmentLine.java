@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import dev.semel.format.Attachment;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.settings.TextFile;
 import dev.semel.storage.Folders;
@@ -17,7 +18,10 @@ import java.util.HexFormat;
 public record DetachmentLine(String name) {
   public static DetachmentLine newIn(String history) {
     return new DetachmentLine(
-        history + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+        history
+            + "-"
+            + HexFormat.of().toHexDigits(new SecureRandom().nextLong())
+            + Attachment.LOGGED_NAME_SUFFIX);
   }
 
   public String text() {

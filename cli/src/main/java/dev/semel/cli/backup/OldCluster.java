@@ -7,7 +7,6 @@ import dev.semel.backup.layout.Shortfall;
 import dev.semel.host.archive.Drain;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.TakeOverRoutes;
-import dev.semel.server.map.Address;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import dev.semel.server.restore.Planner;
@@ -86,8 +85,7 @@ public record OldCluster(SurvivingNodes witnesses, Consumer<String> warn)
     List<CompletableFuture<?>> calls = new ArrayList<>();
     addresses.forEach(
         (id, text) -> {
-          Address http = Address.parse(text);
-          NodeEntry node = new NodeEntry(id, http, http, "", NodeEntry.State.ACTIVE);
+          NodeEntry node = SurvivingNodes.nodeAt(id, text);
           calls.add(
               admin
                   .client()

@@ -7,6 +7,7 @@ import dev.semel.http.HttpResponse;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.admin.TakeOverRoutes;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.NodeEntry;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,37 +40,66 @@ import javax.net.ssl.SSLEngine;
 public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Planner.Survivors {
   private static final int PATIENCE_MILLIS = 3_000;
 
+  private record Witness(NodeEntry node, NodeStatus status) {}
+
   @Override
   public List<Shortfall> ask(String history, Map<Integer, String> addresses) throws IOException {
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
-      return addresses.entrySet().stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  Math.max(1, addresses.size()),
-                  it -> statusOf(admin.client(), it.getKey(), Address.parse(it.getValue()), true)))
-          .flatMap(Optional::stream)
-          .flatMap(status -> evidence(history, status))
+      List<NodeEntry> nodes = new ArrayList<>();
+      addresses.forEach((id, http) -> nodes.add(nodeAt(id, http)));
+      List<Witness> witnesses =
+          askEach(
+                  nodes,
+                  node ->
+                      read(admin.client(), node, "/v1/status", NodeStatus.class, true)
+                          .filter(status -> history.equals(status.cluster()))
+                          .map(status -> new Witness(node, status)))
+              .flatMap(Optional::stream)
+              .toList();
+      String target =
+          witnesses.stream()
+              .map(it -> String.valueOf(it.status.node()))
+              .collect(
+                  Collectors.joining(
+                      ",", TakeOverRoutes.path(history, TakeOverRoutes.WITNESS) + "?heard=", ""));
+      // A node of an earlier release lacks that route, and has said all in its status.
+      return askEach(
+              witnesses,
+              it ->
+                  evidence(
+                      it.status,
+                      read(admin.client(), it.node, target, ArchiveStatus.class, true)
+                          .orElse(it.status.archive())))
+          .flatMap(it -> it)
           .toList();
     }
   }
 
-  private Optional<NodeStatus> statusOf(
-      OperatorClient client, int id, Address http, boolean isFirstTry) {
-    NodeEntry node = new NodeEntry(id, http, http, "", NodeEntry.State.ACTIVE);
+  static NodeEntry nodeAt(int id, String address) {
+    Address http = Address.parse(address);
+    return new NodeEntry(id, http, http, "", NodeEntry.State.ACTIVE);
+  }
+
+  private static <T, R> Stream<R> askEach(List<T> all, Function<T, R> ask) {
+    return all.stream().gather(Gatherers.mapConcurrent(Math.max(1, all.size()), ask));
+  }
+
+  private <T> Optional<T> read(
+      OperatorClient client, NodeEntry node, String target, Class<T> type, boolean isFirstTry) {
     HttpResponse response;
     try {
       response =
           client
               .get(
                   node,
-                  "/v1/status",
+                  target,
                   Duration.ofMillis(isFirstTry ? PATIENCE_MILLIS : 5 * PATIENCE_MILLIS))
               .join();
     } catch (CompletionException failure) {
-      if (!mustHear || !answersHandshake(http)) {
+      if (!mustHear || !answersHandshake(node.http())) {
         return Optional.empty();
       } else if (isFirstTry) {
-        return statusOf(client, id, http, false); // It runs, and may only have been slow.
+        return read(client, node, target, type, false); // It runs, and may only have been slow.
       }
       throw unheard(node, OperatorClient.reason(failure));
     }
@@ -76,7 +108,7 @@ public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Plan
     }
     try {
       return response.status() == 200
-          ? Optional.of(StatusJson.read(response.body(), NodeStatus.class))
+          ? Optional.of(StatusJson.read(response.body(), type))
           : Optional.empty();
     } catch (IllegalArgumentException anotherProgram) {
       return Optional.empty();
@@ -110,12 +142,9 @@ public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Plan
     }
   }
 
-  private static Stream<Shortfall> evidence(String history, NodeStatus status) {
-    ArchiveStatus archive = status.archive();
+  private static Stream<Shortfall> evidence(NodeStatus status, ArchiveStatus archive) {
     String says = "node " + status.node() + " of the old cluster says that ";
-    if (!history.equals(status.cluster())) {
-      return Stream.of();
-    } else if (Stream.of(State.DETACHED, State.UNGATED, State.ATTACHING)
+    if (Stream.of(State.DETACHED, State.UNGATED, State.ATTACHING)
         .anyMatch(archive.groups()::containsKey)) {
       return Stream.of(new Shortfall(says + "its effects do not wait for it", List.of()));
     }

@@ -22,7 +22,7 @@ public record Finding(
     WITHDRAWN_LATER,
     /** An outcome handler of a kept command emitted it, and may or may not emit it again. */
     FOLLOW_ON,
-    /** It was emitted and closed inside a gap of the archive, so its row is blank. */
+    /** It was closed inside a gap of the archive. Its row is blank if it began there too. */
     IN_A_GAP
   }
 }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,9 @@ final class RestoreLedger {
   /** How each history began that went its own way; null where the archive lacks that. */
   private final List<@Nullable GroupMetadata> otherStarts = new ArrayList<>();
 
+  /** For each gap, the effects that were closed by its end. */
+  private final List<Predicate<EffectId>> closedByGaps = new ArrayList<>();
+
   private final LongSet succeededKeys = new LongOpenHashSet();
   private long history;
   private long lastSharedCommandId;
@@ -193,12 +197,21 @@ final class RestoreLedger {
       long known = number <= before.size() ? before.get(number - 1).sequences().issued() : 0;
       long next = known + 1;
       long from = 1;
+      LongSet stillOpen = new LongOpenHashSet();
+      EffectId last = idOf(record, number, destination.sequences().issued());
+      closedByGaps.add(
+          id ->
+              id.cluster() == last.cluster()
+                  && id.destination() == last.destination()
+                  && id.sequence() <= last.sequence()
+                  && !stillOpen.contains(id.sequence()));
       PageCursor open = new PageCursor(checkpoint, number);
       for (EffectPage page; (page = open.seek(from)) != null; from = page.through() + 1) {
         for (int i = 0; i < page.sequences().length; i++) {
           long sequence = page.sequences()[i];
           if (sequence >= from) {
             reportUnseen(record, number, next, sequence);
+            stillOpen.add(sequence);
             next = Math.max(next, sequence + 1);
             Call call = callOf(record, number, sequence);
             EffectRow row = page.row(i);
@@ -282,9 +295,10 @@ final class RestoreLedger {
     if (kind == Finding.Kind.FOLLOW_ON && isWithdrawalDropped(row, fate)) {
       kind = Finding.Kind.WITHDRAWN_LATER;
     }
+    boolean succeeded = isSuccess(fate != null ? fate : call.end(row.intent().hasHandler()));
     boolean isListed =
         call.mayHaveLeft
-            ? !isSuccess(fate) || isFirstSuccessOfKey(call, row)
+            ? !succeeded || isFirstSuccessOfKey(call, row)
             : call.mayStandForLostCall && kind == Finding.Kind.DROPPED;
     if (isListed) {
       findings.accept(new Finding(kind, call.id, call.destination.name(), row, fate));
@@ -298,9 +312,9 @@ final class RestoreLedger {
     }
   }
 
-  /** A later history that sent the same key again has only got the first call's answer. */
+  /** An effect or a history that sent the same key again has only got the first call's answer. */
   private boolean isFirstSuccessOfKey(Call call, EffectRow row) {
-    if (!cut.hasLaterHistories() || !row.hasRecurringKey()) {
+    if (!(cut.hasLaterHistories() ? row.hasRecurringKey() : row.intent().hasChosenKey())) {
       return true;
     }
     ByteWriter key =
@@ -325,6 +339,9 @@ final class RestoreLedger {
           : LedgerCall.WITHDRAWAL_IN_DOUBT;
     } else if (end != null) {
       return isInherited || isSuccess(end) ? end : NOT_INHERITED;
+    } else if (closedByGaps.stream().anyMatch(closed -> closed.test(id))) {
+      findings.accept(
+          new Finding(Finding.Kind.IN_A_GAP, id, destination, row, EffectProgress.PLAIN));
     }
     // A mark is kept even if the ledger lifted it, since it names the first address and time.
     boolean isLifted = call != null && call.progress instanceof EffectProgress.Plain;

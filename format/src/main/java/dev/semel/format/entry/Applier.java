@@ -166,6 +166,10 @@ public final class Applier {
     return steps.stream().map(Supplier::get).toList();
   }
 
+  List<Change> permanentChanges() {
+    return permanent.forStore();
+  }
+
   void forEachBlock(Consumer<Block> action) {
     blocks.forEach(action);
   }

@@ -3,6 +3,7 @@ package dev.semel.format.entry;
 import dev.semel.format.EntryTime;
 import dev.semel.format.FeatureLevel;
 import dev.semel.rows.BlockReader;
+import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
@@ -47,13 +48,24 @@ public final class EntryScanner {
     return metadata;
   }
 
+  /** Returns what the next entry writes to permanent rows. */
+  public List<Change> scanPermanent(Entry entry) {
+    Applier applier = nextApplier();
+    var _ = applier.describe(entry);
+    return applier.permanentChanges();
+  }
+
+  private Applier nextApplier() {
+    metadata = GroupMetadata.decode(metadata.encode()); // This forgets the last entry's effects.
+    return new Applier(unread, metadata);
+  }
+
   /**
    * Returns the next entry's steps on effects, and shows the wanted rows with a lifetime that it
    * wrote.
    */
   public List<EffectStep> scan(Entry entry, Predicate<byte[]> wanted, Consumer<Row> written) {
-    metadata = GroupMetadata.decode(metadata.encode()); // This forgets the last entry's effects.
-    Applier applier = new Applier(unread, metadata);
+    Applier applier = nextApplier();
     List<EffectStep> steps = applier.describe(entry);
     applier.forEachBlock(
         block ->

@@ -203,7 +203,7 @@ final class ArchiveUpkeep {
   private Optional<Latest> upload(Candidate candidate, KnownArchive known) throws IOException {
     int group = candidate.group();
     if (ports.archive().id() != known.id
-        || ports.archive().origin() != known.origin
+        || !known.origins.contains(ports.archive().origins().present())
         || history.isSealed()) {
       return Optional.empty();
     }
@@ -238,7 +238,7 @@ final class ArchiveUpkeep {
               shelf.upload(
                   snapshot,
                   Math.max(candidate.wallMillis(), metadata.time().wallMillis()),
-                  attachment.waitsFromOp(cluster.id, known.id, known.origin)),
+                  attachment.waitsFromOp(cluster.id, known.id, known.origins)),
               notedOps));
     }
   }

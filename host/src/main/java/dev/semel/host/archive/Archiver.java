@@ -70,6 +70,8 @@ public final class Archiver {
     ArchiveTasks tasks = new ArchiveTasks(lifecycle.bind(ports.workers()), loop);
     String name = HexFormat.of().toHexDigits(cluster.id, 12);
     ArchivedHistory history = ports.archive().history(name);
+    LossCheck losses = new LossCheck(ports.archive(), history);
+    stream = new StreamUploader(cluster, ports, losses, tasks, host, random, onSealed);
     sharing =
         new SharingCheck(
             ports.archive(),
@@ -77,9 +79,8 @@ public final class Archiver {
             cluster.self.node(),
             random.nextLong() | 1,
             tasks,
-            this::sendNews);
-    LossCheck losses = new LossCheck(ports.archive(), history);
-    stream = new StreamUploader(cluster, ports, losses, tasks, host, random, onSealed);
+            this::sendNews,
+            stream::onOrigins);
     audit = new ArchiveAudit(cluster, losses, tasks, stream);
     upkeep = new ArchiveUpkeep(cluster, ports, history, tasks, host);
   }

@@ -117,7 +117,7 @@ public final class GroupArchiver {
     return new ArchiveProgress(
         archiver.use(),
         known.id,
-        shared ? known.origin : 0,
+        shared ? known.origins : List.of(),
         agreed,
         forked || reached.op() > log.commit() ? -1 : reached.op(),
         forked,
@@ -139,7 +139,7 @@ public final class GroupArchiver {
             && known != null
             && attachment != null
             && shared
-            && attachment.waitsFromOp(cluster, known.id, known.origin) == 0
+            && attachment.waitsFromOp(cluster, known.id, known.origins) == 0
             && archiver.isAgreed(replica.members(), known);
     offer(engine);
     if (archiver != null && attachment != null && archiver.drain.number() != 0) {
@@ -199,8 +199,9 @@ public final class GroupArchiver {
     }
     long waitsFromOp = waitsFromOp(attachment, known);
     if (waitsFromOp > Math.max(Math.max(reached.op(), attachment.op()), markedOp)) {
-      // The archive may have lost its end. No entry must delay the mark that says so.
-      offerEntries(archiver, known, joined ? null : reached, waitsFromOp, 0);
+      // The archive may have lost its end. Only entries that mend that may delay the mark.
+      offerEntries(
+          archiver, known, joined ? null : reached, waitsFromOp, joined ? FULL_OFFER_BYTES : 0);
     } else if (sentOp < Math.min(engine.decidedOp(), log.commit())
         || (sentOp < log.commit() && tasks.nanos() - sentNanos >= IDLE_NANOS)
         || (joined && reached.op() < sentOp)) {
@@ -212,7 +213,7 @@ public final class GroupArchiver {
 
   /** The archive is complete if it reaches this op, and never if that is 0. */
   private long waitsFromOp(Attachment attachment, KnownArchive known) {
-    long op = attachment.waitsFromOp(cluster, known.id, known.origin);
+    long op = attachment.waitsFromOp(cluster, known.id, known.origins);
     return op == 0 || op > log.commit() ? 0 : Math.max(op, attachment.sighting().archivedOp());
   }
 
@@ -270,7 +271,7 @@ public final class GroupArchiver {
     ArchiveProgress progress = progress();
     return offered == null
         && progress.archivedOp() >= Math.max(gapOp, engine.decidedOp())
-        && (!attachment.holdsEffects() || attachment.names(progress.archive(), progress.origin()))
+        && (!attachment.holdsEffects() || attachment.names(progress.archive(), progress.origins()))
         && state(attachment, progress) != State.ATTACHING;
   }
 
@@ -358,7 +359,7 @@ public final class GroupArchiver {
       return progress.use() == Use.EFFECTS_WAIT ? State.ATTACHING : State.UNGATED;
     } else if (known == null) {
       return archiver == null ? State.ELSEWHERE : State.HELD;
-    } else if (progress.origin() == 0 || !attachment.names(known.id, known.origin)) {
+    } else if (progress.origins().isEmpty() || !attachment.names(known.id, known.origins)) {
       return State.ELSEWHERE;
     } else if (attachment.mode() == Attachment.Mode.FORKED
         || (known.of(group).op() > log.commit() && leadsAMajority())) {
@@ -377,7 +378,7 @@ public final class GroupArchiver {
   private boolean mayUpload(Attachment attachment, KnownArchive known) {
     return attachment.archive() == known.id
         && attachment.mode() != Attachment.Mode.FORKED
-        && (!attachment.names(known.id, known.origin)
+        && (!attachment.names(known.id, known.origins)
             || attachment.sighting().allowsUploadAt(log.commit()));
   }
 

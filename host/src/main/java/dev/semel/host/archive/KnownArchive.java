@@ -18,7 +18,9 @@ final class KnownArchive {
   record Segment(int stream, long number) {}
 
   final long id;
-  final long origin;
+
+  /** See {@link dev.semel.backup.layout.Origins#all}. */
+  volatile List<Long> origins = List.of();
 
   /**
    * It changes when a copy replaces the archive, or a node notes a loss. What was known of the
@@ -42,9 +44,8 @@ final class KnownArchive {
   /** Each group's highest op when this node first read the archive, even beyond a gap. */
   private final long[] foundOps;
 
-  KnownArchive(long id, long origin, long fingerprint, int groups, Collection<StreamEnd> ends) {
+  KnownArchive(long id, long fingerprint, int groups, Collection<StreamEnd> ends) {
     this.id = id;
-    this.origin = origin;
     foundOps = new long[groups];
     for (StreamEnd end : ends) {
       for (Mark mark : end.marks()) {

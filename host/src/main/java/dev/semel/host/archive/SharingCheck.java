@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Proves that peers read what this node stores, since a volume's clone has even the original's
- * origin. Each process stores a random token, and its peers say when they have found it. It lives
- * on the control loop.
+ * origin. Each process stores a random token, and its peers say when they have found it. Two that
+ * have found each other's have one storage, whatever its origin at each. It lives on the control
+ * loop.
  */
 final class SharingCheck {
   private static final Backoff RETRY =
@@ -27,12 +29,16 @@ final class SharingCheck {
   private final int self;
   private final ArchiveTasks tasks;
   private final Runnable onFound;
+  private final Consumer<List<Long>> onOrigins;
   final long token;
 
   /** By node, the token that it last announced, and the last that was found. */
   private final Map<Integer, Long> announced = new TreeMap<>();
 
   private final Map<Integer, Long> found = new TreeMap<>();
+
+  /** By node, the last token whose origins were adopted. */
+  private final Map<Integer, Long> adopted = new TreeMap<>();
 
   /** The nodes that have found this one's token. */
   private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
@@ -41,13 +47,20 @@ final class SharingCheck {
   private int rounds;
 
   SharingCheck(
-      Archive archive, String history, int self, long token, ArchiveTasks tasks, Runnable onFound) {
+      Archive archive,
+      String history,
+      int self,
+      long token,
+      ArchiveTasks tasks,
+      Runnable onFound,
+      Consumer<List<Long>> onOrigins) {
     this.archive = archive;
     this.history = history;
     this.self = self;
     this.token = token;
     this.tasks = tasks;
     this.onFound = onFound;
+    this.onOrigins = onOrigins;
     readers.add(self);
   }
 
@@ -85,7 +98,18 @@ final class SharingCheck {
     if (!checking && !(isFound && readers.contains(node))) {
       check();
     }
+    if (isFound && news.found().contains(token) && adopted.getOrDefault(node, 0L) != news.token()) {
+      adoptOrigins(node, news.token());
+    }
     return isFound;
+  }
+
+  private void adoptOrigins(int node, long itsToken) {
+    adopted.put(node, itsToken);
+    tasks.run(
+        () -> archive.origins().adopt(archive.originsInToken(history, node, itsToken)),
+        onOrigins,
+        _ -> adopted.remove(node));
   }
 
   private void check() {

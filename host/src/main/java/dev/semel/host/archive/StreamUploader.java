@@ -58,7 +58,11 @@ final class StreamUploader {
       KnownArchive archive, List<Entry> entries, long bytes, Mark mark, Runnable whenStored) {}
 
   private record Opened(
-      long id, long origin, long fingerprint, StreamWriter writer, Map<Integer, StreamEnd> ends) {}
+      long id,
+      List<Long> origins,
+      long fingerprint,
+      StreamWriter writer,
+      Map<Integer, StreamEnd> ends) {}
 
   private final KnownCluster cluster;
   private final ArchivePorts ports;
@@ -137,6 +141,14 @@ final class StreamUploader {
     }
   }
 
+  /** Opens the stream afresh if the archive has gained an origin. */
+  void onOrigins(List<Long> origins) {
+    if (!requireNonNull(known).origins.containsAll(origins)) {
+      suspect = true;
+      wake();
+    }
+  }
+
   private void wake() {
     if (resting.get() && resting.getAndSet(false)) {
       tasks.loop().execute(this::upload);
@@ -154,7 +166,6 @@ final class StreamUploader {
                   ? before
                   : new KnownArchive(
                       opened.id(),
-                      opened.origin(),
                       opened.fingerprint(),
                       cluster.groupCount(),
                       opened.ends().values());
@@ -163,6 +174,7 @@ final class StreamUploader {
               .forEach(
                   (node, end) ->
                       end.marks().forEach(mark -> found.learn(mark, node, end.number())));
+          found.origins = opened.origins();
           found.lastSegment = lastOf(opened.writer());
           writer = opened.writer();
           known = found;
@@ -191,7 +203,9 @@ final class StreamUploader {
     } else if (ports.describer().owesJars()) {
       var _ = ports.describer().describe(history, cluster.groupCount());
     }
-    return new Opened(id, ports.archive().origin(), fingerprint, opened, history.streamEnds());
+    ports.archive().origins().record();
+    return new Opened(
+        id, ports.archive().origins().all(), fingerprint, opened, history.streamEnds());
   }
 
   private static KnownArchive.Segment lastOf(StreamWriter stream) {

@@ -29,9 +29,11 @@ import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.state.ReplicaTimeouts;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -489,6 +491,15 @@ public final class Group
       status = held.status(fetching);
     } else {
       status = fetching ? GroupStatus.arriving(number) : null;
+    }
+  }
+
+  /** See {@link LoggedAttachment#readUngatedOp}. It is 0 if one of these nodes leads the group. */
+  void readUngatedOp(Set<Integer> heard, LongConsumer then) {
+    if (held == null || heard.contains(servingNode())) {
+      then.accept(0);
+    } else {
+      held.readUngatedOp(then);
     }
   }
 

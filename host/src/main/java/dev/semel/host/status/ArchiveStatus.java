@@ -5,7 +5,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis the longest that a committed decision has waited for the archive so far
  * @param groups how many of the groups that the node leads are in each state
  * @param archivedOps how far the node believes each group to be archived; empty if it has no idea
- * @param ungatedOps for each group with no primary whose log here says that effects do not wait,
- *     that log's last op
+ * @param ungatedOps for each group whose primary a restore has not heard, and whose log here says
+ *     that effects do not wait, that log's last op. It is empty unless a restore asks.
  */
 public record ArchiveStatus(
     @Nullable String url,
@@ -41,7 +40,7 @@ public record ArchiveStatus(
     ungatedOps = Objects.requireNonNullElse(ungatedOps, Map.of());
   }
 
-  /** A status that says nothing of groups with no primary. */
+  /** A status that says nothing of the groups that other nodes lead. */
   public ArchiveStatus(
       @Nullable String url,
       @Nullable String error,
@@ -85,23 +84,13 @@ public record ArchiveStatus(
     FORKED
   }
 
-  /** How one group stands. It has a state if it is led here, and otherwise may have an op. */
-  public record Report(@Nullable State state, long lagMillis, Map<Integer, Long> ungatedOps) {
-    public Report(State state, long lagMillis) {
-      this(state, lagMillis, Map.of());
-    }
-  }
+  /** How a group stands that is led here. */
+  public record Report(State state, long lagMillis) {}
 
   /** This status of a node's uploads, with that of the groups that the node leads. */
-  public ArchiveStatus with(List<Report> reports, boolean isSealed) {
+  public ArchiveStatus with(List<Report> reports, Map<Integer, Long> ungated, boolean isSealed) {
     Map<State, Integer> counts = new EnumMap<>(State.class);
-    Map<Integer, Long> ungated = new TreeMap<>();
-    for (Report report : reports) {
-      ungated.putAll(report.ungatedOps());
-      if (report.state() != null) {
-        counts.merge(report.state(), 1, Integer::sum);
-      }
-    }
+    reports.forEach(report -> counts.merge(report.state(), 1, Integer::sum));
     long lag = reports.stream().mapToLong(Report::lagMillis).max().orElse(0);
     return new ArchiveStatus(
         url,
@@ -144,7 +133,7 @@ public record ArchiveStatus(
                 case HELD ->
                     "the effects of %d groups wait for the archive, or for `semel backup detach`";
                 case ELSEWHERE ->
-                    "the effects of %d groups wait for an archive that not every node has; give all nodes the same [backup], on storage that they share, or run `semel backup detach`";
+                    "the effects of %d groups wait for an archive that not every node has; if you moved or copied it, run `semel backup detach` and then `attach`, and otherwise give all nodes the original's [backup], on storage that they share";
                 case FORKED ->
                     "the effects of %d groups wait, because the archive has commands that their disks have lost; run `semel restore`, or accept the loss with `semel backup detach`";
               };

@@ -1,11 +1,13 @@
 package dev.semel.primary.port;
 
+import java.util.List;
+
 /**
  * What a primary's node knows of its archive.
  *
  * @param archive the archive's identity, or 0 if the node has not reached one
- * @param origin what tells that archive from a copy, or 0 until a majority of the group has shown
- *     that it reads what this node stores
+ * @param origins what tells that archive from a copy, the present one first. It is empty until a
+ *     majority of the group has shown that it reads what this node stores
  * @param agreed whether every member that is up has that same archive
  * @param archivedOp the archive restores this very log through that op; or -1
  * @param forked whether the archive holds an entry that differs from this log's
@@ -15,7 +17,7 @@ package dev.semel.primary.port;
 public record ArchiveProgress(
     Use use,
     long archive,
-    long origin,
+    List<Long> origins,
     boolean agreed,
     long archivedOp,
     boolean forked,
@@ -27,7 +29,15 @@ public record ArchiveProgress(
   /** For no archive, or one that has no copy. */
   public ArchiveProgress(
       Use use, long archive, boolean agreed, long archivedOp, boolean forked, boolean stalled) {
-    this(use, archive, archive, agreed, archivedOp, forked, 0, stalled);
+    this(
+        use,
+        archive,
+        archive == 0 ? List.of() : List.of(archive),
+        agreed,
+        archivedOp,
+        forked,
+        0,
+        stalled);
   }
 
   /** What the node's settings ask for. */

@@ -2,7 +2,6 @@ package dev.semel.primary.state;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.base.Interval;
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
 import dev.semel.format.Attachment.Sighting;
@@ -26,16 +25,13 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveGate {
   private static final long ANSWER_WAIT_NANOS = SECONDS.toNanos(2);
 
-  /** The archive's progress is logged at most this often, since that may cost an entry. */
-  private static final long SIGHTING_NANOS = SECONDS.toNanos(1);
-
   /** How many of the empty entries that pass an abandoned log may be uncommitted. */
   private static final int FILLERS_AT_ONCE = 128;
 
   public static final GroupReply USED_NAME =
       new GroupReply.Failure(
           GroupReply.Problem.CONFLICT,
-          "that `detached` line may be of an earlier detachment, so a restore would ignore it; run `semel backup detach` without --noted for a new one");
+          "that `detached` line may be of an earlier detachment, so a restore would ignore it; run this release's `semel backup detach` without --noted for a new one");
   private static final GroupReply NO_CHECKPOINT =
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
@@ -54,11 +50,10 @@ public final class ArchiveGate {
   private final long viewStartOp;
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
   private final long viewStartNanos;
-  private final Interval sightings = new Interval(SIGHTING_NANOS);
   private Attachment attachment;
 
-  /** The last entry that the logged {@link Sighting} need not follow, since it is only that. */
-  private long sightedOp;
+  /** The entry that last ended a hold. Nothing leaves until it commits. */
+  private long resumedOp;
 
   /** The entry that has let effects go on. They still wait until it commits. */
   private long freedOp;
@@ -72,6 +67,11 @@ public final class ArchiveGate {
     viewStartOp = metadata.op();
     viewStartNanos = ports.nanos();
     attachment = Attachment.of(metadata.fields());
+    Sighting seen = attachment.sighting();
+    if (!seen.held() && seen.archivedOp() >= 0) {
+      // The last primary may have archived any of its entries, and let it leave.
+      attachment = attachment.with(seen.reaching(viewStartOp, false));
+    }
     boolean isNew = metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty();
     if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {
       change(Mode.ATTACHED, 0);
@@ -101,17 +101,23 @@ public final class ArchiveGate {
     ArchiveProgress progress = ports.archive();
     if (!log.isStopped()) {
       advance(progress);
-      if (attachment.holdsEffects() && isNamed(progress) && !isForked(progress)) {
+    }
+    boolean isSeen = isNamed(progress) && !isForked(progress);
+    long archivedOp = isSeen && !progress.stalled() ? progress.archivedOp() : -1;
+    boolean isCurrent =
+        archivedOp >= Math.max(viewStartOp, attachment.op()) && attachment.mode() != Mode.FORKED;
+    if (attachment.holdsEffects() && !log.isStopped()) {
+      if (isSeen) {
         observe(progress);
       }
+      if (isCurrent) {
+        reach(archivedOp);
+      } else if (!isSeen || progress.stalled()) {
+        hold();
+      }
     }
-    long archivedOp = isNamed(progress) && !isForked(progress) ? progress.archivedOp() : -1;
     boolean free = !attachment.holdsEffects() && log.isCommitted(freedOp);
-    shut =
-        !free
-            && (archivedOp < Math.max(viewStartOp, attachment.op())
-                || progress.stalled()
-                || attachment.mode() == Mode.FORKED);
+    shut = !free && (!isCurrent || attachment.sighting().held() || !log.isCommitted(resumedOp));
     log.letLeaveThrough(free ? Long.MAX_VALUE : shut ? -1 : archivedOp);
     while (!answers.isEmpty() && isDue(answers.element())) {
       answer(answers.remove());
@@ -120,7 +126,8 @@ public final class ArchiveGate {
 
   /** Whether this node has the storage that the log names. */
   private boolean isNamed(ArchiveProgress progress) {
-    return progress.origin() != 0 && attachment.names(progress.archive(), progress.origin());
+    return !progress.origins().isEmpty()
+        && attachment.names(progress.archive(), progress.origins());
   }
 
   private boolean isForked(ArchiveProgress progress) {
@@ -166,26 +173,38 @@ public final class ArchiveGate {
 
   /** Logs what a later primary could not learn from the archive, if that has changed by then. */
   private void observe(ArchiveProgress progress) {
-    Sighting seen = attachment.sighting();
     if (attachment.origin() == 0) {
-      write(attachment.withOrigin(progress.origin()));
+      write(attachment.withOrigin(progress.origins().getFirst()));
     }
-    if (seen.uncompared()) {
+    if (attachment.sighting().uncompared()) {
       setUncompared(false);
-    } else if (Math.min(progress.archivedOp(), log.decidedOp())
-            > Math.max(seen.archivedOp(), sightedOp)
-        && log.hasRoom()
-        && sightings.take(ports.nanos())) {
-      write(attachment.with(new Sighting(progress.archivedOp(), false, seen.op())));
-      // Decisions may join this entry. Their calls' outcomes come later, and call for the next.
-      sightedOp = progress.archivedOp() >= log.decidedOp() ? log.tipOp() : 0;
+    }
+  }
+
+  /** Raises the bound on what has left, and logs only that a hold, or the first upload, is over. */
+  private void reach(long archivedOp) {
+    Sighting seen = attachment.sighting();
+    if (seen.held() || seen.archivedOp() < 0) {
+      write(attachment.with(seen.reaching(archivedOp, false)));
+      resumedOp = log.tipOp();
+      log.requestFlush();
+    } else if (archivedOp > seen.archivedOp()) {
+      attachment = attachment.with(seen.reaching(archivedOp, false));
+    }
+  }
+
+  /** Logs that bound, so that a later primary can tell this outage from a lost end. */
+  private void hold() {
+    Sighting seen = attachment.sighting();
+    if (!seen.held() && log.hasRoom() && log.featureLevel() >= FeatureLevel.ASKED_HOLDERS) {
+      write(attachment.with(seen.reaching(seen.archivedOp(), true)));
     }
   }
 
   private void setUncompared(boolean uncompared) {
+    Sighting seen = attachment.sighting();
     log.entry();
-    write(
-        attachment.with(new Sighting(attachment.sighting().archivedOp(), uncompared, log.tipOp())));
+    write(attachment.with(new Sighting(seen.archivedOp(), seen.held(), uncompared, log.tipOp())));
   }
 
   /**
@@ -198,12 +217,9 @@ public final class ArchiveGate {
   public boolean setDetached(boolean detached, boolean noted, String name) {
     Mode mode = attachment.mode();
     if (!name.isEmpty()) {
-      List<String> ended = attachment.endedNames();
       if (!detached) {
         write(attachment.withEnded(name));
-      } else if (ended.contains(name)
-          // A new name is printed only by a detach that has left this mode.
-          || (ended.contains(Attachment.UNLOGGED_NAMES) && mode == Mode.ATTACHED)) {
+      } else if (mayHaveEnded(name)) {
         return false;
       }
     }
@@ -219,6 +235,13 @@ public final class ArchiveGate {
       change(Mode.DETACHING, attachment.archive());
     }
     return true;
+  }
+
+  private boolean mayHaveEnded(String name) {
+    List<String> ended = attachment.endedNames();
+    return ended.contains(name)
+        || (ended.contains(Attachment.UNLOGGED_NAMES)
+            && !name.endsWith(Attachment.LOGGED_NAME_SUFFIX));
   }
 
   private void change(Mode mode, long archive) {

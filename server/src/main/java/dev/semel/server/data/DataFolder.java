@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -166,6 +167,11 @@ public final class DataFolder implements Closeable {
 
   public Path tokenHistory() {
     return root.resolve("token-history");
+  }
+
+  /** A file that exists once a restore has taken over from this cluster. */
+  public Path shutOut(long cluster) {
+    return root.resolve("shut-out-" + HexFormat.of().toHexDigits(cluster, 12));
   }
 
   public Ballast ballast() {

@@ -51,6 +51,9 @@ final class FindingsFile implements Closeable {
     line.put("app", finding.row().appKey().app());
     line.put("key", finding.row().appKey().key());
     line.put("path", finding.row().intent().path());
+    if (finding.row().intent().hasChosenKey()) {
+      line.put("idempotencyKey", finding.row().intent().idempotencyKey());
+    }
     Shape shape = finding.row().intent().shape();
     if (shape != null) {
       line.put("method", shape.method());

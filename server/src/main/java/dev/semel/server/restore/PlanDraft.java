@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanDraft {
   private final Archive archive;
+  private final String url;
   private final String place;
   private final RestoreRequest request;
   private final Map<String, HistoryReader> readers = new HashMap<>();
@@ -44,6 +45,7 @@ public final class PlanDraft {
   PlanDraft(Archive archive, String url, RestoreRequest request) throws IOException {
     this.archive = archive;
     this.request = request;
+    this.url = url;
     place = archive.placeAt(url);
   }
 
@@ -278,8 +280,12 @@ public final class PlanDraft {
     return trusts(request.trust() != Trust.INCOMPLETE, "--incomplete says so")
         && trusts(waited, "it was imported or detached, or effects did not wait for it")
         && trusts(
-            Archive.isSamePlace(written, place) || request.trust() == Trust.MOVED,
+            request.trust() == Trust.MOVED || isHere(written),
             "unless it was only moved, it is a copy of " + written + ", and may be a stale copy");
+  }
+
+  private boolean isHere(String written) throws IOException {
+    return written.equals(place) || archive.isAt(written, url);
   }
 
   private boolean trusts(boolean condition, String otherwise) {

@@ -113,7 +113,7 @@ public final class Planner {
         boolean isTheirs =
             manifest == null
                 || request.trust() == RestoreRequest.Trust.MOVED
-                || Archive.isSamePlace(manifest.description().place(), plan.place());
+                || archive.isAt(manifest.description().place(), url);
         if (isTheirs) {
           survivors.drain(parent, addresses);
         }

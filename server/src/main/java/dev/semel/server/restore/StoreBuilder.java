@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.Origins;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.read.IoTasks;
@@ -30,7 +31,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills one node's empty store with its groups' first state in a new history. */
 public final class StoreBuilder {
-  /** Entries are applied in batches of this size, one while the next is read. */
-  private static final long BATCH_BYTES = 64 << 20;
-
   /** One write to the store unpacks about this much. */
   private static final long WRITE_BYTES = 16 << 20;
 
@@ -73,9 +70,7 @@ public final class StoreBuilder {
 
   private final LongAdder bytesRead = new LongAdder();
   private volatile String stage = "checkpoints";
-  private CompletableFuture<?> running = CompletableFuture.completedFuture(0);
-  private Map<Integer, List<Entry>> batch = new TreeMap<>();
-  private long batchBytes;
+  private final EntryBatches batches;
 
   /**
    * The workers restore groups in parallel, and report the findings. The readers wait for the
@@ -113,13 +108,16 @@ public final class StoreBuilder {
     this.workers = workers;
     this.readers = readers;
     this.findings = findings;
+    batches =
+        new EntryBatches(
+            workers, (group, entries) -> requireNonNull(groups.get(group)).restore.add(entries));
     // A later restore trusts the plan that effects waited, whatever file the nodes start with.
     Attachment attachment =
         plan.request().takeOver() && plan.request().effectsWait()
             ? Attachment.ofRestore(
                 HexFormat.fromHexDigitsToLong(plan.map().cluster()),
                 archive.id(),
-                Archive.originIn(plan.place()))
+                Origins.of(plan.place()))
             : Attachment.NONE;
     for (int group : numbers) {
       groups.put(group, new Group(group, attachment));
@@ -146,16 +144,15 @@ public final class StoreBuilder {
   /** Returns once the store is durable, with the result of each of the node's groups. */
   public List<GroupRestore.Result> build() throws IOException {
     try {
-      start(groups.keySet(), Group::install);
-      await();
+      inEachGroup(Group::install);
       for (int round = 0; replayRound(round); ) {
         round++;
       }
       clockLeads.check();
       stage = "start of the new history";
-      start(groups.keySet(), Group::finish);
+      inEachGroup(Group::finish);
     } finally {
-      await();
+      batches.await();
     }
     store.flush();
     return groups.values().stream().map(group -> requireNonNull(group.result)).toList();
@@ -201,8 +198,7 @@ public final class StoreBuilder {
       HistoryReader reader = new HistoryReader(archive.history(history.getKey()));
       for (boolean bridged = true; bridged; ) {
         long[] reached = reader.replayAvailable(after, through, readers, this::add);
-        applyBatch();
-        await();
+        batches.flush();
         refuseGaps(
             reader,
             history.getKey(),
@@ -281,21 +277,8 @@ public final class StoreBuilder {
     if (times != null) {
       run.entries().forEach(times::add);
     }
-    batch.computeIfAbsent(run.group(), _ -> new ArrayList<>()).addAll(run.entries());
-    long bytes = run.entries().stream().mapToLong(entry -> entry.bodyLength()).sum();
-    bytesRead.add(bytes);
-    batchBytes += bytes + 64L * run.entries().size();
-    if (batchBytes >= BATCH_BYTES) {
-      applyBatch();
-    }
-  }
-
-  private void applyBatch() throws IOException {
-    Map<Integer, List<Entry>> full = batch;
-    batch = new TreeMap<>();
-    batchBytes = 0;
-    await();
-    start(full.keySet(), group -> group.restore.add(requireNonNull(full.get(group.number))));
+    bytesRead.add(run.entries().stream().mapToLong(entry -> entry.bodyLength()).sum());
+    batches.add(run);
   }
 
   /**
@@ -321,10 +304,9 @@ public final class StoreBuilder {
     void on(Group group) throws IOException;
   }
 
-  private void start(Collection<Integer> numbers, Work work) {
+  private void inEachGroup(Work work) throws IOException {
     List<CompletableFuture<?>> tasks = new ArrayList<>();
-    for (int number : numbers) {
-      Group group = requireNonNull(groups.get(number));
+    for (Group group : groups.values()) {
       tasks.add(
           IoTasks.start(
               () -> {
@@ -333,11 +315,7 @@ public final class StoreBuilder {
               },
               workers));
     }
-    running = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
-  }
-
-  private void await() throws IOException {
-    IoTasks.await(running);
+    IoTasks.await(CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)));
   }
 
   /** One of the node's groups. One worker at a time has it. */

@@ -1,11 +1,7 @@
 package dev.semel.storage.blocks;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.rows.Change;
-import dev.semel.rows.Row;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileAppender;
@@ -26,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotInstaller {
   private static final SnapshotItem[] ITEMS = SnapshotItem.values();
-
-  /** More than a chunk and the largest row together. */
-  private static final int MOST_ROW_BYTES = 32 << 20;
 
   private static final int UNKNOWN = -1;
 
@@ -87,10 +80,9 @@ final class SnapshotInstaller {
           arriving().appender.add(frame);
         }
         case END_OF_FILE -> endFile(arriving());
-        case ROWS -> rows.add(readRows(in.varint32(), in.bytes()));
+        case ROWS -> rows.add(SnapshotRows.unpack(in.varint32(), in.bytes()));
         case END -> watermarkSeconds = in.varint();
-        case DELETED_ROWS ->
-            rows.add(in.list(item -> new Change(item.bytes(), null, Row.PERMANENT)));
+        case DELETED_ROWS -> rows.add(SnapshotRows.deleted(in));
       }
     }
   }
@@ -136,19 +128,6 @@ final class SnapshotInstaller {
     expect(made.file().withId(ended.expected.id()).equals(ended.expected), "garbles a file");
     files.add(made);
     arriving = null;
-  }
-
-  private static List<Change> readRows(int plainBytes, byte[] packed) {
-    expect(plainBytes <= MOST_ROW_BYTES, "has too many rows in one chunk");
-    List<Change> rows = new ArrayList<>();
-    try {
-      for (ByteReader in = new ByteReader(Zstd.decompress(packed, plainBytes)); in.hasMore(); ) {
-        rows.add(new Change(in.bytes(), in.bytes(), Row.PERMANENT));
-      }
-    } catch (ZstdException e) {
-      throw new ByteReader.Malformed("a snapshot's rows do not decompress: " + e.getMessage());
-    }
-    return rows;
   }
 
   private Arriving arriving() {

@@ -74,6 +74,21 @@ class ArchiveGateScriptsTest {
   }
 
   @Test
+  void nodesThatMoveToOtherPortsOfTheSameStorageOneByOneGoOn() {
+    for (Machine machine : semel.cluster.machines()) {
+      machine.kill();
+      archive.reroute(machine.node(), "by port " + machine.node() + " ");
+      machine.start();
+      serve(5);
+    }
+    restartAll();
+    serve(5);
+
+    assertThat(isOpen()).isTrue();
+    assertThat(states()).containsExactly(State.ATTACHED);
+  }
+
+  @Test
   void theNameOfAnEndedDetachmentIsRefused() {
     detachAndAttach("first");
     restartAll();

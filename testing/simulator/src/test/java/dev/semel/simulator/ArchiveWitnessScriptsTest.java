@@ -16,9 +16,10 @@ import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.FakeArchive.Trouble;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes remember of a loss, a seal or a detachment that they cannot read from the archive. */
 class ArchiveWitnessScriptsTest {
@@ -40,13 +41,11 @@ class ArchiveWitnessScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: archives-lost-last-second-passes-for-complete")
   void restartedNodesNoticeALostEndThatWasArchivedJustBeforeTheyStopped() throws IOException {
     assertThat(endAfterLosingTheLastChange(0).complete()).as("counts as complete").isFalse();
   }
 
   @Test
-  @ExpectedToFail("Known issue: restarted-node-forgets-its-shut-out")
   void nodesThatWereShutOutAcknowledgeNothingAfterARestartWithoutTheArchive() throws IOException {
     var _ = archive.suffer(Trouble.DOWN, _ -> true);
     history.seal();
@@ -62,7 +61,6 @@ class ArchiveWitnessScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: backup-with-a-primary-hides-a-detachment")
   void aBackupThatHearsItsPrimaryTellsOfADetachment() {
     var _ = archive.suffer(Trouble.DOWN, _ -> true);
     var _ = semel.ask(semel.primary(0), 0, new GroupRequest.SetDetached(true, true, "first"));
@@ -72,8 +70,19 @@ class ArchiveWitnessScriptsTest {
 
     assertThat(semel.cluster.machines())
         .filteredOn(it -> !it.equals(primary))
-        .map(it -> it.process().host().archiveStatus().ungatedOps())
+        .map(this::ungatedOpsOf)
         .allMatch(ops -> ops.containsKey(0));
+  }
+
+  @Test
+  void noReplicaAccusesAnAttachedArchive() {
+    assertThat(semel.cluster.machines()).map(this::ungatedOpsOf).allMatch(Map::isEmpty);
+  }
+
+  private Map<Integer, Long> ungatedOpsOf(Machine machine) {
+    var status = machine.process().host().archiveStatusBeside(Set.of(machine.node()));
+    semel.await("it has read its log", status::isDone);
+    return status.join().ungatedOps();
   }
 
   /** An outage after the restart trims the log, so only a checkpoint can replace the lost end. */

@@ -37,6 +37,16 @@ record FaultyArchive(ObjectStore real, FaultInjector injector) implements Object
   }
 
   @Override
+  public String lastingSign(String name) throws IOException {
+    return real.lastingSign(name);
+  }
+
+  @Override
+  public void makeLastingSign() throws IOException {
+    real.makeLastingSign();
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     real.delete(name);
   }

@@ -31,6 +31,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
   private record Jump(long latestMillisBefore, long errorMillis) {}
 
   final Cluster cluster;
+  final FakeSealNote sealNote = new FakeSealNote();
   private final World world;
   private final int node;
   private final Drive drive;

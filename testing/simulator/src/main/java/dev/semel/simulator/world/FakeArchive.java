@@ -90,6 +90,11 @@ public final class FakeArchive {
     return copies::clear;
   }
 
+  /** Has a node reach the same storage by another way, which gives it another origin. */
+  public void reroute(int node, String origin) {
+    copies.put(node, new Copy(store, origin));
+  }
+
   /** Lets no checkpoint arrive, as a slow link may for long, and returns what ends that. */
   public Runnable stallCheckpoints() {
     takesCheckpoints = false;
