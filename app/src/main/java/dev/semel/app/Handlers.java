@@ -76,7 +76,7 @@ public final class Handlers {
     public <T> T body(Class<T> type) {
       HandlerStack.requireRoom();
       return isReply
-          ? ValueJson.readReply(answer.body(), type)
+          ? Codecs.readReply(answer.body(), type)
           : ValueJson.readAnswer(answer.body(), type);
     }
   }

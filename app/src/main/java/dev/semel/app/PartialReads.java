@@ -1,9 +1,11 @@
 package dev.semel.app;
 
 import dev.semel.app.codec.Codecs;
-import java.util.Collection;
+import dev.semel.app.json.StoredJson;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Keeps a run from losing the fields of records that it has read as classes which lack them. */
 final class PartialReads {
@@ -18,9 +20,16 @@ final class PartialReads {
    */
   private final Map<Object, Object> jsonSources = new HashMap<>();
 
-  void add(String name, String lack, Collection<Class<?>> classes) {
-    lacks.put(name, lack);
-    for (Class<?> narrow : classes) {
+  /** By a record's name, the renames that it notes. A class may carry their fields unknowingly. */
+  private final Map<String, Set<Integer>> renames = new HashMap<>();
+
+  void add(String name, StoredJson.Bound<?> record) {
+    renames.computeIfAbsent(name, _ -> new HashSet<>()).addAll(record.renames());
+    String lack = record.lacks();
+    if (lack != null) {
+      lacks.put(name, lack);
+    }
+    for (Class<?> narrow : record.narrow()) {
       narrowClasses.put(
           narrow,
           "this run cannot store a %s, which may be a copy of the record %s, because %s"
@@ -30,6 +39,7 @@ final class PartialReads {
 
   void onPurged() {
     lacks.clear();
+    renames.clear();
   }
 
   void onJson(byte[] json, Object value) {
@@ -39,11 +49,11 @@ final class PartialReads {
     }
   }
 
-  byte[] toRecord(Object value) {
+  byte[] toRecord(String name, Object value) {
     if (value instanceof byte[] && jsonSources.containsKey(value)) {
-      var _ = Codecs.write(jsonSources.get(value), narrowClasses);
+      var _ = Codecs.write(jsonSources.get(value), narrowClasses, Set.of());
     }
-    return Codecs.write(value, narrowClasses);
+    return Codecs.write(value, narrowClasses, renames.getOrDefault(name, Set.of()));
   }
 
   void checkReplacing(String name) {

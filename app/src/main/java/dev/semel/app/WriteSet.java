@@ -172,9 +172,9 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
       return Optional.of(type.cast(stored));
     }
     StoredJson.Bound<T> record = Codecs.read(stored, type);
-    if (record.lacks() != null) {
+    if (record.lacks() != null || !record.renames().isEmpty()) {
       partialReads = Objects.requireNonNullElseGet(partialReads, PartialReads::new);
-      partialReads.add(name, record.lacks(), record.narrow());
+      partialReads.add(name, record);
     }
     return Optional.of(record.value());
   }
@@ -204,7 +204,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   @Override
   public final void put(String name, Object value) {
-    write(name, toRecord(value), null);
+    write(name, toRecord(name, value), null);
   }
 
   @Override
@@ -212,7 +212,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("a record's lifetime must be above zero");
     }
-    write(name, toRecord(value), lifetime);
+    write(name, toRecord(name, value), lifetime);
   }
 
   @Override
@@ -390,10 +390,10 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     return json;
   }
 
-  private byte[] toRecord(Object value) {
+  private byte[] toRecord(String name, Object value) {
     HandlerStack.requireSomeRoom();
     checkRunning();
-    return partialReads == null ? Codecs.write(value) : partialReads.toRecord(value);
+    return partialReads == null ? Codecs.write(value) : partialReads.toRecord(name, value);
   }
 
   private byte @Nullable [] copyOf(String name) {

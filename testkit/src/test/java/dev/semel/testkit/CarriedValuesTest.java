@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one handler passes to another arrives equal, or fails the run that wrote it. */
 class CarriedValuesTest {
@@ -187,10 +187,14 @@ class CarriedValuesTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: tidy-message-is-stuck-and-zone-leaks")
   void aReplysTimeThatIsReadAsTextHasNoZoneId() {
     assertThat(Courier.carry(Way.REPLY, new Renewal(IN_BERLIN), Slot.class))
         .contains(new Slot("2027-01-01T00:00:00+01:00"));
+    assertThat((byte[]) Courier.carry(Way.REPLY, IN_BERLIN, byte[].class).orElseThrow())
+        .asString()
+        .isEqualTo("\"2027-01-01T00:00:00+01:00\"");
+    String text = "2027-01-01T00:00:00+01:00[Europe/Berlin]";
+    assertThat(Courier.carry(Way.REPLY, Map.of("due", text), Slot.class)).contains(new Slot(text));
   }
 
   public record Money(@JsonValue long cents) {
@@ -216,11 +220,63 @@ class CarriedValuesTest {
     assertThat(Courier.carry(Way.MESSAGE, new Flag(true), Flag.class)).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("Known issue: own-input-arrives-a-hundredfold")
-  void aReplysKeysArriveEqualOrFailItsCommand() {
-    Vouchers sent = new Vouchers(Map.of(new Money(25), 1));
-    assertThat(Courier.carry(Way.REPLY, sent, Vouchers.class).orElse(sent)).isEqualTo(sent);
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void anAmountInTextWithTwoMeaningsFailsItsReader(Way way) {
+    record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) List<Money> amounts) {}
+    record Unquoted(List<Money> amounts) {}
+    assertThatThrownBy(
+            () -> Courier.carry(way, Map.of("counts", Map.of(new Money(25), 1)), Vouchers.class))
+        .hasMessageContaining("could mean 25 or 2500");
+    Object texts = Map.of("amounts", List.of("25"));
+    assertThatThrownBy(() -> Courier.carry(way, texts, Quoted.class))
+        .hasMessageContaining("could mean 25 or 2500");
+    assertThat(Courier.carry(way, texts, Unquoted.class))
+        .contains(new Unquoted(List.of(new Money(2500))));
+    assertThat(Courier.carry(way, new Vouchers(Map.of(new Money(25), 1)), Map.class))
+        .contains(Map.of("counts", Map.of("25", 1)));
+  }
+
+  static class Transfer {
+    public String iban;
+    public String currency = "EUR";
+    public @Nullable String note;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public String reference;
+  }
+
+  static class Prefixed {
+    @JsonUnwrapped(prefix = "to_")
+    public Transfer transfer = new Transfer();
+
+    public final String payer;
+    private String payee;
+
+    Prefixed(@JsonProperty("payer") String payer) {
+      this.payer = payer;
+    }
+
+    public String getPayee() {
+      return payee;
+    }
+
+    public void setPayee(String payee) {
+      this.payee = payee;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void aBeanTakesItsOwnNullsAndNoMissingField(Way way) {
+    for (Object own : List.of(new Transfer(), new Prefixed(null), new Bean())) {
+      assertThat(Courier.carry(way, own, own.getClass()).orElseThrow())
+          .usingRecursiveComparison()
+          .isEqualTo(own);
+    }
+    assertThat(Courier.carry(way, Map.of("iban", "DE89"), Transfer.class)).isPresent();
+    assertThatThrownBy(() -> Courier.carry(way, Map.of("note", "rent"), Transfer.class))
+        .hasMessage("iban is required");
   }
 
   sealed interface Means {}

@@ -22,7 +22,7 @@ final class Courier implements Application {
   }
 
   private final Object value;
-  private final Class<?> type;
+  private Class<?> type;
   private final List<Object> arrived = new ArrayList<>();
 
   private Courier(Object value, Class<?> type) {
@@ -48,6 +48,20 @@ final class Courier implements Application {
     return Optional.of(courier.arrived.getFirst());
   }
 
+  /**
+   * Stores a value, has a run for each class read it and put it back, and returns the last read.
+   */
+  static Object rewrite(Object value, Class<?>... jars) {
+    Courier courier = new Courier(value, value.getClass());
+    Sandbox semel = new Sandbox(courier);
+    semel.command("ada", "start", Way.RECORD);
+    for (Class<?> jar : jars) {
+      courier.type = jar;
+      semel.command("ada", "rewrite", Way.RECORD);
+    }
+    return courier.arrived.getLast();
+  }
+
   @Override
   public String name() {
     return "courier";
@@ -57,6 +71,14 @@ final class Courier implements Application {
   public void register(Registry registry, Settings settings) {
     registry.command("start", Way.class, this::start);
     registry.command("take", type, (_, got) -> arrived.add(got));
+    registry.command(
+        "rewrite",
+        Way.class,
+        (tx, way) -> {
+          arrived.add(tx.get("value", type).orElseThrow());
+          tx.put("value", arrived.getLast());
+          return way;
+        });
     registry.command("give", String.class, (_, _) -> value);
     registry.outcome("given", (_, outcome) -> arrived.add(outcome.body(type)));
   }

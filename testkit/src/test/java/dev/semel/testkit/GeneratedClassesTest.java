@@ -2,10 +2,11 @@ package dev.semel.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.app.codec.Codecs;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import dev.semel.testkit.Courier.Way;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,9 +42,24 @@ class GeneratedClassesTest {
     }
   }
 
+  record Carrier(@JsonAnySetter Map<String, Object> others) {}
+
+  @Test
+  void soItDoesAfterARewriteByAClassThatKnowsNoField() {
+    for (Object[] values : cases) {
+      for (Class<?> carrier : List.of(Carrier.class, Map.class)) {
+        assertThat(Courier.rewrite(values[4], carrier, values[3].getClass())).isEqualTo(values[3]);
+        // An undeclared fraction is held as a BigDecimal, whose zero has no sign.
+        assertThat(Courier.rewrite(values[2], carrier, values[1].getClass()))
+            .hasToString(values[1].toString().replace("-0.0", "0.0"));
+      }
+    }
+  }
+
+  /** The other jar's rewrite changes nothing for either. */
   private static void assertReadAs(Object written, Object expected) {
-    var read = Codecs.read(Codecs.write(written), expected.getClass());
-    assertThat((Object) read.value()).isEqualTo(expected);
-    assertThat(read.lacks()).isNull();
+    assertThat(Courier.rewrite(written, expected.getClass())).isEqualTo(expected);
+    assertThat(Courier.rewrite(written, expected.getClass(), written.getClass()))
+        .isEqualTo(written);
   }
 }

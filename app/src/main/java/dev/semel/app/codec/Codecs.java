@@ -116,17 +116,24 @@ public final class Codecs {
    * @throws IllegalArgumentException if the value would not read back as it is
    */
   public static byte[] write(Object value) {
-    return write(value, Map.of());
+    return write(value, Map.of(), Set.of());
   }
 
-  /** Also refuses a value that holds one of these classes, each of which is given with why. */
-  public static byte[] write(Object value, Map<Class<?>, String> refused) {
+  /**
+   * Also refuses a value that holds one of these classes, each of which is given with why.
+   *
+   * @param renames those to keep of the record that it replaces
+   */
+  public static byte[] write(Object value, Map<Class<?>, String> refused, Set<Integer> renames) {
     if (requireNonNull(value, "value") instanceof byte[] bytes) {
       return bytes.clone();
     }
     try {
       JsonOutput out = JsonOutput.toStore(refused);
       OUTERMOST.get(value.getClass()).write(value, out);
+      if (!renames.isEmpty() && PLAIN.get(value.getClass()).isEmpty()) {
+        renames.forEach(out::addRename);
+      }
       return out.renames.isEmpty() ? out.toArray() : Renames.append(out.toArray(), out.renames);
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
@@ -169,9 +176,9 @@ public final class Codecs {
    */
   public static byte[] writeInput(@Nullable Object value, @Nullable Class<?> target) {
     if (value == null || target == null) {
-      return writeReply(value);
+      return writeWhole(value);
     } else if (!ApplicationTypes.of(value.getClass()).contains(target)) {
-      byte[] whole = writeReply(value);
+      byte[] whole = writeWhole(value);
       return PLAIN.get(value.getClass()).isPresent()
           ? whole
           : ForeignInput.fit(whole, value, target);
@@ -196,8 +203,8 @@ public final class Codecs {
       return ofFields;
     } catch (IllegalArgumentException unfit) {
       try {
-        byte[] given = writeReply(value);
-        if (Arrays.equals(given, writeReply(readCarried(given, value.getClass())))) {
+        byte[] given = writeWhole(value);
+        if (Arrays.equals(given, writeWhole(readCarried(given, value.getClass())))) {
           return given;
         }
       } catch (MalformedInput | IllegalStateException alsoUnfit) {
@@ -207,11 +214,26 @@ public final class Codecs {
     }
   }
 
+  /** Writes what a message's command has returned, for a jar's outcome handler. */
+  public static byte[] writeReply(@Nullable Object value) {
+    byte[] whole = writeWhole(value);
+    return value == null || PLAIN.get(value.getClass()).isPresent()
+        ? whole
+        : ForeignInput.markZoneIds(whole, value);
+  }
+
+  /** As {@link ValueJson#readReply}, but a time that is read as text has no zone ID. */
+  public static <T> T readReply(byte[] json, Class<T> type) {
+    T whole = ValueJson.readReply(json, type);
+    byte[] fitted = ForeignInput.withoutZoneIdsInText(json, whole);
+    return fitted.length == json.length ? whole : ValueJson.readReply(fitted, type);
+  }
+
   /**
    * Writes for a handler that may read another class. It gets what the accessors give, as a client
    * would, but with every zero, zone ID and carried field.
    */
-  public static byte[] writeReply(@Nullable Object value) {
+  private static byte[] writeWhole(@Nullable Object value) {
     if (value == null || value instanceof byte[]) {
       return writeMessage(value);
     }

@@ -1,20 +1,31 @@
 package dev.semel.app.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toSet;
 
 import dev.semel.app.json.ValueJson;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The input of a timer or a message whose command takes another class. It holds more than a client
- * would get, which must not harm a command that has no use for it.
+ * A message's reply, or the input of a timer or a message whose command takes another class. It
+ * holds more than a client would get, which must not harm a reader that has no use for it.
  */
 final class ForeignInput {
-  private static final Pattern ZONED_TIME =
-      Pattern.compile("(\"[-+0-9]++T[-+0-9:.Z]++)\\[[^\\]\"]++\\]\"");
+  /**
+   * A bracket as an escape. It tells a time's zone ID from text, and every parser reads it alike.
+   */
+  private static final String MARK = "\\u005B";
+
+  private static final String TIME = "(\"[-+0-9]++T[-+0-9:.Z]++)%s([-+\\w/:.~]++\\]\")";
+  private static final Pattern ZONED_TIME = Pattern.compile(TIME.formatted("\\["));
+  private static final Pattern MARKED_TIME = Pattern.compile(TIME.formatted(Pattern.quote(MARK)));
 
   private ForeignInput() {}
 
@@ -31,12 +42,37 @@ final class ForeignInput {
     if (read.isEmpty()) {
       return attempt(() -> ValueJson.readCarried(plain, target)).isPresent() ? plain : whole;
     }
-    // A client gets a zone ID only in text. This charset keeps every byte as it is.
-    String sent = new String(plain, ISO_8859_1);
-    String got = new String(attempt(() -> ValueJson.write(read.get())).orElse(plain), ISO_8859_1);
-    return ZONED_TIME
-        .matcher(new String(whole, ISO_8859_1))
-        .replaceAll(it -> got.contains(it.group()) && !sent.contains(it.group()) ? "$1\"" : "$0")
+    return withoutZoneIdsInText(markZoneIds(whole, value), read.get());
+  }
+
+  /** Marks the zone IDs of the value's times, and none that it holds as text. */
+  static byte[] markZoneIds(byte[] whole, Object value) {
+    return respell(whole, ZONED_TIME, value, "$0", "$1" + Matcher.quoteReplacement(MARK) + "$2");
+  }
+
+  /** Drops the marked zone IDs that have ended up as text in what was read, and all marks. */
+  static byte[] withoutZoneIdsInText(byte[] marked, @Nullable Object read) {
+    return respell(marked, MARKED_TIME, read, "$1\"", "$1[$2");
+  }
+
+  private static byte[] respell(
+      byte[] json, Pattern times, @Nullable Object value, String ifText, String ifTime) {
+    // This charset keeps every byte as it is.
+    Matcher found = times.matcher(new String(json, ISO_8859_1));
+    if (!found.find()) {
+      return json;
+    }
+    // A client gets a zone ID only in text.
+    String plain =
+        new String(attempt(() -> ValueJson.write(value)).orElse(new byte[0]), ISO_8859_1);
+    Set<String> texts =
+        ZONED_TIME
+            .matcher(plain.replace(MARK, "["))
+            .results()
+            .map(MatchResult::group)
+            .collect(toSet());
+    return found
+        .replaceAll(it -> texts.contains(it.group().replace(MARK, "[")) ? ifText : ifTime)
         .getBytes(ISO_8859_1);
   }
 

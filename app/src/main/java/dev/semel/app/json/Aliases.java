@@ -25,16 +25,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deals with a field that stands under two of its names. An input is refused, as for any repeated
  * field. A record has both if a jar that knew only one name wrote that, and kept the other after
- * it. So the first holds, unless it is unset, which is how that jar read the field. {@link
- * StoredNames} lets an older jar avoid that.
+ * it. So the first holds, and a null counts as missing. But if the first is what a missing field
+ * reads as, that jar may or may not have set it, and the binding fails. {@link StoredNames} lets an
+ * older jar avoid that.
  */
 final class Aliases extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  private static final Pattern ZERO = Pattern.compile("false|0(\\.0+)?");
 
   private final JsonSource source;
 
@@ -108,15 +112,13 @@ final class Aliases extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME)) {
+      if (!Wrapped.isAtObject(parser)) {
         return super.deserialize(parser, context);
       }
       TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
-      Set<Integer> overruled = overruledIn(object);
+      Set<Integer> overruled = overruledIn(object, context);
       if (overruled.isEmpty()) {
         return super.deserialize(object.asParserOnFirstToken(), context);
-      } else if (source != JsonSource.RECORD) {
-        throw new JsonParseException(parser, "Duplicate field");
       }
       TokenBuffer rest = context.bufferForInputBuffering(parser);
       try (JsonParser fields = object.asParserOnFirstToken()) {
@@ -135,8 +137,9 @@ final class Aliases extends BeanDeserializerModifier {
     }
 
     /** The positions of the fields that give way to one with another of their names. */
-    private Set<Integer> overruledIn(TokenBuffer object) throws IOException {
-      record Holder(int position, String name, boolean isUnset) {}
+    private Set<Integer> overruledIn(TokenBuffer object, DeserializationContext context)
+        throws IOException {
+      record Holder(int position, String name, @Nullable String text) {}
       Map<String, Holder> holders = new HashMap<>();
       Set<Integer> overruled = new HashSet<>();
       try (JsonParser fields = object.asParserOnFirstToken()) {
@@ -144,29 +147,46 @@ final class Aliases extends BeanDeserializerModifier {
           Holder next = new Holder(i, fields.currentName(), skipValue(fields));
           String field = fieldNamed(next.name);
           Holder first = holders.putIfAbsent(field, next);
-          if (first != null && !first.name.equals(next.name)) {
-            overruled.add(first.isUnset ? first.position : i);
-            holders.put(field, first.isUnset ? next : first);
+          if (first == null || first.name.equals(next.name)) {
+            continue;
+          } else if (source != JsonSource.RECORD) {
+            throw new JsonParseException(context.getParser(), "Duplicate field");
+          } else if (first.text != null
+              && next.text != null
+              && !first.text.equals(next.text)
+              && mayBeUnset(field, first.text)) {
+            context.reportInputMismatch(
+                this,
+                "%s and %s name one field and differ, and either may be the newer. Read the record as a Map, and put it back with one of them",
+                first.name,
+                next.name);
           }
+          overruled.add(first.text == null ? first.position : i);
+          holders.put(field, first.text == null ? next : first);
         }
       }
       return overruled;
     }
 
-    /** Returns whether the value was null, false, zero or empty. */
-    private static boolean skipValue(JsonParser fields) throws IOException {
+    private boolean mayBeUnset(String field, String text) {
+      BeanDeserializerBase bean = MissingPrimitives.beanOf(_delegatee);
+      SettableBeanProperty property = bean == null ? null : bean.findProperty(field);
+      return text.isEmpty()
+          || (property != null && text.equals(property.getMetadata().getDefaultValue()));
+    }
+
+    /** Returns the value's first token; no text if it is false, zero or empty; or null for null. */
+    private static @Nullable String skipValue(JsonParser fields) throws IOException {
       JsonToken first = fields.nextToken();
+      String text = fields.getText();
       int tokens = 0;
       for (int depth = first.isStructStart() ? 1 : 0; depth > 0; tokens++) {
         JsonToken next = fields.nextToken();
         depth += next.isStructStart() ? 1 : next.isStructEnd() ? -1 : 0;
       }
-      return switch (first) {
-        case VALUE_NULL, VALUE_FALSE -> true;
-        case VALUE_STRING -> fields.getTextLength() == 0;
-        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> fields.getText().matches("0(\\.0+)?");
-        default -> tokens == 1;
-      };
+      boolean isEmpty =
+          tokens == 1 || (first != JsonToken.VALUE_STRING && ZERO.matcher(text).matches());
+      return first == JsonToken.VALUE_NULL ? null : isEmpty ? "" : text;
     }
   }
 }

@@ -22,10 +22,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.type.ArrayType;
-import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.Converter;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import java.io.IOException;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class ExactNumbers extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  private static final Set<Class<?>> WHOLE =
+  static final Set<Class<?>> WHOLE =
       Set.of(Byte.class, Short.class, Integer.class, Long.class, BigInteger.class);
 
   /**
@@ -52,7 +52,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
 
   private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
 
-  private static final Pattern JSON_NUMBER =
+  static final Pattern JSON_NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
   private final JsonSource source;
@@ -77,8 +77,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
-    Class<?> declared = description.getBeanClass();
-    Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
+    Class<?> type = boxOf(description);
     if (BOUNDED.contains(type) || WHOLE.contains(type)) {
       return new Quantity(standard, type, source, false);
     } else if (Times.isTime(type, source)) {
@@ -100,20 +99,26 @@ final class ExactNumbers extends BeanDeserializerModifier {
     return type.hasRawClass(boolean[].class) ? zeroOrOne(standard) : standard;
   }
 
-  /** An input's boolean is never a number, and a record must read as it did in earlier releases. */
-  private JsonDeserializer<?> zeroOrOne(JsonDeserializer<?> standard) {
-    return source == JsonSource.INPUT || source == JsonSource.RECORD
-        ? standard
-        : inRange(standard, 0, 1);
+  static Class<?> boxOf(BeanDescription description) {
+    return MethodType.methodType(description.getBeanClass()).wrap().returnType();
   }
 
-  private static JsonDeserializer<?> inRange(JsonDeserializer<?> standard, int least, int most) {
-    return new WatchedTokens(
+  /** An input's boolean is never a number. */
+  private JsonDeserializer<?> zeroOrOne(JsonDeserializer<?> standard) {
+    return source == JsonSource.INPUT ? standard : inRange(standard, 0, 1);
+  }
+
+  /** A record must read as it did in earlier releases, so there it only bars the write. */
+  private JsonDeserializer<?> inRange(JsonDeserializer<?> standard, int least, int most) {
+    return Wrapped.tokens(
         standard,
-        (parser, _) -> {
+        (parser, context) -> {
           if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)
               && (parser.getDoubleValue() < least || parser.getDoubleValue() > most)) {
-            throw NumberBounds.outOfRange(parser, standard.handledType());
+            if (source != JsonSource.RECORD) {
+              throw NumberBounds.outOfRange(parser, standard.handledType());
+            }
+            UndeclaredFields.of(context).onNarrowed(parser, standard.handledType());
           }
         });
   }
@@ -135,18 +140,16 @@ final class ExactNumbers extends BeanDeserializerModifier {
     if (!BOUNDED.contains(type.getRawClass())) {
       return standard;
     }
-    return new KeyDeserializer() {
-      @Override
-      public Object deserializeKey(String text, DeserializationContext context) throws IOException {
-        Object parsed = standard.deserializeKey(text, context);
-        // Jackson rounds a float key twice: to a double, and then to a float.
-        Object key = parsed instanceof Float ? Float.valueOf(text) : parsed;
-        if (!NumberBounds.fits(key, text)) {
-          throw NumberBounds.outOfRange(context.getParser(), type.getRawClass());
-        }
-        return key;
-      }
-    };
+    return Wrapped.keys(
+        standard,
+        (parsed, text, context) -> {
+          // Jackson rounds a float key twice: to a double, and then to a float.
+          Object key = parsed instanceof Float ? Float.valueOf(text) : parsed;
+          if (!NumberBounds.fits(key, text)) {
+            throw NumberBounds.outOfRange(context.getParser(), type.getRawClass());
+          }
+          return key;
+        });
   }
 
   /** A number that must fit its type. */

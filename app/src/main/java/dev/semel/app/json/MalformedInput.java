@@ -100,6 +100,8 @@ public final class MalformedInput extends RuntimeException {
           + expected(mismatch.getTargetType())
           + " of its own kind; "
           + message;
+    } else if (message.endsWith(QuotedAmounts.CURE)) {
+      return field + ": " + message;
     } else if (message.startsWith("Trailing token")) {
       return "the body has more after its JSON value";
     }

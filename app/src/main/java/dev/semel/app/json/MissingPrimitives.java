@@ -255,7 +255,7 @@ final class MissingPrimitives extends BeanDeserializerModifier {
         JsonParser parser, DeserializationContext context, @Nullable Object made)
         throws IOException {
       TokenBuffer object = context.bufferForInputBuffering(parser);
-      if (parser.hasToken(JsonToken.START_OBJECT) || parser.hasToken(JsonToken.FIELD_NAME)) {
+      if (Wrapped.isAtObject(parser)) {
         object.deserialize(parser, context);
       } else if (parser.hasToken(JsonToken.END_OBJECT)) {
         object.writeStartObject(); // The object had only its type ID.

@@ -12,18 +12,14 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
-import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamelessParts extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
-
-  private final transient Function<BeanPropertyDefinition, Collection<String>> aliases;
-
-  NamelessParts(Function<BeanPropertyDefinition, Collection<String>> aliases) {
-    this.aliases = aliases;
-  }
 
   static boolean isOne(Annotated member) {
     JsonUnwrapped unwrapped = member.getAnnotation(JsonUnwrapped.class);
@@ -73,44 +63,28 @@ final class NamelessParts extends BeanDeserializerModifier {
           Set<String> declared = new HashSet<>();
           for (var property : description.findProperties()) {
             declared.add(property.getName());
-            declared.addAll(aliases.apply(property));
+            declared.addAll(Aliases.of(property));
           }
           declared.remove(component.getName());
-          return new Flattening(standard, component.getName(), declared);
+          return new Wrapped(standard, new Flattening(component.getName(), declared));
         }
       }
     }
     return standard;
   }
 
-  private static final class Flattening extends DelegatingDeserializer {
-    private static final long serialVersionUID = 1;
-
-    private final String map;
-    private final transient Set<String> declared;
-
-    Flattening(JsonDeserializer<?> standard, String map, Set<String> declared) {
-      super(standard);
-      this.map = map;
-      this.declared = declared;
-    }
-
+  private record Flattening(String map, Set<String> declared) implements Wrapped.Rule {
     @Override
-    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Flattening(standard, map, declared);
-    }
-
-    @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context)
+    public Object read(JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME)) {
-        return super.deserialize(parser, context);
+      if (!Wrapped.isAtObject(parser)) {
+        return inner.deserialize(parser, context);
       }
       TokenBuffer flat = context.bufferForInputBuffering(parser);
       flat.writeStartObject();
       copyFields(parser, flat, map, new HashSet<>());
       flat.writeEndObject();
-      return super.deserialize(flat.asParserOnFirstToken(), context);
+      return inner.deserialize(flat.asParserOnFirstToken(), context);
     }
 
     private void copyFields(

@@ -6,22 +6,17 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
-import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
-import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.MapType;
-import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
@@ -57,7 +52,7 @@ public final class NarrowTypes extends BeanDeserializerModifier {
   private static final Pattern PADDED_NUMERAL = Pattern.compile("\\s*(\\+|-?0[0-9])");
 
   private static final Set<Class<?>> WHOLE_ARRAYS =
-      Set.of(short[].class, int[].class, long[].class, boolean[].class);
+      Set.of(short[].class, int[].class, long[].class);
 
   /** For each constant of an enum, the texts that name it, in lower case. */
   private static final ClassValue<Map<Object, Set<String>>> SPELLINGS =
@@ -84,11 +79,10 @@ public final class NarrowTypes extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
-    Class<?> declared = description.getBeanClass();
-    Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
+    Class<?> type = ExactNumbers.boxOf(description);
     return source == JsonSource.RECORD
             && (LENIENT_TYPES.contains(type) || Number.class.isAssignableFrom(type))
-        ? new Checked(standard)
+        ? checked(standard)
         : standard;
   }
 
@@ -102,7 +96,7 @@ public final class NarrowTypes extends BeanDeserializerModifier {
     boolean hasCreator =
         description.getFactoryMethods().stream()
             .anyMatch(it -> it.hasAnnotation(JsonCreator.class));
-    return source == JsonSource.RECORD && hasCreator ? new Checked(standard) : standard;
+    return source == JsonSource.RECORD && hasCreator ? checked(standard) : standard;
   }
 
   @Override
@@ -114,15 +108,10 @@ public final class NarrowTypes extends BeanDeserializerModifier {
     if (source != JsonSource.RECORD || !WHOLE_ARRAYS.contains(type.getRawClass())) {
       return standard;
     }
-    return new WatchedTokens(
+    return Wrapped.tokens(
         standard,
         (parser, context) -> {
-          String text = parser.getText();
-          if (type.hasRawClass(boolean[].class)
-              ? parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-                  && !text.equals("0")
-                  && !text.equals("1")
-              : PADDED_NUMERAL.matcher(text).lookingAt()) {
+          if (PADDED_NUMERAL.matcher(parser.getText()).lookingAt()) {
             UndeclaredFields.of(context).onNarrowed(parser, type.getRawClass());
           }
         });
@@ -134,16 +123,14 @@ public final class NarrowTypes extends BeanDeserializerModifier {
     if (source != JsonSource.RECORD || type.isTypeOrSuperTypeOf(String.class)) {
       return standard;
     }
-    return new KeyDeserializer() {
-      @Override
-      public Object deserializeKey(String text, DeserializationContext context) throws IOException {
-        Object key = standard.deserializeKey(text, context);
-        if (!holdsText(key, text)) {
-          UndeclaredFields.of(context).onNarrowed(context.getParser(), type.getRawClass());
-        }
-        return key;
-      }
-    };
+    return Wrapped.keys(
+        standard,
+        (key, text, context) -> {
+          if (!holdsText(key, text)) {
+            UndeclaredFields.of(context).onNarrowed(context.getParser(), type.getRawClass());
+          }
+          return key;
+        });
   }
 
   @Override
@@ -154,7 +141,7 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       JsonDeserializer<?> standard) {
     return type.isTypeOrSubTypeOf(Set.class)
             && (source.requiresFields() || source == JsonSource.RECORD)
-        ? new Checked(standard)
+        ? checked(standard)
         : standard;
   }
 
@@ -164,7 +151,7 @@ public final class NarrowTypes extends BeanDeserializerModifier {
       MapType type,
       BeanDescription description,
       JsonDeserializer<?> standard) {
-    return type.getKeyType().isTypeOrSuperTypeOf(String.class) ? standard : new Checked(standard);
+    return type.getKeyType().isTypeOrSuperTypeOf(String.class) ? standard : checked(standard);
   }
 
   private static boolean holdsText(@Nullable Object value, String stored) {
@@ -214,39 +201,20 @@ public final class NarrowTypes extends BeanDeserializerModifier {
     };
   }
 
-  private static final class Checked extends DelegatingDeserializer {
-    private static final long serialVersionUID = 1;
+  /** A pattern is the application's own word on what the text holds. */
+  private static Wrapped checked(JsonDeserializer<?> standard) {
+    return new Wrapped(standard, format -> !format.hasPattern(), NarrowTypes::read);
+  }
 
-    Checked(JsonDeserializer<?> standard) {
-      super(standard);
+  private static @Nullable Object read(
+      JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
+      throws IOException {
+    JsonStreamContext entries = parser.getParsingContext();
+    String text = parser.currentToken().isStructStart() ? null : parser.getText().strip();
+    Object value = inner.deserialize(parser, context);
+    if (!(text == null ? holdsEntries(value, entries.getEntryCount()) : holdsText(value, text))) {
+      UndeclaredFields.of(context).onNarrowed(parser, inner.handledType());
     }
-
-    @Override
-    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Checked(standard);
-    }
-
-    /** A pattern is the application's own word on what the text holds. */
-    @Override
-    public JsonDeserializer<?> createContextual(
-        DeserializationContext context, @Nullable BeanProperty property)
-        throws JsonMappingException {
-      JsonDeserializer<?> checked = super.createContextual(context, property);
-      return findFormatOverrides(context, property, handledType()).hasPattern()
-          ? checked.getDelegatee()
-          : checked;
-    }
-
-    @Override
-    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
-        throws IOException {
-      JsonStreamContext entries = parser.getParsingContext();
-      String text = parser.currentToken().isStructStart() ? null : parser.getText().strip();
-      Object value = super.deserialize(parser, context);
-      if (!(text == null ? holdsEntries(value, entries.getEntryCount()) : holdsText(value, text))) {
-        UndeclaredFields.of(context).onNarrowed(parser, handledType());
-      }
-      return value;
-    }
+    return value;
   }
 }

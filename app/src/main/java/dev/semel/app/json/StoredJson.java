@@ -21,11 +21,13 @@ public final class StoredJson {
    *
    * @param lacks the first thing in the record that the value does not hold, and the cure; or null
    * @param narrow the classes in the value that hold less than the record has for them
+   * @param renames the record's {@link Renames} whose fields the value has under their new names
    */
-  public record Bound<T>(T value, @Nullable String lacks, Set<Class<?>> narrow) {
+  public record Bound<T>(
+      T value, @Nullable String lacks, Set<Class<?>> narrow, Set<Integer> renames) {
     /** A value that holds all of its record. */
     public Bound(T value) {
-      this(value, null, Set.of());
+      this(value, null, Set.of(), Set.of());
     }
   }
 
@@ -48,7 +50,8 @@ public final class StoredJson {
             fallback.value,
             "%s has only a fallback for one of its values (%s). Declare that constant or subtype"
                 .formatted(type.getName(), misfit.getOriginalMessage()),
-            narrow);
+            narrow,
+            fallback.renames);
       }
     } catch (IOException e) {
       throw ValueJson.doesNotFit(type, e);
@@ -79,7 +82,8 @@ public final class StoredJson {
       UndeclaredFields undeclared = new UndeclaredFields(JsonSource.RECORD);
       undeclared.renames = Renames.in(json);
       T value = reader.withHandler(undeclared).readValue(parser);
-      return new Bound<>(value, undeclared.first(), undeclared.narrow);
+      undeclared.renames.removeAll(undeclared.undone);
+      return new Bound<>(value, undeclared.first(), undeclared.narrow, undeclared.renames);
     }
   }
 

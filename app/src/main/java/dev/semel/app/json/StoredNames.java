@@ -9,14 +9,17 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
-import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.SettableAnyProperty;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks over the names in a stored object before it is bound.
@@ -30,15 +33,16 @@ import java.util.Set;
 final class StoredNames extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  /**
-   * The names of one class.
-   *
-   * @param declared with their aliases
-   * @param hidden those of its ignored components, unless it drops them by name
-   */
-  private record Names(Set<String> declared, Set<String> hidden) {}
-
-  StoredNames() {}
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
+    SettableAnyProperty others = builder.getAnySetter();
+    if (others != null && others.getParameterIndex() >= 0) {
+      builder.setAnySetter(null);
+      builder.setAnySetter(new InOrder(others, null));
+    }
+    return builder;
+  }
 
   @Override
   public JsonDeserializer<?> modifyDeserializer(
@@ -61,40 +65,78 @@ final class StoredNames extends BeanDeserializerModifier {
     names.hidden.retainAll(description.getIgnoredPropertyNames());
     var listed = description.getClassAnnotations().get(JsonIgnoreProperties.class);
     names.hidden.removeAll(JsonIgnoreProperties.Value.from(listed).getIgnored());
-    return carries || !names.hidden.isEmpty() ? new Checked(standard, names) : standard;
+    return carries || !names.hidden.isEmpty() ? new Wrapped(standard, names) : standard;
   }
 
-  private static final class Checked extends DelegatingDeserializer {
+  /** A record's map of other fields. Jackson's loses their order, which {@link Aliases} needs. */
+  private static final class InOrder extends SettableAnyProperty {
     private static final long serialVersionUID = 1;
 
-    private final transient Names names;
+    private final SettableAnyProperty standard;
 
-    Checked(JsonDeserializer<?> standard, Names names) {
-      super(standard);
-      this.names = names;
+    InOrder(SettableAnyProperty standard, @Nullable JsonDeserializer<Object> values) {
+      super(
+          standard.getProperty(),
+          standard.getProperty().getMember(),
+          standard.getType(),
+          null,
+          values,
+          null);
+      this.standard = standard;
     }
 
     @Override
-    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Checked(standard, names);
+    public SettableAnyProperty withValueDeserializer(JsonDeserializer<Object> values) {
+      return new InOrder(standard.withValueDeserializer(values), values);
+    }
+
+    @Override
+    public int getParameterIndex() {
+      return standard.getParameterIndex();
+    }
+
+    @Override
+    public Object createParameterObject() {
+      return new LinkedHashMap<>();
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if ((names.hidden.isEmpty() && UndeclaredFields.of(context).renames.isEmpty())
-          || (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME))) {
-        return super.deserialize(parser, context);
-      }
-      Class<?> nested = parser.getParsingContext().getParent().inRoot() ? null : handledType();
-      TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
+      return standard.deserialize(parser, context);
+    }
+
+    /** Jackson sets them from the last to the first. */
+    @Override
+    @SuppressWarnings("unchecked")
+    protected void _set(Object map, Object name, Object value) {
+      ((LinkedHashMap<Object, Object>) map).putFirst(name, value);
+    }
+  }
+
+  /**
+   * The names of one class.
+   *
+   * @param declared with their aliases
+   * @param hidden those of its ignored components, unless it drops them by name
+   */
+  private record Names(Set<String> declared, Set<String> hidden) implements Wrapped.Rule {
+    @Override
+    public Object read(JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
+        throws IOException {
       UndeclaredFields record = UndeclaredFields.of(context);
-      Set<String> absent = new HashSet<>(names.declared);
+      if ((hidden.isEmpty() && record.renames.isEmpty()) || !Wrapped.isAtObject(parser)) {
+        return inner.deserialize(parser, context);
+      }
+      Class<?> nested =
+          parser.getParsingContext().getParent().inRoot() ? null : inner.handledType();
+      TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
+      Set<String> absent = new HashSet<>(declared);
       try (JsonParser fields = object.asParserOnFirstToken()) {
         for (String name; (name = fields.nextFieldName()) != null; fields.skipChildren()) {
           absent.remove(name);
-          if (fields.nextToken() != JsonToken.VALUE_NULL && names.hidden.contains(name)) {
-            record.note(handledType(), name);
+          if (fields.nextToken() != JsonToken.VALUE_NULL && hidden.contains(name)) {
+            record.note(inner.handledType(), name);
           }
         }
       }
@@ -104,18 +146,13 @@ final class StoredNames extends BeanDeserializerModifier {
         while (fields.nextFieldName() != null) {
           String name = fields.currentName();
           renamed.writeFieldName(
-              names.declared.contains(name)
-                  ? name
-                  : absent.stream()
-                      .filter(former -> record.renames.contains(Renames.of(nested, former, name)))
-                      .findAny()
-                      .orElse(name));
+              declared.contains(name) ? name : record.formerName(nested, absent, name));
           fields.nextToken();
           renamed.copyCurrentStructure(fields);
         }
       }
       renamed.writeEndObject();
-      return super.deserialize(renamed.asParserOnFirstToken(), context);
+      return inner.deserialize(renamed.asParserOnFirstToken(), context);
     }
   }
 }

@@ -35,6 +35,9 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   /** The record's {@link Renames}. */
   Set<Integer> renames = Set.of();
 
+  /** Those by which a field was read under its former name. */
+  final Set<Integer> undone = new HashSet<>();
+
   /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Set<String> current;
 
@@ -77,6 +80,17 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   boolean takesForZero(String field, boolean isOfRecord) {
     omittedZero = isOfRecord ? field : omittedZero;
     return source.isOwn();
+  }
+
+  /** The candidate that this field was renamed from, or else its own name. */
+  String formerName(@Nullable Class<?> nested, Set<String> candidates, String name) {
+    for (String former : candidates) {
+      if (renames.contains(Renames.of(nested, former, name))) {
+        undone.add(Renames.of(nested, former, name));
+        return former;
+      }
+    }
+    return name;
   }
 
   void onNarrowed(JsonParser parser, Class<?> type) throws JsonMappingException {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -145,22 +146,40 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: rename-without-the-map-undoes-a-zero")
-  void soDoesOneBesideAFieldOfAClassThatHasLostTheMap() {
+  void aZeroBesideAFieldWhoseRenameWasNotNotedFailsTheRead() {
     record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
     Older rolledBack = reread(new Bare(BigDecimal.TEN), Older.class);
-    assertThat(reread(new Older(BigDecimal.ZERO, rolledBack.others), Bare.class).creditLimit)
-        .isZero();
+    assertThatThrownBy(() -> reread(new Older(BigDecimal.ZERO, rolledBack.others), Bare.class))
+        .hasMessageContaining("limit and creditLimit name one field and differ");
+    assertThat(reread(rolledBack, Bare.class).creditLimit).isEqualTo("10");
+    assertThat(reread(new Older(BigDecimal.ONE, rolledBack.others), Bare.class).creditLimit)
+        .isOne();
   }
 
   @Test
-  @ExpectedToFail("Known issue: rename-note-is-lost-by-a-carrier")
-  void soDoesOneAfterARewriteByAClassThatKnowsNeitherName() {
-    First carried = reread(new Newer(BigDecimal.TEN, Map.of()), First.class);
-    Older rolledBack = reread(carried, Older.class);
-    assertThat(rolledBack.limit).isEqualTo("10");
-    Newer again = reread(new Older(BigDecimal.ZERO, rolledBack.others), Newer.class);
-    assertThat(again.creditLimit).isZero();
+  void aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer() {
+    for (String fields : List.of("'limit':1,'creditLimit':2", "'creditLimit':2,'limit':1")) {
+      byte[] stored = json("{'owner':'ada'," + fields + "}");
+      assertThat(Codecs.write(Codecs.read(stored, First.class).value())).isEqualTo(stored);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
+  void aCarrierThatSortsItsMapUndoesNoValue() {
+    First read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class).value();
+    assertThat(reread(new First("ada", new TreeMap<>(read.others)), Newer.class).creditLimit)
+        .isOne();
+  }
+
+  @Test
+  void aDefaultBesideAnotherNameFailsTheReadUnlessBothNamesAgree() {
+    record Bare(@JsonAlias("fee") @JsonProperty(defaultValue = "30") long cents) {}
+    assertThatThrownBy(() -> lacks("{'fee':30,'cents':5}", Bare.class))
+        .hasMessageContaining("name one field");
+    assertThat(lacks("{'fee':30,'cents':30}", Bare.class)).isNull();
+    assertThat(lacks("{'fee':0,'cents':0}", Bare.class)).isNull();
+    assertThat(lacks("{'fee':0,'cents':null}", Bare.class)).isNull();
   }
 
   @Test

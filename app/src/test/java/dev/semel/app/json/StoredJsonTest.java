@@ -150,7 +150,7 @@ class StoredJsonTest {
 
   @Test
   void aRecordThatTwoJarsWroteUnderTwoNamesHasTheValueThatWasSet() {
-    assertThat(read("{'pence':0,'cents':5}", Money.class).value().cents()).isEqualTo(5);
+    assertThat(read("{'pence':null,'cents':5}", Money.class).value().cents()).isEqualTo(5);
     assertThat(read("{'pence':7,'cents':5}", Money.class).value().cents()).isEqualTo(7);
   }
 
