@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.app.json.ValueJson;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
 import java.time.ZonedDateTime;
@@ -277,6 +279,29 @@ class CarriedValuesTest {
     assertThat(Courier.carry(way, Map.of("iban", "DE89"), Transfer.class)).isPresent();
     assertThatThrownBy(() -> Courier.carry(way, Map.of("note", "rent"), Transfer.class))
         .hasMessage("iban is required");
+  }
+
+  static class Reversal extends Transfer {}
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void anInputThatWouldLoseItsSubtypeFailsTheSender(Way way) {
+    assertThat(Courier.carry(way, new Reversal(), Transfer.class)).isEmpty();
+    assertThat(Courier.carry(way, new Card("tok"), Means.class)).isEmpty();
+  }
+
+  @Test
+  void anEventOrAMessageMayHoldANullAtTheDepthThatAllowsIt() {
+    record Lines(
+        List<Map<String, Object>> free,
+        Map<String, List<@Nullable String>> marked,
+        @Nullable String[] array) {}
+    byte[] json =
+        "{\"free\":[{\"a\":null}],\"marked\":{\"a\":[null]},\"array\":[null]}".getBytes(UTF_8);
+    Lines event = ValueJson.readEvent(json, Lines.class);
+    assertThat(Courier.carry(Way.MESSAGE, event, Lines.class).orElseThrow())
+        .usingRecursiveComparison()
+        .isEqualTo(event);
   }
 
   sealed interface Means {}

@@ -183,6 +183,14 @@ public final class Codecs {
           ? whole
           : ForeignInput.fit(whole, value, target);
     }
+    byte[] json = writeOwnInput(value);
+    if (target != value.getClass()) {
+      ValueJson.requireKeepsItsClass(json, value, target);
+    }
+    return json;
+  }
+
+  private static byte[] writeOwnInput(Object value) {
     byte[] json;
     try {
       JsonOutput out = new JsonOutput(true);

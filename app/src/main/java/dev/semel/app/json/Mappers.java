@@ -62,7 +62,7 @@ final class Mappers {
 
   private static JsonMapper.Builder forHandlers(JsonSource source) {
     return forHandlers(
-        source, source.requiresFields() ? new RequiredFields() : new ValueAnnotations());
+        source, source.requiresFields() ? new RequiredFields(source) : new ValueAnnotations());
   }
 
   /** The modifier that is added first is applied last. */

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
+import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -29,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequiredFields extends ValueAnnotations {
   private static final long serialVersionUID = 1;
+
+  private final JsonSource source;
+
+  RequiredFields(JsonSource source) {
+    this.source = source;
+  }
 
   @Override
   public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
@@ -73,21 +80,36 @@ public final class RequiredFields extends ValueAnnotations {
   }
 
   /** Free-form JSON, bound as a map or list of objects, may hold nulls. */
-  private static Nulls contentNulls(RecordComponent component) {
+  private Nulls contentNulls(RecordComponent component) {
     return component.getGenericType().getTypeName().endsWith("java.lang.Object>")
             || hasNullableElements(component.getAnnotatedType())
         ? Nulls.SET
         : Nulls.FAIL;
   }
 
-  /** Jackson has one rule for all the depths of a field, so each must allow nulls. */
-  private static boolean hasNullableElements(AnnotatedType type) {
-    if (!(type instanceof AnnotatedParameterizedType generic)) {
+  /**
+   * Jackson has one rule for all the depths of a field. For a client each depth must allow nulls.
+   * Nobody can mend other inputs, so there one is enough.
+   */
+  private boolean hasNullableElements(AnnotatedType type) {
+    AnnotatedType element = elementOf(type);
+    if (element == null) {
       return false;
+    } else if (source == JsonSource.INPUT) {
+      return hasNullable(element) && (elementOf(element) == null || hasNullableElements(element));
     }
-    AnnotatedType element = List.of(generic.getAnnotatedActualTypeArguments()).getLast();
     return hasNullable(element)
-        && (!(element instanceof AnnotatedParameterizedType) || hasNullableElements(element));
+        || element.getType() == Object.class
+        || hasNullableElements(element);
+  }
+
+  private static @Nullable AnnotatedType elementOf(AnnotatedType type) {
+    return switch (type) {
+      case AnnotatedParameterizedType generic ->
+          List.of(generic.getAnnotatedActualTypeArguments()).getLast();
+      case AnnotatedArrayType array -> array.getAnnotatedGenericComponentType();
+      default -> null;
+    };
   }
 
   private static @Nullable RecordComponent componentOf(Annotated annotated) {

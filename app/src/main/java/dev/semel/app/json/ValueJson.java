@@ -8,6 +8,7 @@ import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,10 +129,28 @@ public final class ValueJson {
 
   /** Throws an {@link IllegalArgumentException} unless a command reads this JSON as the value. */
   public static void requireReadsBack(byte[] json, Object value) {
+    requireNoFault(
+        value,
+        () -> {
+          String field = SameValue.difference(value, readCarried(json, value.getClass()));
+          return field == null ? null : field + " would arrive as another value";
+        });
+  }
+
+  /** The same unless a command that takes this supertype reads the JSON as the value's class. */
+  public static void requireKeepsItsClass(byte[] json, Object value, Class<?> supertype) {
+    requireNoFault(
+        value,
+        () -> {
+          Class<?> read = readCarried(json, supertype).getClass();
+          return read == value.getClass() ? null : "it would arrive as a " + read.getName();
+        });
+  }
+
+  private static void requireNoFault(Object value, Supplier<@Nullable String> check) {
     String fault;
     try {
-      String field = SameValue.difference(value, readCarried(json, value.getClass()));
-      fault = field == null ? null : field + " would arrive as another value";
+      fault = check.get();
     } catch (MalformedInput | IllegalStateException unread) {
       fault = unread.getMessage();
     }
