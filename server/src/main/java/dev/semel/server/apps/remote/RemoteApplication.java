@@ -10,9 +10,11 @@ import dev.semel.app.json.Verbatim;
 import dev.semel.server.apps.outbox.OutcomeReport;
 import dev.semel.server.destinations.Secrets;
 import io.netty.channel.EventLoop;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +58,16 @@ public final class RemoteApplication implements Worker {
           case OfOutcome(_, var outcome) ->
               runOf(question, "outcome", OutcomeReport.showing(outcome), outcome.context());
         };
+    int inputHash =
+        switch (question.task()) {
+          case OfCommand command -> Arrays.hashCode(command.input());
+          case OfQuery(_, var parameters) -> parameters.hashCode();
+          case OfOutcome(_, var outcome) ->
+              Objects.hash(outcome.context(), Arrays.hashCode(outcome.body(byte[].class)));
+        };
     client.post(
         run.name,
-        run.key,
+        inputHash + " " + run.key,
         ValueJson.writePlain(run),
         line -> then.accept(line == null ? unavailable : WorkerAnswer.parse(line).asRun()));
   }

@@ -18,12 +18,10 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * request, and so do those that come while the worker is busy. Thread-safe.
  *
  * <p>One run can spoil a whole request, or keep it until it times out. So the lines of such a
- * request are repeated singly, and runs like one that has timed out alone are kept apart from the
- * others.
+ * request are repeated singly. Runs like one that has timed out are kept apart from the others, and
+ * {@link SlowRuns} paces its repeats.
  */
 final class WorkerClient {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerClient.class);
@@ -43,9 +41,10 @@ final class WorkerClient {
   // The limits of each loop.
   private static final int MOST_REQUESTS = 8;
   private static final int MOST_SLOW_REQUESTS = 4;
-  private static final int LONGEST_REST_TIMEOUTS = 16;
-  private static final int MOST_REMEMBERED = 1024;
   private static final int MOST_HELD_BYTES = 32 << 20;
+
+  /** A probe follows a trial by one part in so many of the timeout, so as not to overtake it. */
+  private static final int PROBE_DELAY_PARTS = 16;
 
   // The limits of one request. It takes a larger line by itself.
   private static final int MOST_LINES = 128;
@@ -53,27 +52,21 @@ final class WorkerClient {
   private static final int MOST_ANSWER_BYTES = 8 << 20;
 
   private record Line(
-      String handler, String key, byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {
+      String handler,
+      String subject,
+      byte[] json,
+      long sinceNanos,
+      Consumer<byte @Nullable []> then) {
     // A client chooses these names, so only their hashes are kept. A clash merely costs speed.
     int handlerHash() {
       return handler.hashCode();
     }
 
     int runHash() {
-      return Objects.hash(handler, key);
+      return Objects.hash(handler, subject);
     }
   }
 
-  /**
-   * A worker may go on with a run that has timed out, so that run is not sent again for a time.
-   *
-   * @param signsOfLife the worker's, when the run last timed out
-   * @param isToBlame whether it timed out again after a sign of life. Until then the whole worker
-   *     may have been silent, and the next sign ends the rest.
-   */
-  private record Rest(int timeouts, long untilNanos, long signsOfLife, boolean isToBlame) {}
-
-  private final AtomicLong signsOfLife = new AtomicLong();
   private final RemoteSettings settings;
   private final Secrets secrets;
   private final List<OnLoop> loops;
@@ -96,9 +89,13 @@ final class WorkerClient {
     }
   }
 
-  /** Later, {@code then} gets the answer on some loop, or null if there is none. */
-  void post(String handler, String key, byte[] json, Consumer<byte @Nullable []> then) {
-    Line line = new Line(handler, key, json, System.nanoTime(), then);
+  /**
+   * Later, {@code then} gets the answer on some loop, or null if there is none.
+   *
+   * @param subject tells the run from the handler's others, and is the same when it is repeated
+   */
+  void post(String handler, String subject, byte[] json, Consumer<byte @Nullable []> then) {
+    Line line = new Line(handler, subject, json, System.nanoTime(), then);
     for (OnLoop each : loops) {
       if (each.loop.inEventLoop()) {
         each.add(line);
@@ -140,10 +137,10 @@ final class WorkerClient {
     private final Lane usual = new Lane(MOST_REQUESTS, MOST_LINES);
     private final Lane repeats = new Lane(MOST_REQUESTS, 1);
     private final Lane ofSlowHandlers = new Lane(MOST_SLOW_REQUESTS, MOST_LINES);
-    private final Lane ofSlowRuns = new Lane(MOST_SLOW_REQUESTS, 1);
-
-    /** The handlers, and the runs of one on a key, that have timed out and had no answer since. */
-    private final SequencedMap<Integer, Rest> slow = new LinkedHashMap<>();
+    private final Lane firstTrials = new Lane(MOST_REQUESTS, 1);
+    private final Lane laterTrials = new Lane(MOST_SLOW_REQUESTS, 1);
+    private final long timeoutNanos = settings.timeout().toNanos();
+    private final SlowRuns slow = new SlowRuns(timeoutNanos, System.nanoTime());
 
     private long heldBytes;
     private boolean isProbing;
@@ -159,36 +156,19 @@ final class WorkerClient {
         return;
       }
       heldBytes += line.json.length;
-      Rest rest = slow.get(line.runHash());
-      if (rest != null
-          && line.sinceNanos - rest.untilNanos < 0
-          && (rest.isToBlame || rest.signsOfLife == signsOfLife.get())) {
-        if (!rest.isToBlame && !isProbing) {
-          new Probe().send();
-        }
+      if (!slow.hasTimedOut(line.runHash())) {
+        (slow.hasTimedOut(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
+      } else if (slow.isResting(line.runHash(), line.sinceNanos)) {
         loop.execute(() -> end(line, null));
-      } else if (rest != null) {
-        ofSlowRuns.add(line);
       } else {
-        (slow.containsKey(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
+        (slow.strikesOf(line.runHash()) == 0 ? firstTrials : laterTrials).add(line);
       }
     }
 
-    private void onTimedOut(Line line, long signsWhenSent) {
-      Rest last = slow.get(line.runHash());
-      int timeouts = last == null ? 2 : Math.min(2 * last.timeouts, LONGEST_REST_TIMEOUTS);
-      boolean isToBlame = last != null && (last.isToBlame || signsWhenSent > last.signsOfLife);
-      Rest rest =
-          new Rest(
-              timeouts,
-              System.nanoTime() + timeouts * settings.timeout().toNanos(),
-              signsOfLife.get(),
-              isToBlame);
-      slow.putLast(line.runHash(), rest);
-      slow.putLast(line.handlerHash(), rest);
-      while (slow.size() > MOST_REMEMBERED) {
-        slow.pollFirstEntry();
-      }
+    /** Whatever has ended may have made room for a trial. */
+    private void flushTrials() {
+      firstTrials.flush();
+      laterTrials.flush();
     }
 
     private void fail(List<Line> lines, String why) {
@@ -201,8 +181,7 @@ final class WorkerClient {
     private void end(Line line, byte @Nullable [] answer) {
       heldBytes -= line.json.length;
       if (answer != null) {
-        slow.remove(line.runHash());
-        slow.remove(line.handlerHash());
+        slow.onAnswered(line.runHash(), line.handlerHash());
       }
       line.then.accept(answer);
     }
@@ -212,24 +191,39 @@ final class WorkerClient {
       client.send(HttpRequest.post(path, with, body), settings.timeout().toMillis(), then);
     }
 
-    /** Asks for a sign of life. It has no token, so a worker refuses it and runs nothing. */
-    private final class Probe implements ResponseHandler {
-      void send() {
+    /** Asks whether the worker is free. With no token, a worker refuses it and runs nothing. */
+    private void probeSoon() {
+      if (!isProbing && !slow.mayTry(System.nanoTime())) {
         isProbing = true;
-        request(Headers.of(HttpHeaderNames.USER_AGENT, "Semel"), new byte[0], this);
+        Headers bare = Headers.of(HttpHeaderNames.USER_AGENT, "Semel");
+        var _ =
+            loop.schedule(
+                () -> request(bare, new byte[0], new Probe()),
+                timeoutNanos / PROBE_DELAY_PARTS,
+                TimeUnit.NANOSECONDS);
       }
+    }
+
+    private final class Probe implements ResponseHandler {
+      private final long sentNanos = System.nanoTime();
 
       @Override
       public void onResponse(HttpResponse response) {
-        isProbing = false;
-        if (response.status() < 500) {
-          signsOfLife.incrementAndGet();
-        }
+        onEnded(true);
       }
 
       @Override
       public void onFailure(HttpFailure failure) {
+        onEnded(failure.kind() != HttpFailure.Kind.TIMEOUT);
+      }
+
+      private void onEnded(boolean inTime) {
         isProbing = false;
+        if (inTime) {
+          slow.onHeard(sentNanos, System.nanoTime());
+        }
+        flushTrials();
+        probeSoon();
       }
     }
 
@@ -245,15 +239,22 @@ final class WorkerClient {
        */
       private int linesAtOnce;
 
+      /** What a request takes however few lines it has, as at a distant worker. */
+      private long floorNanos;
+
       Lane(int mostRequests, int mostLines) {
         this.mostRequests = mostRequests;
         this.mostLines = mostLines;
         linesAtOnce = mostLines;
+        floorNanos = settings.timeout().toNanos();
       }
 
       void onEnded(long tookNanos) {
         requests--;
-        boolean wasPrompt = tookNanos < settings.timeout().toNanos() / 2;
+        if (tookNanos < floorNanos || (linesAtOnce == 1 && tookNanos < timeoutNanos)) {
+          floorNanos = tookNanos;
+        }
+        boolean wasPrompt = tookNanos < (floorNanos + timeoutNanos) / 2;
         linesAtOnce = Math.clamp(wasPrompt ? linesAtOnce + 1 : linesAtOnce / 2, 1, mostLines);
       }
 
@@ -264,14 +265,18 @@ final class WorkerClient {
         queue.add(line);
       }
 
+      boolean isOfTrials() {
+        return equals(firstTrials) || equals(laterTrials);
+      }
+
       void flush() {
         // A repeat may have spent one timeout in its first request.
-        long oldestNanos =
-            System.nanoTime() - settings.timeout().toNanos() * (equals(repeats) ? 2 : 1);
+        long patienceNanos = timeoutNanos * (equals(repeats) || equals(firstTrials) ? 2 : 1);
         while (!queue.isEmpty()) {
-          if (queue.element().sinceNanos - oldestNanos < 0) {
+          long nowNanos = System.nanoTime();
+          if (nowNanos - queue.element().sinceNanos > patienceNanos) {
             fail(List.of(queue.remove()), "it does not keep up");
-          } else if (requests < mostRequests) {
+          } else if (requests < mostRequests && (!isOfTrials() || slow.mayTry(nowNanos))) {
             new Batch(takeLines(), this).send();
           } else {
             return;
@@ -297,7 +302,7 @@ final class WorkerClient {
       private final List<Line> lines;
       private final Lane lane;
       private final long sentNanos = System.nanoTime();
-      private final long signsWhenSent = signsOfLife.get();
+      private final boolean wasWorkerFree = slow.isWorkerFree();
 
       Batch(List<Line> lines, Lane lane) {
         this.lines = lines;
@@ -311,12 +316,30 @@ final class WorkerClient {
           body.write('\n');
         }
         lane.requests++;
+        if (lane.isOfTrials()) {
+          slow.onTrialSent(sentNanos);
+          probeSoon();
+        }
         request(headers, body.toByteArray(), this);
+      }
+
+      private void onEnded(boolean inTime) {
+        long nowNanos = System.nanoTime();
+        lane.onEnded(nowNanos - sentNanos);
+        if (!inTime) {
+          boolean isStrike = lane.isOfTrials() && wasWorkerFree;
+          lines.forEach(it -> slow.onTimedOut(it.runHash(), it.handlerHash(), isStrike, nowNanos));
+          probeSoon();
+        } else if (lane.isOfTrials()) {
+          slow.onTrialPassed();
+        } else {
+          slow.onHeard(sentNanos, nowNanos);
+        }
       }
 
       @Override
       public void onResponse(HttpResponse response) {
-        lane.onEnded(System.nanoTime() - sentNanos);
+        onEnded(true);
         // This charset keeps every byte as it is.
         List<String> answers = new String(response.body(), ISO_8859_1).lines().toList();
         if (response.status() == 401) {
@@ -331,31 +354,31 @@ final class WorkerClient {
         } else if (answers.size() != lines.size()) {
           repeatSingly("it answers " + lines.size() + " lines with " + answers.size());
         } else {
-          signsOfLife.incrementAndGet();
           for (int i = 0; i < lines.size(); i++) {
             end(lines.get(i), answers.get(i).getBytes(ISO_8859_1));
           }
         }
         lane.flush();
+        flushTrials();
       }
 
       @Override
       public void onFailure(HttpFailure failure) {
-        lane.onEnded(System.nanoTime() - sentNanos);
+        onEnded(failure.kind() != HttpFailure.Kind.TIMEOUT);
         String why = String.valueOf(failure.getMessage());
         switch (failure.kind()) {
           case BROKEN, INVALID -> repeatSingly(why);
           case TIMEOUT -> {
             if (lines.size() > 1) {
-              repeatSingly(why);
+              lines.forEach(firstTrials::add);
             } else {
-              onTimedOut(lines.getFirst(), signsWhenSent);
               fail(lines, why);
             }
           }
           default -> fail(lines, why);
         }
         lane.flush();
+        flushTrials();
       }
 
       /**

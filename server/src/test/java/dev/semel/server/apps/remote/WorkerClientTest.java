@@ -2,8 +2,10 @@ package dev.semel.server.apps.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.semel.app.Worker;
 import dev.semel.http.Tls;
 import dev.semel.http.Transport;
 import dev.semel.server.destinations.Secrets;
@@ -16,8 +18,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -29,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerClientTest {
   private final EventLoopGroup loops = Transport.loops("worker", 1);
@@ -38,6 +41,9 @@ class WorkerClientTest {
   private volatile boolean isPaused;
   private volatile Duration slowRunsBlockFor = Duration.ZERO;
   private HttpServer worker;
+  private volatile Duration distance = Duration.ZERO;
+  private RemoteSettings settings;
+  private final Secrets secrets = new Secrets(Path.of(""), Map.of());
   private WorkerClient client;
 
   /** The worker answers no request that has a slow line, however often that is retried. */
@@ -52,6 +58,7 @@ class WorkerClientTest {
           if (new String(lines, UTF_8).contains("slow")) {
             LockSupport.parkNanos(slowRunsBlockFor.toNanos());
           } else if (!isPaused) {
+            LockSupport.parkNanos(distance.toNanos());
             exchange.sendResponseHeaders(200, lines.length);
             exchange.getResponseBody().write(lines);
             exchange.close();
@@ -59,12 +66,12 @@ class WorkerClientTest {
         });
     worker.start();
     URI url = URI.create("http://127.0.0.1:" + worker.getAddress().getPort());
-    client =
-        new WorkerClient(
-            new RemoteSettings(
-                "shop", url, "token", Duration.ofMillis(200), new Tls(null, null, null)),
-            new Secrets(Path.of(""), Map.of()),
-            List.of(loops.next()));
+    connect(url, Duration.ofMillis(200));
+  }
+
+  private void connect(URI url, Duration timeout) {
+    settings = new RemoteSettings("shop", url, "token", timeout, new Tls(null, null, null));
+    client = new WorkerClient(settings, secrets, List.of(loops.next()));
   }
 
   @AfterEach
@@ -78,7 +85,6 @@ class WorkerClientTest {
   void quickRunsAreAnsweredBesideSlowOnes(String quickHandler) throws InterruptedException {
     for (int round = 0; round < 50 && answered.size() < 10; round++) {
       post(30, i -> i < 20 ? "report" : quickHandler, i -> (i < 20 ? "slow" : "quick") + i);
-      Thread.sleep(100);
     }
     assertThat(answered).hasSize(10).allMatch(it -> it.startsWith("quick"));
   }
@@ -114,7 +120,6 @@ class WorkerClientTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: twenty-slow-messages-starve-a-worker")
   void slowRunsDoNotPileUpAtAWorkerWithOneThread() throws InterruptedException {
     slowRunsBlockFor = Duration.ofMillis(500);
     for (int round = 0; round < 3; round++) {
@@ -126,6 +131,33 @@ class WorkerClientTest {
     }
     slowRunsBlockFor = Duration.ZERO;
     assertThat(answered).isNotEmpty();
+  }
+
+  @Test
+  void requestsStayLargeAtADistantWorker() throws InterruptedException {
+    connect(settings.url(), Duration.ofSeconds(4));
+    distance = Duration.ofMillis(2100);
+    post(1, _ -> "take", _ -> "first");
+    distance = Duration.ZERO;
+    post(128, _ -> "take", i -> "quick" + i);
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void aSlowRunsRestSparesOtherInputsOfItsKey() {
+    RemoteApplication shop = new RemoteApplication(settings, secrets, List.of(loops.next()));
+    for (int i = 0; i < 3; i++) {
+      assertThat(ask(shop, "slow")).isInstanceOf(Worker.Unavailable.class);
+    }
+    var _ = ask(shop, "quick");
+    await().until(() -> requests.stream().anyMatch(it -> it.contains("quick")));
+  }
+
+  private static Worker.Reply ask(Worker shop, String input) {
+    CompletableFuture<Worker.Reply> reply = new CompletableFuture<>();
+    var task = new Worker.OfCommand("take", ('"' + input + '"').getBytes(UTF_8), false);
+    shop.ask(new Worker.Question(task, "tea", Map.of(), 0, Optional.empty()), reply::complete);
+    return reply.join();
   }
 
   /** Posts lines in one turn of the loop, and waits until each has ended. */

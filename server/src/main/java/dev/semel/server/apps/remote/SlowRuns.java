@@ -1,0 +1,111 @@
+package dev.semel.server.apps.remote;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Decides when one loop may send a worker a run that has timed out before, which is called a trial.
+ *
+ * <p>A worker may have one thread, and go on with runs that have timed out. So a trial is sent only
+ * once the worker has got past the one before it. Runs whose trials time out also rest: each for
+ * longer each time, and all together for three times as long as a trial has blocked the worker.
+ */
+final class SlowRuns {
+  private static final int MOST_REMEMBERED = 1024;
+  private static final int MOST_TRIALS_AT_ONCE = 8;
+  private static final int LONGEST_REST_TIMEOUTS = 16;
+  private static final int REST_PER_BLOCKED_TIME = 3;
+
+  /** {@code strikes} counts the trials that timed out at a worker which was known to be free. */
+  private record Rest(int strikes, long untilNanos) {}
+
+  /** By hash, the handlers and the runs that have timed out and had no answer since. */
+  private final SequencedMap<Integer, Rest> timedOut = new LinkedHashMap<>();
+
+  private final long timeoutNanos;
+  private final long longestRestNanos;
+  private long commonRestUntilNanos;
+  private long lastTrialNanos;
+
+  /** How many trials may be sent, and since when that has been none. */
+  private int permits = 1;
+
+  private long closedNanos;
+
+  SlowRuns(long timeoutNanos, long nowNanos) {
+    this.timeoutNanos = timeoutNanos;
+    longestRestNanos = LONGEST_REST_TIMEOUTS * timeoutNanos;
+    commonRestUntilNanos = nowNanos;
+    lastTrialNanos = nowNanos;
+  }
+
+  boolean hasTimedOut(int hash) {
+    return timedOut.containsKey(hash);
+  }
+
+  int strikesOf(int run) {
+    Rest rest = timedOut.get(run);
+    return rest == null ? 0 : rest.strikes;
+  }
+
+  boolean isResting(int run, long nowNanos) {
+    Rest rest = timedOut.get(run);
+    return rest != null
+        && rest.strikes > 0
+        && (nowNanos - rest.untilNanos < 0 || nowNanos - commonRestUntilNanos < 0);
+  }
+
+  boolean isWorkerFree() {
+    return permits > 0;
+  }
+
+  /** A worker that answers nothing else still gets a trial after the longest rest. */
+  boolean mayTry(long nowNanos) {
+    return isWorkerFree() || nowNanos - closedNanos > longestRestNanos;
+  }
+
+  void onTrialSent(long nowNanos) {
+    permits = Math.max(0, permits - 1);
+    lastTrialNanos = nowNanos;
+    closedNanos = nowNanos;
+  }
+
+  /** After a pause of the worker every run has timed out, so trials that pass double their pace. */
+  void onTrialPassed() {
+    permits = Math.min(permits + 2, MOST_TRIALS_AT_ONCE);
+  }
+
+  /** Any other request has ended in time. */
+  void onHeard(long sentNanos, long nowNanos) {
+    if (permits == 0 && sentNanos - lastTrialNanos > 0) {
+      permits = 1;
+      long blockedNanos = nowNanos - lastTrialNanos;
+      if (closedNanos == lastTrialNanos && blockedNanos > timeoutNanos) {
+        commonRestUntilNanos =
+            nowNanos + Math.min(REST_PER_BLOCKED_TIME * blockedNanos, longestRestNanos);
+      }
+    }
+  }
+
+  void onAnswered(int run, int handler) {
+    timedOut.remove(run);
+    timedOut.remove(handler);
+  }
+
+  /** A first strike earns no rest of its own, since another node's run may have caused it. */
+  void onTimedOut(int run, int handler, boolean isStrike, long nowNanos) {
+    closedNanos = permits > 0 ? nowNanos : closedNanos;
+    permits = 0;
+    int strikes = strikesOf(run) + (isStrike ? 1 : 0);
+    long restNanos =
+        strikes < 2
+            ? 0
+            : (long) Math.min(Math.pow(2, strikes) * timeoutNanos, (double) longestRestNanos);
+    Rest rest = new Rest(strikes, nowNanos + restNanos);
+    timedOut.putLast(run, rest);
+    timedOut.putLast(handler, rest);
+    while (timedOut.size() > MOST_REMEMBERED) {
+      timedOut.pollFirstEntry();
+    }
+  }
+}
