@@ -97,6 +97,8 @@ class DeployTest {
     assertThat(Run.on(cluster, "status").out()).contains("deployment 3: second.jar");
     deploy("--rollback").succeeded();
     assertEveryGroupRuns("first");
+    deploy("--rollback").succeeded();
+    assertEveryGroupRuns("first");
     Run.on(cluster, "deploy", "--drop", folder.resolve("smaller.jar").toString()).succeeded();
     assertEveryGroupRuns("smaller");
 

@@ -84,10 +84,15 @@ public final class Deployer {
       upload(each.getKey(), each.getValue());
     }
     List<Jar> jars = List.copyOf(contents.keySet());
-    return commit(jars, mayDrop);
+    return commit(
+        Deployment.same(jars, current.jars()) ? keepingPrevious(jars) : current.next(jars),
+        mayDrop);
   }
 
-  /** Commits a deployment of the jars that ran before the present ones. */
+  /**
+   * Commits a deployment of the jars that ran before the present ones. They stay its previous jars,
+   * so a rollback that is run again does not return to those that it replaced.
+   */
   public Deployment rollBack(boolean mayDrop) throws IOException, InterruptedException {
     if (current.previous().isEmpty()) {
       throw new IllegalArgumentException("no jar was deployed before the present ones");
@@ -95,7 +100,11 @@ public final class Deployer {
     for (Jar jar : current.previous()) {
       upload(jar, download(jar));
     }
-    return commit(current.previous(), mayDrop);
+    return commit(keepingPrevious(current.previous()), mayDrop);
+  }
+
+  private Deployment keepingPrevious(List<Jar> jars) {
+    return new Deployment(current.number() + 1, jars, current.previous(), current.first());
   }
 
   /** Waits until every group runs this deployment. */
@@ -140,7 +149,7 @@ public final class Deployer {
         "no node gave " + jar + "; check that you have operator.token, or deploy its file");
   }
 
-  private Deployment commit(List<Jar> jars, boolean mayDrop)
+  private Deployment commit(Deployment next, boolean mayDrop)
       throws IOException, InterruptedException {
     for (ClusterStatus.Group group : status.groups()) {
       if (group.members().stream().filter(status::isServing).count()
@@ -152,7 +161,7 @@ public final class Deployer {
     // One node goes first, so that a jar which ends its process ends only one.
     Set<String> dropped = new TreeSet<>();
     for (List<NodeEntry> some : List.of(nodes.subList(0, 1), nodes.subList(1, nodes.size()))) {
-      onEach(some, node -> DeploymentCalls.check(admin.client(), node, jars))
+      onEach(some, node -> DeploymentCalls.check(admin.client(), node, next.jars()))
           .forEach(dropped::addAll);
       if (!dropped.isEmpty() && !mayDrop) {
         throw new IllegalArgumentException(
@@ -160,10 +169,6 @@ public final class Deployer {
                 .formatted(String.join(", ", dropped)));
       }
     }
-    Deployment next =
-        Deployment.same(jars, current.jars())
-            ? new Deployment(current.number() + 1, jars, current.previous(), current.first())
-            : current.next(jars);
     progress.accept("Every node that answers can run it. Switching the groups.");
     propose(() -> send(next));
     return next;

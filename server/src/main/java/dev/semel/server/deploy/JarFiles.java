@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 /** The folder of a node's jars. A file there is named by its SHA-256, and never changes. */
 public final class JarFiles {
   private static final String DEPLOYMENT = "deployment";
+  private static final String SETTINGS = "settings";
   private static final int FORMAT = 1;
 
   /** A file that is this new may belong to a deployment which is yet to be committed. */
@@ -177,6 +178,22 @@ public final class JarFiles {
 
   void forgetDeployment() throws IOException {
     Files.deleteIfExists(folder.resolve(DEPLOYMENT));
+    Files.deleteIfExists(folder.resolve(SETTINGS));
+  }
+
+  List<String> settingNames() throws IOException {
+    try {
+      return ChecksummedFile.read(folder.resolve(SETTINGS), FORMAT, in -> in.list(it -> it.text()))
+          .orElse(List.of());
+    } catch (DamagedDisk toBeLearntAgain) {
+      return List.of();
+    }
+  }
+
+  void keepSettingNames(List<String> names) throws IOException {
+    Folders.replace(
+        folder.resolve(SETTINGS),
+        ChecksummedFile.wrap(FORMAT, out -> out.list(names, (name, it) -> it.text(name))));
   }
 
   void keep(Deployment deployment) throws IOException {
@@ -188,7 +205,7 @@ public final class JarFiles {
 
   /** Deletes the files that are neither this deployment's nor new. */
   void prune(Deployment deployment) throws IOException {
-    Set<Path> needed = new HashSet<>(Set.of(folder.resolve(DEPLOYMENT)));
+    Set<Path> needed = new HashSet<>(Set.of(folder.resolve(DEPLOYMENT), folder.resolve(SETTINGS)));
     Stream.concat(deployment.jars().stream(), deployment.previous().stream())
         .forEach(jar -> needed.add(pathOf(jar.sha256())));
     try (Stream<Path> files = Files.list(folder)) {

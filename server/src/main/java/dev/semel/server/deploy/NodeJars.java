@@ -18,9 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,7 +59,10 @@ public final class NodeJars implements JarStore {
   private final NodeApplications applications;
   private final SettingsSource source;
 
-  /** The settings that any jar has read since the node started, as "APPLICATION.NAME". */
+  /**
+   * The settings that any jar has been given on this node, as "APPLICATION.NAME". One that has
+   * since taken its default no longer counts.
+   */
   private final Set<String> knownSettings = ConcurrentHashMap.newKeySet();
 
   private volatile List<String> unreadSettings = List.of();
@@ -94,6 +95,9 @@ public final class NodeJars implements JarStore {
       files.forgetDeployment();
     }
     Deployment last = files.deployment();
+    if (last.number() > 0) {
+      knownSettings.addAll(files.settingNames());
+    }
     try {
       start(file, last);
     } catch (IllegalArgumentException e) {
@@ -122,10 +126,8 @@ public final class NodeJars implements JarStore {
       for (int i = 0; i < jars.size(); i++) {
         files.copy(listed.get(i), jars.get(i));
       }
-      // Before a deployment and after a rollback, the file has settings that only the later jar
-      // reads.
-      Map<String, Handlers> apps =
-          register(jars, file.settings(), isFirst, last.previous().isEmpty());
+      // Before a deployment, the file has settings that only the next jar reads.
+      Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
       applications.install(
           new Installed(own, isFirst ? Standing.LISTED : Standing.COMMITTED, apps));
@@ -186,7 +188,7 @@ public final class NodeJars implements JarStore {
     }
     long startNanos = System.nanoTime();
     FutureTask<Map<String, Handlers>> loading =
-        new FutureTask<>(() -> register(jars, source.read(), isNew, false));
+        new FutureTask<>(() -> register(jars, source.read(), isNew));
     Thread.ofPlatform().daemon().name("jar-loader").start(loading);
     try {
       Map<String, Handlers> apps = loading.get(LONGEST_LOAD.toSeconds(), TimeUnit.SECONDS);
@@ -205,52 +207,70 @@ public final class NodeJars implements JarStore {
   }
 
   private Map<String, Handlers> register(
-      List<Jar> jars,
-      Map<String, Map<String, String>> given,
-      boolean refusesUnread,
-      boolean mayBeTypos) {
+      List<Jar> jars, Map<String, Map<String, String>> given, boolean refusesUnread)
+      throws IOException {
     Map<String, Map<String, String>> tables = new TreeMap<>(given);
     tables.keySet().removeAll(applications.builtIn().keySet());
     Map<String, Settings> settings = new TreeMap<>();
     tables.forEach((app, table) -> settings.put(app, new Settings(table)));
     List<Application> found = new ArrayList<>();
     jars.forEach(jar -> found.addAll(loader.load(jar.name(), files.pathOf(jar.sha256()))));
+    found.forEach(app -> settings.putIfAbsent(app.name(), new Settings(Map.of())));
     Map<String, Handlers> apps = applications.register(found, settings);
 
-    List<String> misspelt = new ArrayList<>();
+    Set<String> unset = new TreeSet<>();
+    settings.forEach((app, own) -> own.unset().forEach(name -> unset.add(app + "." + name)));
+    List<String> read = new ArrayList<>();
+    List<String> unknown = new ArrayList<>();
     tables.forEach(
         (app, table) -> {
-          Settings own = requireNonNull(settings.get(app));
-          List<String> unread = own.unread();
+          List<String> unread = requireNonNull(settings.get(app)).unread();
           for (String name : new TreeSet<>(table.keySet())) {
             if (!unread.contains(name)) {
-              knownSettings.add(app + "." + name);
+              read.add(app + "." + name);
             } else if (!knownSettings.contains(app + "." + name)) {
-              misspelt.add(Applications.notASetting(app, name, apps.keySet()));
-              if (mayBeTypos && own.unset().stream().anyMatch(it -> areAlike(it, name))) {
-                throw new BadSetting(misspelt.getLast());
-              }
+              unknown.add(Applications.notASetting(app, name, apps.keySet()));
+              refuseIfItDisplaces(app + "." + name, unset, unknown.getLast());
             }
           }
         });
-    if (refusesUnread && !misspelt.isEmpty()) {
-      throw new BadSetting(misspelt.getFirst());
+    if (refusesUnread && !unknown.isEmpty()) {
+      throw new BadSetting(unknown.getFirst());
     }
-    unreadSettings = misspelt;
+    unreadSettings = unknown;
+    remember(read, unset);
     loader.preloader().add(found);
     return apps;
   }
 
   /**
-   * Whether a slip of the hand could make one name of the other: at most two letters are in only
-   * one.
+   * An unknown name may be for the next jar, so it may be added. But no setting may take its
+   * default in its place: neither one that was set until now, nor one with the same letters and
+   * digits.
    */
-  private static boolean areAlike(String one, String other) {
-    Collection<Integer> rest =
-        new ArrayList<>(one.toLowerCase(Locale.ROOT).codePoints().boxed().toList());
-    long added =
-        other.toLowerCase(Locale.ROOT).codePoints().boxed().filter(it -> !rest.remove(it)).count();
-    return added + rest.size() <= 2;
+  private void refuseIfItDisplaces(String unknown, Set<String> unset, String why) {
+    for (String setting : unset) {
+      if (knownSettings.contains(setting)
+          || lettersOf(setting).equalsIgnoreCase(lettersOf(unknown))) {
+        throw new BadSetting(why + ", and settings." + setting + " is missing; set that one");
+      }
+    }
+  }
+
+  private static String lettersOf(String name) {
+    return name.replaceAll("[-_. ]", "");
+  }
+
+  private void remember(List<String> read, Set<String> unset) {
+    knownSettings.addAll(read);
+    knownSettings.removeAll(unset);
+    try {
+      if (!knownSettings.equals(Set.copyOf(files.settingNames()))) {
+        files.keepSettingNames(List.copyOf(knownSettings));
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot store the names of this node's settings: {}", e.toString());
+    }
   }
 
   private void onDeployed(Deployment it) {

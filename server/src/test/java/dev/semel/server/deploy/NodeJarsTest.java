@@ -31,7 +31,6 @@ import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJarsTest {
   @TempDir private Path folder;
@@ -94,12 +93,11 @@ class NodeJarsTest {
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
     NodeJars jars = start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false);
     assertThat(jars.warnings()).singleElement().asString().contains("later is not a setting");
-    assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.greting = 'hi'", false))
-        .hasMessageContaining("greting");
+    assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.Greet_ing = 'hi'", false))
+        .hasMessageContaining("Greet_ing");
   }
 
   @Test
-  @ExpectedToFail("Known issue: next-jars-setting-stops-a-restart")
   void soItDoesIfThatSettingIsSpeltMuchLikeAnUnsetOne() throws IOException {
     Jars.of(folder, Spinner.class);
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
@@ -108,14 +106,30 @@ class NodeJarsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: restart-after-a-deploy-takes-a-misspelt-setting")
   void aMisspeltSettingStopsANodeAfterADeploymentToo() throws IOException {
     Jar earlier = JarFiles.describe(Files.writeString(folder.resolve("earlier.jar"), "earlier"));
     Jar running = JarFiles.describe(Jars.of(folder, Spinner.class));
-    start("['Spinner.jar']", false)
+    start("['Spinner.jar']\nsettings.spinner.greeting = 'hi'", false)
         .keep(Deployment.NONE.next(List.of(earlier)).next(List.of(running)));
     assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.greting = 'hi'", false))
         .hasMessageContaining("greting");
+    NodeJars withOtherJars = start("[]\nsettings.spiner.greeting = 'hi'", false);
+    assertThatThrownBy(() -> withOtherJars.load(List.of(running), false))
+        .hasMessageContaining("settings.spinner.greeting is missing");
+  }
+
+  @Test
+  void aSettingMayBeRemovedOrOutliveItsJar() throws IOException {
+    Jars.of(folder, Spinner.class);
+    String set = "['Spinner.jar']\nsettings.spinner.greeting = 'hi'";
+    start(set, false).keep(applications.installed().deployment());
+    assertThat(start("['Spinner.jar']", false).warnings()).isEmpty();
+    assertThat(start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false).warnings())
+        .hasSize(1);
+
+    start(set, false);
+    NodeJars rolledBack = start("[]\nsettings.spinner.greeting = 'hi'", false);
+    assertThat(rolledBack.load(List.of(), true)).isEmpty();
   }
 
   @Test
