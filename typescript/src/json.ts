@@ -6,6 +6,9 @@ const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 /** A double holds every number of up to 15 digits with no exponent. */
 const MAY_ROUND = /\d[\d.]{15}|\d[eE][+-]?\d+\s*([,}\]]|$)/;
 
+/** From here up a `number` is written with an exponent, so its text claims no digit that it lacks. */
+const LEAST_WITH_EXPONENT = 1e21;
+
 /** Carries a number's digits through the built-in parser and writer, as a string that no data can hold. */
 const MARK = randomUUID();
 const MARKED = new RegExp(`"${MARK}([^"]*)"`, "g");
@@ -17,6 +20,14 @@ export class ExactNumber {
   }
 
   toString(): string {
+    return this.digits;
+  }
+
+  /** One this large may have been put as a `number`, and `+` would join its text to another's. */
+  [Symbol.toPrimitive](hint: string): string {
+    if (hint === "default" && Math.abs(Number(this.digits)) >= LEAST_WITH_EXPONENT) {
+      throw new TypeError(`${this.digits} is an ExactNumber; pass it through Number() or String()`);
+    }
     return this.digits;
   }
 }
@@ -65,7 +76,7 @@ function lossOf(value: unknown, inArray: boolean): string | undefined {
   switch (typeof value) {
     case "number":
       if (!Number.isFinite(value)) return `is ${value}, which JSON cannot hold`;
-      return Math.abs(value) > Number.MAX_SAFE_INTEGER
+      return Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < LEAST_WITH_EXPONENT
         ? "is beyond 2^53, and may have been rounded; use a bigint"
         : undefined;
     case "object": {

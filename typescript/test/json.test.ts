@@ -15,22 +15,22 @@ test("other numbers are plain", () => {
   assert.deepEqual(parseJson(writeJson(numbers)), numbers);
 });
 
+test("a number from 1e21 up is written exactly, and never added to as text", () => {
+  for (const large of [1e21, -6.02e23, Number.MAX_VALUE]) {
+    assert.equal(writeJson(large), JSON.stringify(large));
+    const read = parseJson(writeJson(large));
+    assert.equal(Number(read), large);
+    assert.throws(() => (read as number) + 5000, /is an ExactNumber/);
+  }
+});
+
 test("text stays text beside a large number", () => {
   const text = String.raw`{"__proto__":{"a":"12345678901234567890"},"q":"\\\":12345678901234567890 $& \ud800 é😀","n":12345678901234567890}`;
   assert.equal(writeJson(parseJson(text)), text);
 });
 
 test("what JSON would lose is refused by name", () => {
-  for (const lossy of [
-    new Map([[1, 2]]),
-    new Set([1]),
-    Number.NaN,
-    2 ** 60,
-    1e21,
-    () => 1,
-    Symbol(),
-    new Date(Number.NaN),
-  ]) {
+  for (const lossy of [new Map([[1, 2]]), new Set([1]), Number.NaN, 2 ** 60, () => 1, Symbol(), new Date(Number.NaN)]) {
     assert.throws(() => writeJson({ order: { total: lossy } }), /the field total/);
   }
   assert.throws(() => writeJson([undefined]), /use null/);
