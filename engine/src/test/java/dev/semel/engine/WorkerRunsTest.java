@@ -3,7 +3,11 @@ package dev.semel.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
+import dev.semel.app.NodeApplications.Installed;
+import dev.semel.app.NodeApplications.Standing;
 import dev.semel.app.Worker;
+import dev.semel.format.Deployment;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.ArrayList;
@@ -49,6 +53,50 @@ class WorkerRunsTest {
       open.forEach(this::answer);
     }
     assertThat(latest.getNow(null)).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void anOutcomeWaitsForItsWorkerOrItsJarWithoutHavingFailed() {
+    submitOn("ada");
+    worker
+        .asked
+        .remove()
+        .then()
+        .accept(
+            new Worker.Ran(
+                List.of(),
+                List.of("pay"),
+                tx -> {
+                  tx.emit(Effect.call("pay", "", "tea").then("paid"));
+                  return 0;
+                }));
+    group.runSeconds(1);
+    worker.asked.remove().then().accept(new Worker.Unavailable("it is down"));
+    group.drain();
+    assertThat(details()).containsExactly("the outcome handler paid waits: it is down");
+
+    var node = group.engine.applications();
+    Deployment next = Deployment.NONE.next(List.of(new Deployment.Jar("a", "0".repeat(64), 1)));
+    node.install(new Installed(next, Standing.COMMITTED, node.builtIn()));
+    group.runSeconds(1);
+    group.applications = List.of();
+    group.newView().runSeconds(5);
+    assertThat(details()).singleElement().asString().contains("waits: the primary has yet to load");
+    assertThat(group.warnings).isEmpty();
+
+    worker.asked.clear();
+    group.applications = List.of(worker);
+    group.newView().runSeconds(5);
+    worker.asked.remove().ran(List.of(), _ -> 0);
+    group.runSeconds(5);
+    assertThat(details()).isEmpty();
+    assertThat(worker.asked).isEmpty();
+  }
+
+  private List<String> details() {
+    var listed =
+        (GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, false, null, 10));
+    return listed.effects().stream().map(it -> it.detail()).toList();
   }
 
   private void answer(HeldWorker.Asked run) {

@@ -26,6 +26,11 @@ final class HandlerFailures {
     this.counters = counters;
   }
 
+  /** For an operator, after the handler's name. One that could not run yet has not failed. */
+  static String describe(Throwable cause) {
+    return cause instanceof NotReady ? " waits: " + cause.getMessage() : " failed: " + cause;
+  }
+
   /** Records the failure, and returns the reply for the client. */
   GroupReply.Failure failed(String app, String handler, Throwable cause) {
     if (cause instanceof NotReady) {

@@ -107,7 +107,7 @@ record MessageRuns(
     Consumer<Throwable> fail =
         cause -> {
           failures.failed(appName, message.command(), cause);
-          incoming.fail(message, "the command failed: " + cause);
+          incoming.fail(message, "the command" + HandlerFailures.describe(cause));
         };
     HandlerRun run =
         runs.begin(

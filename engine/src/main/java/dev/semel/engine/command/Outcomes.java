@@ -11,6 +11,7 @@ import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
@@ -174,15 +175,17 @@ final class Outcomes {
     Consumer<Throwable> fail =
         cause -> {
           failures.failed(row.appKey().app(), row.intent().handler(), cause);
-          ending.onFailed("the outcome handler " + row.intent().handler() + " failed: " + cause);
+          ending.onFailed(
+              "the outcome handler " + row.intent().handler() + HandlerFailures.describe(cause));
         };
     Handlers app = apps.get(row.appKey().app());
     Function<Transaction, Object> handler =
         app == null ? null : app.outcome(row.intent(), answer, isOfMessage);
     if (handler == null) {
-      String why =
-          apps.lacks(row.appKey().app(), "outcome handler", row.intent().handler()).detail();
-      fail.accept(new IllegalStateException(why));
+      var lack = apps.lacks(row.appKey().app(), "outcome handler", row.intent().handler());
+      boolean awaitsJars = lack.problem() == GroupReply.Problem.OVERLOADED;
+      fail.accept(
+          awaitsJars ? new NotReady(lack.detail()) : new IllegalStateException(lack.detail()));
       return;
     }
     HandlerRun run =
