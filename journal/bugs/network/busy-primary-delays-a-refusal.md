@@ -8,8 +8,6 @@ Status: fixed.
 
 **Cause.** It waited until its failure detector called the primary down, which takes up to 1.4 s for a busy peer.
 
-**Fix.** The wait ends 0.9 s after the query arrived, whatever the detector says.
+**Fix.** The wait goes by the age of the last heartbeat, whatever the detector says. A fixed end at 0.9 s came first, and refused slower queries.
 
-**Cost.** A forwarded query whose handler runs for longer gets 503, as it did before that wait.
-
-**Test.** `SlowQueryTest.butItIsRefusedWithinASecondEvenThen`.
+**Test.** `SlowQueryTest.butItIsRefusedWithinASecondOnceTheyStopThoughTheReplicaStillNamesIt`.

@@ -309,6 +309,11 @@ public final class Host implements AutoCloseable {
     return cluster.clocks().likeliestMillis();
   }
 
+  /** See {@link KnownCluster#hears}. */
+  public boolean hears(int node) {
+    return cluster.hears(node);
+  }
+
   public Hearing hearing() {
     return cluster.hearing;
   }

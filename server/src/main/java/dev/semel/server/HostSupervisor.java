@@ -78,6 +78,12 @@ public final class HostSupervisor {
     return current == null ? GroupReply.NotPrimary.UNKNOWN : current.primary(group);
   }
 
+  /** See {@link Host#hears}. */
+  public boolean hears(int other) {
+    Host current = host;
+    return current != null && current.hears(other);
+  }
+
   /** Gives a request to this node's replica of the group. While there is no host, none leads. */
   public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
     Host current = host;

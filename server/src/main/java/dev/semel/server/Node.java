@@ -383,6 +383,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public boolean hears(int other) {
+      return supervisor.hears(other);
+    }
+
+    @Override
     public int otherLoop(int group) {
       Host host = supervisor.host();
       int index = host == null ? -1 : host.loopOf(group);

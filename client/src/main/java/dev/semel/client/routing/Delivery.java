@@ -2,7 +2,6 @@ package dev.semel.client.routing;
 
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
-import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,10 +64,8 @@ public abstract class Delivery {
   /** The latest attempt is given up unanswered. Its node had it, and was last heard then. */
   protected void onLost(long heardNanos) {}
 
-  /** Whether to go on waiting, past its patience, for a node that has it and answers no probe. */
-  protected boolean awaitsSilent(URI node) {
-    return false;
-  }
+  /** Called at each tick while the primary answers no probe, but is known to run. */
+  protected void onPrimaryBusy() {}
 
   /** Whether a sound primary holds it unanswered, as it does a wait for effects. */
   protected abstract boolean isWait();

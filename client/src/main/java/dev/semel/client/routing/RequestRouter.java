@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers requests to the primaries of one cluster. Every method must run on its loop. */
@@ -18,6 +19,7 @@ public final class RequestRouter {
   private final NodeLinks links;
   private final List<Route> routes = new ArrayList<>();
 
+  private Predicate<URI> runs = node -> false;
   private Routing routing;
   private boolean ticking;
 
@@ -67,6 +69,12 @@ public final class RequestRouter {
     routes.get(group).believe(links.get(primary));
   }
 
+  /** Gives the router a way to tell that a silent node runs, as a peer can by its heartbeats. */
+  public RequestRouter hearing(Predicate<URI> nodeRuns) {
+    runs = nodeRuns;
+    return this;
+  }
+
   public void deliver(int group, Delivery delivery) {
     routes.get(group).deliver(delivery);
     if (!ticking) {
@@ -106,6 +114,7 @@ public final class RequestRouter {
       }
     }
     for (Route route : routes) {
+      route.noteIfPrimaryIsBusy(runs);
       route.tick(nowNanos, anyStranded);
     }
     ticking = routes.stream().anyMatch(Route::isBusy);

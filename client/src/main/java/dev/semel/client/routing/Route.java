@@ -3,9 +3,11 @@ package dev.semel.client.routing;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,9 @@ final class Route {
   private @Nullable NodeLink primary;
   private int nextMember;
 
+  /** The node that last led or was named, though it may be suspect. */
+  private NodeLink lastNamed;
+
   /** The event loop on which the primary last said that it holds the group. */
   private int serverLoop;
 
@@ -67,7 +72,8 @@ final class Route {
     this.members = members;
     this.links = links;
     this.loop = loop;
-    this.primary = members.get(0);
+    this.lastNamed = members.get(0);
+    this.primary = lastNamed;
   }
 
   void setMembers(List<NodeLink> members) {
@@ -81,6 +87,7 @@ final class Route {
     if (named == null) {
       return false;
     }
+    lastNamed = named;
     if (named.isSuspect()) {
       named.probe(loop.nanos());
       return false;
@@ -100,6 +107,15 @@ final class Route {
 
   boolean isBusy() {
     return sent.oldest() != null || !parked.isEmpty() || !rationed.isEmpty();
+  }
+
+  /** Tells the deliveries if their primary is silent, although it passes {@code runs}. */
+  void noteIfPrimaryIsBusy(Predicate<URI> runs) {
+    if (primary == null && isBusy() && lastNamed.isSuspect() && runs.test(lastNamed.url)) {
+      sent.copy().forEach(Delivery::onPrimaryBusy);
+      parked.forEach(Delivery::onPrimaryBusy);
+      rationed.forEach(Delivery::onPrimaryBusy);
+    }
   }
 
   /** {@code anyStranded} is whether some suspect node has requests outstanding. */
@@ -174,9 +190,6 @@ final class Route {
       }
       noteLoss(delivery);
       if (nowNanos - delivery.patienceNanos >= 0) {
-        if (delivery.awaitsSilent(link.url)) {
-          continue;
-        }
         delivery.inDoubt = true;
         delivery.refusal = null;
         giveUp(delivery, link.url + " does not answer");

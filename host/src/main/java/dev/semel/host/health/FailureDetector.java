@@ -85,6 +85,9 @@ public final class FailureDetector {
     /** Until when it counts as having just taken this node for dead. */
     long missedUsUntilNanos;
 
+    /** Until when its heartbeats are needed, because a forwarded request waits for it. */
+    long awaitedUntilNanos;
+
     Peer(long nowNanos) {
       link = new Link(nowNanos);
     }
@@ -134,7 +137,9 @@ public final class FailureDetector {
   }
 
   private boolean needsReplies(int node) {
-    return wanted.contains(node) || cluster.sought.contains(node);
+    return wanted.contains(node)
+        || cluster.sought.contains(node)
+        || clock.nanos() < peer(node).awaitedUntilNanos;
   }
 
   public void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
@@ -235,6 +240,9 @@ public final class FailureDetector {
   public void sendHeartbeats() {
     cluster.sought.retainAll(cluster.assignment().ranks().keySet());
     cluster.sought.forEach(this::peer);
+    for (Integer node; (node = cluster.askedAbout.pollFirst()) != null; ) {
+      peer(node).awaitedUntilNanos = clock.nanos() + Link.LONGEST_GAP_NANOS;
+    }
     peers.forEach(this::send);
     if (!wanted.isEmpty() && wanted.stream().map(this::peer).allMatch(this::isUp)) {
       rollbackDetector.onCheckedByAll();

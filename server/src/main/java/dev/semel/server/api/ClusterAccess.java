@@ -17,6 +17,11 @@ public interface ClusterAccess {
   /** The node that seems to lead the group just now, or {@link GroupReply.NotPrimary#UNKNOWN}. */
   int primary(int group);
 
+  /** Whether a node's heartbeats arrive just now. Asking has it send them, if it does not. */
+  default boolean hears(int node) {
+    return false;
+  }
+
   /** The index of the event loop that holds the group just now, or -1 if the caller runs on it. */
   default int otherLoop(int group) {
     return -1;

@@ -25,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a request to its group's primary: this node's replica, or else another node's API. */
@@ -49,10 +48,10 @@ final class Gateway {
   private static final long LEAST_FIND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
-   * A primary answers no probe while a handler runs on its first loop. A query waits this long for
-   * it, and no longer, since a busy primary may seem to be heard for 1.4 s after a split.
+   * A primary answers no probe while a handler runs on its first loop, or while that loop loads
+   * classes. A request waits up to this long for one whose heartbeats still arrive.
    */
-  private static final long SLOW_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+  private static final long BUSY_PRIMARY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -278,7 +277,9 @@ final class Gateway {
     // The node keeps its own map fresh, so the router has no need to ask for one.
     return routers.computeIfAbsent(
         responder.loop(),
-        loop -> new RequestRouter(clientLoops.apply(loop), routing(), stale -> {}));
+        loop ->
+            new RequestRouter(clientLoops.apply(loop), routing(), stale -> {})
+                .hearing(this::hears));
   }
 
   private void forward(
@@ -298,7 +299,6 @@ final class Gateway {
     String method = http.method().equals("HEAD") ? "GET" : http.method();
     long settleMillis =
         request instanceof GroupRequest.Command command ? command.settleMillis() : 0;
-    long slowUntilNanos = router.nanos() - heldNanos + SLOW_QUERY_NANOS;
     router.deliver(
         group,
         new Forwarding(
@@ -306,16 +306,12 @@ final class Gateway {
             router,
             findNanosAfter(heldNanos),
             new SettleWait(router.nanos() - heldNanos, settleMillis),
-            node -> router.nanos() - slowUntilNanos < 0 && isHeardAsPrimary(group, node),
             responder));
   }
 
-  /**
-   * This node's replica names another node as its primary only while that one's heartbeats arrive.
-   */
-  private boolean isHeardAsPrimary(int group, URI node) {
-    int primary = cluster.primary(group);
-    return primary != cluster.self() && routing().nodes().contains(new Routing.Node(primary, node));
+  private boolean hears(URI node) {
+    return routing().nodes().stream()
+        .anyMatch(it -> it.url().equals(node) && cluster.hears(it.id()));
   }
 
   private static Headers only(List<CharSequence> names, Headers headers) {
@@ -336,7 +332,7 @@ final class Gateway {
     /** Its length is 0 unless the request is a command that waits for its effects. */
     private final SettleWait wait;
 
-    private final Predicate<URI> mayStillAnswer;
+    private final long busyUntilNanos;
     private final boolean changes;
     private final boolean keyed;
     private final Responder responder;
@@ -346,7 +342,6 @@ final class Gateway {
         RequestRouter router,
         long findNanos,
         SettleWait wait,
-        Predicate<URI> mayStillAnswer,
         Responder responder) {
       super(
           router.nanos() + findNanos,
@@ -354,7 +349,7 @@ final class Gateway {
       this.request = request;
       this.router = router;
       this.wait = wait;
-      this.mayStillAnswer = mayStillAnswer;
+      this.busyUntilNanos = router.nanos() + BUSY_PRIMARY_NANOS;
       this.changes = !request.method().equals("GET");
       this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
       this.responder = responder;
@@ -389,10 +384,10 @@ final class Gateway {
       }
     }
 
-    /** A command's repeat finds the stored answer, but a query would run as long each time. */
     @Override
-    protected boolean awaitsSilent(URI node) {
-      return !changes && mayStillAnswer.test(node);
+    protected void onPrimaryBusy() {
+      long nowNanos = router.nanos();
+      extendPatience(nowNanos + Math.min(LEAST_FIND_NANOS, busyUntilNanos - nowNanos));
     }
 
     @Override

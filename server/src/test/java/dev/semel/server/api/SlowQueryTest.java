@@ -11,7 +11,6 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 2 leads, and answers nothing while a query's handler runs. Node 3 answers nothing. */
 class SlowQueryTest extends ClockedNode {
@@ -20,8 +19,11 @@ class SlowQueryTest extends ClockedNode {
 
   private long runMillis = 880;
 
-  /** Until when this node's replica names node 2. It stops when the heartbeats do. */
+  /** Until when this node's replica names node 2, which may outlast its heartbeats. */
   private long namedMillis = NEVER;
+
+  /** Until when node 2's heartbeats are fresh. */
+  private long heardMillis = NEVER;
 
   private boolean pointsToNode3;
 
@@ -31,15 +33,31 @@ class SlowQueryTest extends ClockedNode {
   }
 
   @Test
-  void butItIsRefusedWithinASecondEvenThen() {
+  void butItIsRefusedWithinASecondOnceTheyStopThoughTheReplicaStillNamesIt() {
     runMillis = NEVER;
+    heardMillis = 550;
     assertThat(statusBy(950)).isEqualTo(503);
+  }
+
+  @Test
+  void andInTheEndThoughTheyGoOn() {
+    runMillis = NEVER;
+    assertThat(statusBy(3050)).isEqualTo(503);
+  }
+
+  @Test
+  void aRequestThatComesDuringTheRunWaitsToo() {
+    runMillis = 990;
+    handle(QUERY, 200);
+    handle(QUERY, 1000);
+    assertThat(responses).extracting(HttpResponse::status).containsExactly(200, 200);
   }
 
   @Test
   void aNodeThatIsCutOffStillRefusesWithinASecond() {
     runMillis = NEVER;
     namedMillis = 300;
+    heardMillis = 300;
     assertThat(statusBy(750)).isEqualTo(503);
   }
 
@@ -51,14 +69,12 @@ class SlowQueryTest extends ClockedNode {
   }
 
   @Test
-  @ExpectedToFail("Known issue: forwarder-gives-up-on-a-slow-query")
   void aNodeWithNoReplicaOfTheGroupAwaitsItToo() {
     namedMillis = 1;
     assertThat(statusBy(1000)).isEqualTo(200);
   }
 
   @Test
-  @ExpectedToFail("Known issue: forwarder-gives-up-on-a-slow-query")
   void aRunOfNearlyASecondIsAwaitedToo() {
     runMillis = 990;
     assertThat(statusBy(1000)).isEqualTo(200);
@@ -85,6 +101,11 @@ class SlowQueryTest extends ClockedNode {
   @Override
   public int primary(int group) {
     return nanos() < MILLISECONDS.toNanos(namedMillis) ? 2 : GroupReply.NotPrimary.UNKNOWN;
+  }
+
+  @Override
+  public boolean hears(int node) {
+    return node == 2 && nanos() < MILLISECONDS.toNanos(heardMillis);
   }
 
   @Override

@@ -27,10 +27,20 @@ public final class JavaProcess implements AutoCloseable {
           Stream.of(hasShenandoah() ? "shenandoah" : "g1", "jvm")
               .flatMap(JavaProcess::shippedOptions));
 
-  /** For many short-lived nodes on few cores: quick to start, and slow under load. */
+  /**
+   * For many short-lived nodes on few cores: quick to start, and slow under load. The three sizes
+   * after the heap's keep pauses short. By default, loading and compiling classes causes full
+   * collections, for which a node on a busy machine is taken for dead.
+   */
   public static final List<String> LIGHT_OPTIONS =
       List.of(
-          "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx512m", "-XX:+ExitOnOutOfMemoryError");
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1",
+          "-Xmx512m",
+          "-Xmn16m",
+          "-XX:MetaspaceSize=256m",
+          "-XX:ReservedCodeCacheSize=512m",
+          "-XX:+ExitOnOutOfMemoryError");
 
   private static final Duration TIME_TO_STOP = Duration.ofSeconds(15);
 

@@ -119,6 +119,11 @@ final class NodeApi implements ClusterAccess {
   }
 
   @Override
+  public boolean hears(int other) {
+    return supervisor.hears(other);
+  }
+
+  @Override
   public int otherLoop(int group) {
     Host host = supervisor.host();
     int index = host == null ? -1 : host.loopOf(group);
