@@ -29,10 +29,19 @@ A model then followed a report of groups that were silent for 15 to 23 s after p
 | With TLS | 111 | 36 s | The group had a primary that ran outcome handlers for 13 s before the hand-over, and one again 10 s after it. Most requests got no answer, and even a 429 took up to 10 s. |
 | Without | 45 | 16 s | Refusals mostly came within 2.4 s, and 286 of them were 429, "more requests than its node can serve". |
 
-So the longest of them began before its hand-over, and TLS is not their only cause. Why a starved primary can refuse so much and answer nothing was not traced. Nothing ties these to the stalls at the peak.
+So the longest of them began before its hand-over, and TLS is not their only cause.
+
+Two more such runs used a build that logged each primary's requests, turns and contact every second. In one sample the host withheld 40% of those cores.
+
+- With requests waiting, a loop made 3 turns a second at the median in one run and 5 in the other, and one or none in a tenth of the seconds.
+- In the simulator, a hand-over, a kill and a freeze each cost about ten turns: 1 s with turns of 100 ms, 3 s with 300 and 4 to 5 s with 500. No length of turn made a view change go round.
+- The longest silence with a majority well, 20 s, was a chain. Its primary was frozen, and handed over when it woke. The successor took 8 s to open the view, and was cut off meanwhile. The next took 6 s.
+- In the other run, fifteen groups were silent for 17 to 30 s just after a planned hand-over. That node had stopped while two others were still booting, which took them 20 s, so for 15 s there was no majority.
+- In those silences, a primary with an open view and waiting requests ran none for 4 s at most, and mostly for 1.
+
+So these silences are changes of primary at the speed of starved loops. Nothing ties them to the stalls at the peak, or to two runs there on a calm host that had 2 and 15 hand-overs and refused 7.7% and 5.6%.
 
 **Why it stays open.** Since then, 15 machines have taken 145 million orders in 30 minutes with no refusal. Their longest wait, 2.3 s, came at a hand-over. But the stalls were rare, so their absence closes nothing.
 The [miscompiled branch](compiler-takes-the-wrong-branch.md) could have struck any of those builds, and nothing ties it to them.
 
-**Test.** None, and no deterministic one can exist yet. A test must set up a cause, and none is known. The simulator has no collector, compiler or host that withholds processors, and a test that
-froze a node by itself would only show that a frozen node is silent. `StallLogTest` shows what the next stall will leave in the log.
+**Test.** `SharedTroubleScriptsTest.aGroupOnStarvedNodesIsSilentForUnderThreeSecondsAtAFailOver` is expected to fail, and `aFailOverTakesNoMoreTurnsWhenTheyAreLong` bounds the turns. They show only the traced silences, since a test must set up a cause. `StallLogTest` shows what the next stall will leave in the log.

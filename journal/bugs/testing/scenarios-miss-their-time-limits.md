@@ -20,6 +20,6 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
   steadily from 105,000 to 88,000 in that time, and to none within 55 s once the load had stopped. The lost fence request played no part after the first seconds.
   [Logged answers](../../decisions/effects/logged-answers.md) have since ended both causes. Only the follow-ons, and the calls that were never made, can still be late.
 
-**Test.** `bin/larkfield chaos --scenario NAME` at full size shows them. They have no
-deterministic test, because their claims are times on real processors. The simulator gives code no cost, so it cannot miss a limit for want of CPU or of compiled code.
-An `@ExpectedToFail` test of real times would pass or fail with the machine. The scenarios stand in for it, and exit with a failure when a claim is missed.
+**No hang in `grow`.** A short run once gave no verdict within 170 s. On four cores one passed in 366 s. Each of its four sets of moves took 65 to 85 s, since a group waits for up to 12 s before its first move and 20 s between two.
+
+**Test.** `bin/larkfield chaos --scenario NAME` at full size shows them, and exits with a failure when a claim is missed. `SharedTroubleScriptsTest.noWaitIsOverASecondWhenColdNodesTakeOver` is expected to fail. It shows the miss of `zone-loss` in simulated time, with turns of 150 ms in place of cold code: a fail-over takes [about ten turns](../load/unexplained-stalls.md). The other misses have no such test.

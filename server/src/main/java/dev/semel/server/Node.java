@@ -320,7 +320,9 @@ public final class Node implements AutoCloseable {
         new ClusterSurvey(hostAccess, this::status, peers, threads.blocking("survey"));
     supervisor.survey = survey;
     new ReleaseRoutes(api, survey).addTo(router);
-    new DeploymentRoutes(deployments, jars, maps).addTo(router);
+    new DeploymentRoutes(deployments, jars, maps)
+        .archiving(options.file().backup() != null)
+        .addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
     new TakeOverRoutes(maps::map, supervisor::host).addTo(router);
 

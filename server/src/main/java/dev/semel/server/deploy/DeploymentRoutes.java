@@ -28,11 +28,18 @@ public final class DeploymentRoutes {
   private final DeploymentKeeper keeper;
   private final JarStore store;
   private final MapKeeper maps;
+  private boolean archives;
 
   public DeploymentRoutes(DeploymentKeeper keeper, JarStore store, MapKeeper maps) {
     this.keeper = keeper;
     this.store = store;
     this.maps = maps;
+  }
+
+  /** A node with an archive takes no jar that it could not store there. */
+  public DeploymentRoutes archiving(boolean hasArchive) {
+    archives = hasArchive;
+    return this;
   }
 
   public void addTo(Router router) {
@@ -68,6 +75,9 @@ public final class DeploymentRoutes {
 
   private void upload(RouteRequest request, Responder out) throws IOException {
     Jar jar = new Jar("the jar", request.variable(0), size(request, "bytes"));
+    if (archives) {
+      JarFiles.checkArchivable(jar.bytes());
+    }
     out.respond(ok(Map.of("stored", store.write(jar, size(request, "offset"), request.body()))));
   }
 

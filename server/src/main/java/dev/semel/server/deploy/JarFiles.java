@@ -48,6 +48,9 @@ public final class JarFiles {
   /** A jar is small if it takes at most one part in so many of the free space. */
   private static final int SMALL_PARTS = 16;
 
+  /** The archive takes a jar whole, with an encrypted copy, and no budget counts the two. */
+  private static final int HEAP_PARTS = 8;
+
   private final Path folder;
   private final LongSupplier freeBytes;
 
@@ -71,9 +74,19 @@ public final class JarFiles {
   public Map<String, String> putInto(ArchivedHistory history) throws IOException {
     Map<String, String> digests = new TreeMap<>();
     for (Path jar : all()) {
+      checkArchivable(Files.size(jar));
       digests.put(String.valueOf(jar.getFileName()), history.putJar(Files.readAllBytes(jar)));
     }
     return digests;
+  }
+
+  static void checkArchivable(long bytes) throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (bytes > heapBytes / HEAP_PARTS) {
+      throw new IOException(
+          "archiving a jar of %d MiB needs a heap of %d times that, and this node has %d MiB"
+              .formatted(Math.ceilDiv(bytes, 1 << 20), HEAP_PARTS, heapBytes >> 20));
+    }
   }
 
   /** Fills a new folder, and returns the deployed jars that the archive lacks. */
