@@ -10,4 +10,6 @@ Status: open.
 
 **Fix.** None has been tried. Holding every call with a chosen key would leave an operator with calls that are nearly all safe. A narrower fix is for every doubted call to register its key before the release, and to hold both calls where two differ. A key's claim may be in any group, so the release would have to wait for all of them. That would not cover a call whose command is lost and never retried.
 
+**That last case has no fix.** In one run the lost end holds a command whose call used the key, and its client never retries. In the other there is no such command. The archives are equal, a later call with that key must be sent in the second, and the provider answers alike. The case of two restored calls can be fixed, and has not been.
+
 **Test.** `RestoredKeysTest.aCallIsNotSentWithAChosenKeyWhoseClaimTheArchiveHasLost`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A take-over refuses a lost message only after the seal
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the fix of [a late refusal](take-over-before-a-gap-seals-and-then-refuses.md). It has been shown in a test, and not on real processes.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** Only a group's state shows what it has heard, and [the trial](../../decisions/restore/trial-before-the-seal.md) of a restore to the end builds no state.
 
-**Why it is open.** Building every group in that trial is a small change. But by estimate it doubles the building after every disaster, where the measured restore takes 151 s of the 300 s that it may. Building only while an old node still answers would spare those restores, and has not been tried.
+**Fix.** The trial reads every checkpoint and entry anyway. It now picks the groups' contacts out of them (`HeardOps`). If one has heard more than the plan holds, the trial builds every group, and the builder decides as it would after the seal.
 
-**Test.** `FolderRestoreTest.aTakeOverThatIsRefusedForALostMessageSealsNothing` is expected to fail.
+Always building would by estimate double a restore that takes 151 s of its 300 s. Building only while an old node answers would miss the usual case, since such a node reports the loss itself.
+
+**Cost.** The trial unpacks what it reads, on all cores. That has not been measured at full size.
+
+**Test.** `FolderRestoreTest.aTakeOverThatIsRefusedForALostMessageSealsNothing`.

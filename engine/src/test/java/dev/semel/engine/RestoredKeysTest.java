@@ -50,6 +50,23 @@ class RestoredKeysTest extends RestoreFixture {
   }
 
   @Test
+  @ExpectedToFail("Known issue: cancelled-call-waits-for-a-dropped-holder")
+  void aCancelledCallDoesNotWaitForADroppedHolderOfItsKey() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    long before = moment();
+    pay.losesReply = _ -> true;
+    app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge")));
+    group.runSeconds(1);
+
+    archive().at(before).run();
+    app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge").named("second")));
+    app.run(tx -> tx.cancel("second"));
+    resume();
+
+    assertThat(group.unknownEffects()).isEqualTo(group.openEffects());
+  }
+
+  @Test
   void aDroppedCallKeepsItsChosenKey() {
     start(DestinationKind.IDEMPOTENCY_KEY);
     long before = moment();

@@ -3,12 +3,14 @@ package dev.semel.server;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.format.Deployment;
 import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.primary.port.Destination;
 import dev.semel.server.config.BackupSettings;
 import dev.semel.server.deploy.JarFiles;
+import dev.semel.server.deploy.RunningJars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.restore.Planner;
 import java.io.IOException;
@@ -49,13 +51,17 @@ final class ArchiveSetup {
    * Publishes a manifest with this node's jars. A deployment waits for that wherever effects would.
    */
   static void storeJars(
-      @Nullable ArchivePorts archive, @Nullable ClusterMap map, @Nullable Host host)
+      Deployment next,
+      @Nullable ArchivePorts archive,
+      @Nullable ClusterMap map,
+      @Nullable Host host)
       throws IOException {
     if (archive == null || map == null || map.drill() || host == null) {
       return;
     }
     try {
       ArchivedHistory history = archive.archive().history(map.cluster());
+      archive.describer().storeNewJars(next, history);
       history.publish(
           archive.describer().describe(history, map.groups()), System.currentTimeMillis());
     } catch (IOException e) {
@@ -67,6 +73,7 @@ final class ArchiveSetup {
                 + "); mend it, or run `semel backup detach`",
             e);
       }
+      archive.describer().oweNewJars(next);
     }
   }
 
@@ -74,16 +81,21 @@ final class ArchiveSetup {
     private final Archive archive;
     private final String url;
     private final NodeOptions options;
+    private final RunningJars running;
     private final List<Destination> declared;
 
     /** True at first, since the node may have stopped before it had stored a jar. */
     private volatile boolean owesJars = true;
+
+    /** It went ahead without the archive, and may not have committed yet. */
+    private Deployment owed = Deployment.NONE;
 
     NodeDescriber(Archive archive, String url, NodeOptions options, List<Destination> declared) {
       this.archive = archive;
       this.url = url;
       this.options = options;
       this.declared = declared;
+      running = new RunningJars(new JarFiles(options.data()), options.file().applications());
     }
 
     @Override
@@ -91,7 +103,8 @@ final class ArchiveSetup {
         throws IOException {
       try {
         String place = archive.placeAt(url);
-        Map<String, String> jars = new JarFiles(options.data()).putInto(history);
+        storeNewJars(owed, history);
+        Map<String, String> jars = running.putInto(history);
         owesJars = false;
         return new HistoryManifest.Description(
             place,
@@ -109,6 +122,17 @@ final class ArchiveSetup {
     @Override
     public boolean owesJars() {
       return owesJars;
+    }
+
+    @Override
+    public void storeNewJars(Deployment next, ArchivedHistory history) throws IOException {
+      var _ = running.put(next.jars(), history);
+    }
+
+    @Override
+    public synchronized void oweNewJars(Deployment next) {
+      owed = next;
+      owesJars = true;
     }
   }
 

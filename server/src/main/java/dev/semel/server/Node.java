@@ -170,7 +170,7 @@ public final class Node implements AutoCloseable {
             engineFactory.applications(),
             applications,
             () -> ClusterFile.settingsIn(options.config()),
-            () -> ArchiveSetup.storeJars(archive, maps.map(), supervisor.host()));
+            next -> ArchiveSetup.storeJars(next, archive, maps.map(), supervisor.host()));
     jars.start(options.file(), startedBlank, () -> DeploymentCalls.anyIsKnown(jarCalls, listed));
     deployments =
         new DeploymentKeeper(

@@ -10,10 +10,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** All the histories in one store. A history is named after its cluster, and a restore adds one. */
-public record Archive(Vault vault) {
+/**
+ * All the histories in one store. A history is named after its cluster, and a restore adds one.
+ *
+ * @param skipsBadSegments whether a missing or damaged segment reads as a gap. Only a restore that
+ *     takes the archive for incomplete may do that.
+ */
+public record Archive(Vault vault, boolean skipsBadSegments) {
   private static final String IDENTITY = "semel-archive";
   private static final String HISTORIES = "histories";
+
+  public Archive(Vault vault) {
+    this(vault, false);
+  }
 
   /** The archive's random identity, or 0 if the store holds no archive. */
   public long id() throws IOException {
@@ -106,6 +115,6 @@ public record Archive(Vault vault) {
   }
 
   public ArchivedHistory history(String cluster) {
-    return new ArchivedHistory(vault, HISTORIES + "/" + cluster);
+    return new ArchivedHistory(vault, HISTORIES + "/" + cluster, skipsBadSegments);
   }
 }

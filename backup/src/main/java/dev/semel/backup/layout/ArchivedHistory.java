@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.HistoryManifest.Span;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
@@ -29,8 +30,10 @@ public final class ArchivedHistory {
 
   private final Vault vault;
   private final String folder;
+  private final boolean skipsBadSegments;
 
-  ArchivedHistory(Vault vault, String folder) {
+  ArchivedHistory(Vault vault, String folder, boolean skipsBadSegments) {
+    this.skipsBadSegments = skipsBadSegments;
     this.vault = vault;
     this.folder = folder;
   }
@@ -59,7 +62,23 @@ public final class ArchivedHistory {
 
   /** A node keeps its stream across boots and disks. See {@link StreamNumbers}. */
   public Series<StreamSegment> stream(int node) {
-    return new Series<>(vault, folder + "/streams/" + node, StreamSegment::readFrom);
+    return new Series<>(
+        vault,
+        folder + "/streams/" + node,
+        StreamSegment::readFrom,
+        skipsBadSegments ? number -> fillerAt(node, number) : null);
+  }
+
+  /** See {@link Archive#skipsBadSegments}. */
+  public boolean skipsBadSegments() {
+    return skipsBadSegments;
+  }
+
+  /** A segment with the marks of the last one before it, and no entries. */
+  private StreamSegment fillerAt(int stream, long number) throws IOException {
+    long before = stream(stream).lastBefore(number);
+    StreamSegment last = before == 0 ? StreamSegment.EMPTY : stream(stream).get(before);
+    return new StreamSegment(last.seal(), last.wallMillis(), last.marks(), List.of());
   }
 
   /** The numbers of the streams, in order. */
@@ -99,11 +118,7 @@ public final class ArchivedHistory {
     long filled = -1;
     for (long number : numbers) {
       if (number != filled + 1) {
-        long before = series.lastBefore(number);
-        StreamSegment last = before == 0 ? StreamSegment.EMPTY : series.get(before);
-        filler =
-            new StreamSegment(last.seal(), last.wallMillis(), last.marks(), List.of())
-                .encode(new ByteWriter());
+        filler = fillerAt(stream, number).encode(new ByteWriter());
       }
       if (!series.put(number, filler)) {
         return;
@@ -243,9 +258,16 @@ public final class ArchivedHistory {
     return digest;
   }
 
-  /** The jar that a group's log names by this SHA-256, even if no manifest lists it any more. */
+  /**
+   * The jar that a group's log names by this SHA-256, even if no manifest lists it any more. A
+   * damaged one counts as missing, since it can be deployed again.
+   */
   public byte @Nullable [] findJar(String sha256) throws IOException {
-    return vault.find(folder + "/jars/" + nameOfJar(sha256));
+    try {
+      return vault.find(folder + "/jars/" + nameOfJar(sha256));
+    } catch (BadArchive damaged) {
+      return null;
+    }
   }
 
   private String nameOfJar(String sha256) {

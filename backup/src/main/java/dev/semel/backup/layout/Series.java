@@ -1,5 +1,6 @@
 package dev.semel.backup.layout;
 
+import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteReader;
 import java.io.IOException;
@@ -23,8 +24,20 @@ public final class Series<T> {
   private final Vault vault;
   private final String folder;
   private final Function<ByteReader, T> decoder;
+  private final @Nullable StandIn<T> standIn;
+
+  /** Gives what is read in place of an object that is missing or damaged. */
+  interface StandIn<T> {
+    T of(long number) throws IOException;
+  }
 
   Series(Vault vault, String folder, Function<ByteReader, T> decoder) {
+    this(vault, folder, decoder, null);
+  }
+
+  Series(
+      Vault vault, String folder, Function<ByteReader, T> decoder, @Nullable StandIn<T> standIn) {
+    this.standIn = standIn;
     this.vault = vault;
     this.folder = folder;
     this.decoder = decoder;
@@ -35,7 +48,14 @@ public final class Series<T> {
   }
 
   public T get(long number) throws IOException {
-    return vault.read(nameOf(number), decoder);
+    try {
+      return vault.read(nameOf(number), decoder);
+    } catch (BadArchive fault) {
+      if (standIn == null) {
+        throw fault;
+      }
+      return standIn.of(number);
+    }
   }
 
   public boolean has(long number) throws IOException {

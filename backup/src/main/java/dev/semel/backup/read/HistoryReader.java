@@ -42,6 +42,7 @@ public final class HistoryReader {
       StreamEnd end = ends.get(node);
       long listed = manifest.stream(node).last();
       if (listed > (end == null ? 0 : end.number() + (end.sealed() ? 1 : 0))
+          && !history.skipsBadSegments()
           && !StreamNumbers.isAbandoned(node, ends.keySet())) {
         throw BadArchive.object(history.stream(node).nameOf(listed), "is missing");
       }

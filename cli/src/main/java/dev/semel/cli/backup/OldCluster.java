@@ -37,6 +37,12 @@ public record OldCluster(SurvivingNodes witnesses, Consumer<String> warn)
   }
 
   @Override
+  public Map<Integer, String> withAdded(String history, Map<Integer, String> addresses)
+      throws IOException {
+    return witnesses.withAdded(history, addresses);
+  }
+
+  @Override
   public void drain(String history, Map<Integer, String> addresses) throws IOException {
     try (ClusterAdmin admin = new ClusterAdmin(witnesses.file())) {
       BitSet drained = new BitSet();

@@ -10,6 +10,7 @@ import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.admin.TakeOverRoutes;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import dev.semel.server.restore.Planner;
@@ -20,9 +21,11 @@ import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -72,6 +75,27 @@ public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Plan
                           .orElse(it.status.archive())))
           .flatMap(it -> it)
           .toList();
+    }
+  }
+
+  @Override
+  public Map<Integer, String> withAdded(String history, Map<Integer, String> addresses)
+      throws IOException {
+    try (ClusterAdmin admin = new ClusterAdmin(file)) {
+      Map<Integer, String> all = new TreeMap<>(addresses);
+      askEach(
+              List.copyOf(addresses.entrySet()),
+              it ->
+                  admin
+                      .client()
+                      .mapAfter(nodeAt(it.getKey(), it.getValue()), 0)
+                      .exceptionally(_ -> Optional.empty())
+                      .join())
+          .flatMap(Optional::stream)
+          .filter(map -> map.cluster().equals(history))
+          .max(Comparator.comparingLong(ClusterMap::version))
+          .ifPresent(map -> map.nodes().forEach(it -> all.put(it.id(), it.http().toString())));
+      return all;
     }
   }
 

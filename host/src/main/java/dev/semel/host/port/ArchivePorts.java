@@ -3,6 +3,7 @@ package dev.semel.host.port;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.format.Deployment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,5 +43,11 @@ public record ArchivePorts(
     default boolean owesJars() {
       return false;
     }
+
+    /** Stores the jars of a deployment that is yet to be committed. */
+    default void storeNewJars(Deployment next, ArchivedHistory history) throws IOException {}
+
+    /** A deployment goes ahead although the archive has not taken its jars. */
+    default void oweNewJars(Deployment next) {}
   }
 }

@@ -152,7 +152,7 @@ public final class DeploymentKeeper {
     if (loaded(next.jars()) == null) {
       var _ = check(next.jars());
     }
-    store.archive();
+    store.archive(next);
     LOG.warn("an operator proposed {}", next);
     groups.submit(
         MapAuthority.groupIn(map),

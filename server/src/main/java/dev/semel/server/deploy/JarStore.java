@@ -34,8 +34,8 @@ public interface JarStore {
    */
   Map<String, Handlers> load(List<Deployment.Jar> jars, boolean isNew) throws IOException;
 
-  /** Puts the jars that are here into the archive, if there is one, so that a restore has them. */
-  void archive() throws IOException;
+  /** Puts a proposal's jars into the archive, if there is one, so that a restore has them. */
+  void archive(Deployment next) throws IOException;
 
   /** Notes a committed deployment for the next start, and deletes the jars that nobody needs. */
   void keep(Deployment deployment) throws IOException;

@@ -50,7 +50,7 @@ public final class NodeJars implements JarStore {
 
   /** See {@link JarStore#archive}. */
   public interface Archiver {
-    void storeJars() throws IOException;
+    void storeJars(Deployment next) throws IOException;
   }
 
   private final Archiver archiver;
@@ -161,8 +161,8 @@ public final class NodeJars implements JarStore {
   }
 
   @Override
-  public void archive() throws IOException {
-    archiver.storeJars();
+  public void archive(Deployment next) throws IOException {
+    archiver.storeJars(next);
   }
 
   @Override

@@ -31,6 +31,12 @@ public final class Planner {
   public interface Survivors {
     List<Shortfall> ask(String history, Map<Integer, String> addresses) throws IOException;
 
+    /** These nodes, and those that they know to have been added. */
+    default Map<Integer, String> withAdded(String history, Map<Integer, String> addresses)
+        throws IOException {
+      return addresses;
+    }
+
     /** Called once a take-over is known to work, just before it seals their history. */
     default void drain(String history, Map<Integer, String> addresses) throws IOException {}
 
@@ -102,7 +108,8 @@ public final class Planner {
       // Survivors are asked before the archive is read, so a sound one has all that they name.
       ArchivedHistory last = archive.history(parent);
       HistoryManifest manifest = last.manifests().latest();
-      Map<Integer, String> addresses = manifest == null ? Map.of() : manifest.description().nodes();
+      Map<Integer, String> addresses =
+          manifest == null ? Map.of() : survivors.withAdded(parent, manifest.description().nodes());
       List<Shortfall> heard = survivors.ask(parent, addresses);
       RestorePlan plan =
           new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);

@@ -267,7 +267,7 @@ class NodeJarsTest {
             + "\n[[nodes]]\nid = 1\nhttp = '127.0.0.1:1'\npeer = '127.0.0.1:2'");
     applications = new NodeApplications(List.of(), Map.of(), Set.of());
     NodeJars jars =
-        new NodeJars(folder, loader, applications, () -> ClusterFile.settingsIn(config), () -> {});
+        new NodeJars(folder, loader, applications, () -> ClusterFile.settingsIn(config), _ -> {});
     jars.start(ClusterFile.read(config), false, () -> peersHaveJars);
     return jars;
   }

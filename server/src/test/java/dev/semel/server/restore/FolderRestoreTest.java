@@ -45,7 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores of a history with two groups, whose entries and times each test chooses. */
 class FolderRestoreTest {
@@ -141,9 +141,39 @@ class FolderRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: lost-message-is-refused-after-the-seal")
-  void aTakeOverThatIsRefusedForALostMessageSealsNothing() throws IOException {
+  void aTakeOverDrainsNodesThatNoManifestLists() throws IOException {
+    List<Integer> drained = new ArrayList<>();
+    Planner.Survivors survivors =
+        new Planner.Survivors() {
+          @Override
+          public List<Shortfall> ask(String name, Map<Integer, String> addresses) {
+            return List.of();
+          }
+
+          @Override
+          public Map<Integer, String> withAdded(String name, Map<Integer, String> addresses) {
+            return Map.of(4, "d:1");
+          }
+
+          @Override
+          public void drain(String name, Map<Integer, String> addresses) {
+            drained.addAll(addresses.keySet());
+          }
+        };
+
+    restore(planner(true, null, Trust.AS_FOUND, "here", survivors));
+
+    assertThat(drained).containsExactly(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeOverThatIsRefusedForALostMessageSealsNothing(boolean isInCheckpoint)
+      throws IOException {
     hearOfAnEntryThatTheArchiveLacks();
+    if (isInCheckpoint) {
+      checkpoint(0, 10);
+    }
 
     assertThatThrownBy(() -> restore(planner(true, null, Trust.AS_FOUND)))
         .hasMessageContaining("has lost entries of group 1");

@@ -95,5 +95,5 @@ final class FakeJars implements JarStore {
   public void keep(Deployment deployment) {}
 
   @Override
-  public void archive() {}
+  public void archive(Deployment next) {}
 }

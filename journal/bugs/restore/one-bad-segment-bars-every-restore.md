@@ -1,0 +1,13 @@
+# One bad segment barred every restore
+
+Status: fixed.
+
+**Found by** a model that tested from outside.
+
+**How it showed.** The cluster was lost, and the last segment of one stream was cut short. No time could be restored, even with `--incomplete`, and even once the object was deleted.
+
+**Cause.** Every restore reads each stream's end, and compares it with the manifest. Only live nodes could fill a hole.
+
+**Fix.** With `--incomplete`, a missing or damaged segment reads as the filler that a node would have stored. The rules for gaps and lost ends then apply, so a hole in the state is still refused, with a time that works.
+
+**Test.** `BadSegmentsTest`.
