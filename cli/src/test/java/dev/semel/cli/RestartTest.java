@@ -171,18 +171,21 @@ class RestartTest extends ProcessTest {
   }
 
   @Test
-  void aNodeWithNoReplicasDeletesItsOldFilesOnceEveryGroupIsWhole() throws Exception {
+  void oldFilesGoFromAMemberAndFromANodeWithNoReplicasThoughAnotherMemberIsDown() throws Exception {
     List<Integer> members =
         cluster.configure("groups = 1\nloops = 1", 6).startAll().groups().getFirst().members();
     int spare =
         IntStream.rangeClosed(1, 6).filter(it -> !members.contains(it)).findAny().orElseThrow();
-    cluster.node(spare).kill();
-    damage(spare);
+    cluster.node(members.getLast()).kill();
 
-    cluster.start(spare);
-    awaitLog(spare, "the old files are in");
+    for (int node : List.of(members.getFirst(), spare)) {
+      cluster.node(node).kill();
+      damage(node);
+      cluster.start(node);
+      awaitLog(node, "the old files are in");
 
-    eventually(() -> assertThat(cluster.data(spare).resolve("set-aside-1")).doesNotExist());
+      eventually(() -> assertThat(cluster.data(node).resolve("set-aside-1")).doesNotExist());
+    }
   }
 
   private void damage(int node) throws IOException {

@@ -31,6 +31,10 @@ public record Erasure(long wallMillis, byte[] family) {
         .toList();
   }
 
+  public static boolean isRowKey(byte[] key) {
+    return key.length > 1 && key[0] == SYSTEM && key[1] == TABLE;
+  }
+
   public byte[] rowKey() {
     return new ByteWriter().int8(SYSTEM).int8(TABLE).int64(wallMillis).bytes(family).toArray();
   }

@@ -160,8 +160,9 @@ public final class HostSupervisor {
   }
 
   /**
-   * Deletes the files that were set aside, but only once every group here has all its members up to
-   * date, or every group at all if none is here. Until then they may be the last copy of a commit.
+   * Deletes the files that were set aside, but only once this node has rejoined all its groups, or
+   * if it has none, every group serves without it. Until then they may be the last copy of a
+   * commit. They may hold purged values, so they wait for no other member.
    */
   private void cleanUp() throws IOException {
     keepsOldFiles = folder.hasSetAside();
@@ -172,12 +173,12 @@ public final class HostSupervisor {
       var _ =
           survey
               .next()
-              .thenApply(status -> status.groups().stream().allMatch(this::isWholeElsewhere))
+              .thenApply(status -> status.groups().stream().allMatch(this::servesElsewhere))
               .exceptionally(_ -> false)
               .thenAccept(
                   whole -> loop.execute(() -> endCleanUp(whole && badDisks == earlierBadDisks)));
     } else {
-      endCleanUp(keepsOldFiles && groupsAreWhole());
+      endCleanUp(keepsOldFiles && hasRejoined());
     }
   }
 
@@ -185,16 +186,16 @@ public final class HostSupervisor {
     if (delete) {
       unchecked(folder::deleteSetAside);
       keepsOldFiles = false;
-      LOG.info("every group is whole again, so the files that were set aside are deleted");
+      LOG.info("no group needs the files that were set aside, so they are deleted");
     }
     loop.schedule(CLEAN_UP_NANOS, () -> unchecked(this::cleanUp));
   }
 
-  private boolean isWholeElsewhere(ClusterStatus.Group group) {
-    return group.whole() && !group.members().contains(node);
+  private boolean servesElsewhere(ClusterStatus.Group group) {
+    return group.primary() != null && !group.members().contains(node);
   }
 
-  private boolean groupsAreWhole() {
+  private boolean hasRejoined() {
     Host current = Objects.requireNonNull(host);
     List<GroupStatus> held = current.status().groups();
     List<List<Integer>> placement = Objects.requireNonNull(map).placement();
@@ -207,8 +208,7 @@ public final class HostSupervisor {
                     (group.state() == GroupStatus.State.PRIMARY
                             || group.state() == GroupStatus.State.BACKUP)
                         && placement.get(group.group()).contains(node)
-                        && group.members().contains(current.self())
-                        && group.healthyMembers().size() == group.members().size());
+                        && group.members().contains(current.self()));
   }
 
   static Assignment assignment(ClusterMap map) {

@@ -172,7 +172,7 @@ final class StatusReporter {
       warnings.add("it has stopped a group, because a commit was lost");
     }
     if (supervisor.keepsOldFiles()) {
-      warnings.add("its disk was old or damaged; it keeps those files until its groups are whole");
+      warnings.add("its disk was old or damaged; it keeps those files until it has rejoined");
     }
     if (map != null && listedGroups != null && map.groups() != listedGroups) {
       warnings.add(

@@ -2,6 +2,7 @@ package dev.semel.storage.blocks;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
+import dev.semel.rows.Erasure;
 import dev.semel.rows.Row;
 import dev.semel.storage.OrderedStore;
 import dev.semel.storage.StateStore;
@@ -10,7 +11,6 @@ import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -98,18 +98,20 @@ final class FollowingSnapshot implements StateStore.Snapshot, StoredGroup.Follow
   public void close() {
     synchronized (group) {
       group.removeFollower(this);
-      forget(rewritten);
+      forget(List.copyOf(rewritten.values()));
       if (rest != null) {
         rest.close();
       }
     }
   }
 
+  /** An erasure that ends here is still sent, since the values that it erased may have been. */
   @Override
   public void beforeWrite(List<Change> changes) {
     List<Change> stale =
         changes.stream()
-            .filter(change -> reading || Arrays.compareUnsigned(change.key(), unread) < 0)
+            .filter(it -> reading || isErasure(it) || Arrays.compareUnsigned(it.key(), unread) < 0)
+            .map(it -> isErasure(it) ? new Change(it.key(), new byte[0], Row.PERMANENT) : it)
             .toList();
     long bytes = stale.stream().mapToLong(FollowingSnapshot::memoryOf).sum();
     if (memory.used().addAndGet(bytes) > memory.limitBytes()) {
@@ -171,7 +173,7 @@ final class FollowingSnapshot implements StateStore.Snapshot, StoredGroup.Follow
         unread = Arrays.copyOf(last, last.length + 1);
       }
       // Those rows will be read later anyway.
-      forget(rewritten.tailMap(unread));
+      forget(rewritten.tailMap(unread).values().stream().filter(it -> !isErasure(it)).toList());
       if (!more) {
         pin();
       }
@@ -179,9 +181,13 @@ final class FollowingSnapshot implements StateStore.Snapshot, StoredGroup.Follow
     return rows;
   }
 
-  private void forget(Map<byte[], Change> rows) {
-    memory.used().addAndGet(-rows.values().stream().mapToLong(FollowingSnapshot::memoryOf).sum());
-    rows.clear();
+  private void forget(List<Change> rows) {
+    memory.used().addAndGet(-rows.stream().mapToLong(FollowingSnapshot::memoryOf).sum());
+    rows.forEach(row -> rewritten.remove(row.key()));
+  }
+
+  private static boolean isErasure(Change row) {
+    return Erasure.isRowKey(row.key());
   }
 
   private static long plainBytes(List<Change> rows) {
