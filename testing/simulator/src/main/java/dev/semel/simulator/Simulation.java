@@ -1,5 +1,6 @@
 package dev.semel.simulator;
 
+import dev.semel.simulator.keys.SharedKeysRun;
 import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.engine.Engine;
@@ -195,7 +196,7 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
-   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun} or {@link Disasters}. Another
+   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun} or {@link Disasters}. Every eighth has a {@link SharedKeysRun}. Another
    * sixteenth has one of the runs of the package {@code scale}. Three in 32 also have a run whose
    * handlers are in a {@link FakeWorker}. The trace, if there is one, gets a line for each thing
    * that happens.
@@ -225,6 +226,11 @@ public final class Simulation {
         new RestoreRun(restores, seed % 8 == 5, app -> app).play();
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
+      }
+      if (seed % 8 == 4) {
+        World keys = new World(seed, trace);
+        new SharedKeysRun(keys).play();
+        world.absorb(keys.digest());
       }
       if (seed % 16 == 2) {
         World pacing = new World(seed, trace);
