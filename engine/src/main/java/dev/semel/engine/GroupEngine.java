@@ -297,7 +297,16 @@ public final class GroupEngine {
             parts.runner.command(command, then);
           }
         }
-        case GroupRequest.ClaimKey claim -> parts.keys.serve(claim, next.then());
+        case GroupRequest.ClaimKey claim -> parts.keys.serve(claim, ports, next.then());
+        case GroupRequest.FindHolder(var id) ->
+            parts
+                .outbox
+                .destinations()
+                .isOpen(
+                    id,
+                    open ->
+                        parts.log.await(
+                            Waiter.ofRead(new GroupReply.HolderFound(open), next.then())));
         case GroupRequest.ShareRate claim ->
             parts.log.await(
                 Waiter.ofRead(

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row of a chosen key: the one action that it stands for, and the effects that may have done
+ * The claims to a chosen key: the one action that it stands for, and the effects that may have done
  * it.
  *
  * @param first the effect that claimed it first
@@ -39,10 +39,12 @@ record KeyClaims(
   /** The time of a key whose replies say nothing of its own action. */
   private static final long LONG_AGO = 1;
 
+  /** The answer to an effect that is older than what is known of its key. */
+  static final Claimed FORGOTTEN = new Claimed(Standing.SHARED, "", LONG_AGO, Fate.UNTOLD);
+
   private static final Use OLD_FORM = new Use(Purpose.CALL, 0, 0, 0, 0);
 
-  static KeyClaims decode(byte[] value) {
-    ByteReader in = new ByteReader(value);
+  static KeyClaims readFrom(ByteReader in) {
     long call = in.int64();
     String first = in.text();
     boolean shared = in.bool();
@@ -61,11 +63,21 @@ record KeyClaims(
   }
 
   /** A node below level 8 reads the first three fields, and ignores the rest. */
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().int64(call).text(first).bool(isHeldBeside(first));
+  ByteWriter writeTo(ByteWriter out) {
+    out.int64(call).text(first).bool(isHeldBeside(first));
     out.list(holders, (each, item) -> item.text(each)).bool(pinned);
     out.int32(account).varint(sinceMillis).varint(lifetimeMillis);
-    return out.int64(request).int8(fate.ordinal()).toArray();
+    return out.int64(request).int8(fate.ordinal());
+  }
+
+  /** Whether the provider certainly lacks the key. */
+  boolean isFree() {
+    return holders.isEmpty() && !pinned && fate != Fate.REFUSED;
+  }
+
+  /** Whether the effect got the key while its past was known, or has an operator's word. */
+  boolean vouchFor(ClaimKey claim) {
+    return holders.contains(claim.effect()) || useOf(claim).purpose() == Purpose.REPEAT;
   }
 
   Claimed answer(ClaimKey claim) {
@@ -75,7 +87,7 @@ record KeyClaims(
             ? 0
             : sinceMillis == 0
                 ? Long.MAX_VALUE
-                : sinceMillis + Math.min(lifetimeMillis, use.lifetimeMillis());
+                : sinceMillis + least(lifetimeMillis, use.lifetimeMillis());
     boolean isElsewhere = fate == Fate.ANSWERED && !isSameCall(claim);
     // Only a cancelled effect hears this. A live one would trust a duplicate because of it.
     boolean awaitsNobody =
@@ -83,16 +95,22 @@ record KeyClaims(
             && pinned
             && holders.isEmpty()
             && fate != Fate.ANSWERED;
+    String other =
+        holders.stream().filter(it -> !it.equals(claim.effect())).findFirst().orElse(first);
     return new Claimed(
-        standing(claim), first, expiresMillis, isElsewhere || awaitsNobody ? Fate.UNTOLD : fate);
+        standing(claim), other, expiresMillis, isElsewhere || awaitsNobody ? Fate.UNTOLD : fate);
   }
 
-  /** The row after a claim, or null if the claim neither changes it nor makes it last longer. */
-  @Nullable KeyClaims after(ClaimKey claim) {
+  /**
+   * The row after a claim, or null if the claim neither changes it nor makes it last longer.
+   *
+   * @param nowMillis dates a claim of the old form; 0 if it is unknown
+   */
+  @Nullable KeyClaims after(ClaimKey claim, long nowMillis) {
     boolean holds = holders.contains(claim.effect());
     List<String> others = holders.stream().filter(it -> !it.equals(claim.effect())).toList();
     return switch (useOf(claim).purpose()) {
-      case CALL, REPEAT -> afterCall(claim);
+      case CALL, REPEAT -> afterCall(claim, nowMillis);
       case ANSWERED -> holds ? knowing(Fate.ANSWERED) : null;
       case REFUSED -> holds && fate != Fate.ANSWERED ? with(others, pinned, Fate.REFUSED) : null;
       case RELEASE -> holds ? with(others, pinned, fate) : null;
@@ -102,10 +120,10 @@ record KeyClaims(
     };
   }
 
-  private @Nullable KeyClaims afterCall(ClaimKey claim) {
+  private @Nullable KeyClaims afterCall(ClaimKey claim, long nowMillis) {
     Use use = useOf(claim);
     Standing standing = standing(claim);
-    KeyClaims fresh = soleOf(claim, use.sinceMillis());
+    KeyClaims fresh = soleOf(claim, claim.use() == null ? nowMillis : use.sinceMillis());
     if (standing == Standing.TAKEN) {
       return null;
     } else if (standing == Standing.SOLE) {
@@ -120,13 +138,15 @@ record KeyClaims(
     } else if (use.purpose() == Purpose.REPEAT) {
       return fresh.with(holders, true, Fate.OPEN).adding(claim.effect());
     }
+    boolean isOfUnknownAge =
+        sinceMillis == 0 && claim.use() != null && !holders.contains(claim.effect());
     return new KeyClaims(
             call,
             first,
             holders,
             pinned,
             account == 0 ? use.account() : account,
-            least(sinceMillis, use.sinceMillis()),
+            isOfUnknownAge ? LONG_AGO : least(sinceMillis, use.sinceMillis()),
             least(lifetimeMillis, use.lifetimeMillis()),
             request == 0 ? use.request() : request,
             fate)

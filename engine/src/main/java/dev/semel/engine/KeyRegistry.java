@@ -1,7 +1,11 @@
 package dev.semel.engine;
 
+import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.state.ArchiveGate;
@@ -17,37 +21,92 @@ import java.util.function.Consumer;
 /**
  * This group's part of the cluster's chosen idempotency keys. A provider's keys are common to all
  * groups, so each key has one row, in the group that its hash picks.
+ *
+ * <p>A key's claims bind every effect that was emitted before they ended, however long it waits. So
+ * the row is kept beyond that end, and an effect that has outwaited even the row is told that its
+ * key may have been used.
  */
 record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingState pending) {
+  /**
+   * A key's row. Its times are in this group's seconds.
+   *
+   * @param formerEnd when the claims of an earlier action under this key ended, or 0
+   */
+  private record KeyRow(KeyClaims claims, long end, long formerEnd) {
+    static final KeyRow NONE = new KeyRow(KeyClaims.NONE, 0, 0);
+
+    /** An earlier release ignores the times, and writes a row that ends with its bucket. */
+    static KeyRow decode(byte[] value, long bucket) {
+      ByteReader in = new ByteReader(value);
+      KeyClaims claims = KeyClaims.readFrom(in);
+      return in.hasMore()
+          ? new KeyRow(claims, in.varint(), in.varint())
+          : new KeyRow(claims, bucket, 0);
+    }
+
+    byte[] encode() {
+      return claims.writeTo(new ByteWriter()).varint(end).varint(formerEnd).toArray();
+    }
+
+    /** The row for an effect that was emitted then. */
+    KeyRow asOf(long seconds) {
+      return seconds < end
+          ? this
+          : new KeyRow(KeyClaims.NONE, 0, claims.isFree() ? formerEnd : end);
+    }
+  }
+
   private static final GroupReply NO_ROOM =
       new GroupReply.Failure(GroupReply.Problem.OVERLOADED, "the group is short of memory or disk");
 
   /** A restore must not forget a claim whose call has left, so the answer waits for the archive. */
-  void serve(ClaimKey claim, Consumer<GroupReply> then) {
-    decide(claim, gate.onceArchived(then));
+  void serve(ClaimKey claim, PrimaryPorts ports, Consumer<GroupReply> then) {
+    long nowMillis = claim.use() == null ? ports.agreedTime().reachedMillis() : 0;
+    decide(claim, nowMillis, gate.onceArchived(then));
   }
 
-  private void decide(ClaimKey claim, Consumer<GroupReply> then) {
+  private void decide(ClaimKey claim, long nowMillis, Consumer<GroupReply> then) {
     ByteWriter key = SystemTable.CHOSEN_KEYS.key().int64(claim.key().getMostSignificantBits());
     RowRef row = pending.find(key.int64(claim.key().getLeastSignificantBits()).toArray());
     if (!row.isLoaded()) {
-      pending.whenLoaded(row, List.of(row), () -> decide(claim, then), then);
+      pending.whenLoaded(row, List.of(row), () -> decide(claim, nowMillis, then), then);
       return;
     }
     byte[] stored = pending.read(row);
-    KeyClaims before = stored == null ? KeyClaims.NONE : KeyClaims.decode(stored);
-    KeyClaims after = before.after(claim);
-    GroupReply reply = (after == null ? before : after).answer(claim);
-    long bucket = clock.bucketFor(Duration.ofSeconds(claim.seconds()));
-    bucket = stored == null ? bucket : Math.max(bucket, row.bucket());
-    if (after == null || (after.equals(before) && bucket == row.bucket())) {
+    Duration memory =
+        claim.use() == null
+            ? Duration.ofSeconds(claim.seconds())
+            : Destination.keyMemory(Duration.ofMillis(claim.use().lifetimeMillis()));
+    long age = claim.seconds() - memory.toSeconds();
+    long emitted = Math.max(0, clock.seconds() - age);
+    KeyRow before =
+        stored == null ? KeyRow.NONE : KeyRow.decode(stored, row.bucket()).asOf(emitted);
+    if ((emitted < before.formerEnd || age > ClaimKey.LONGEST_WAIT.toSeconds())
+        && !before.claims.vouchFor(claim)) {
+      log.await(Waiter.ofRead(KeyClaims.FORGOTTEN, then));
+      return;
+    }
+    KeyClaims claims = before.claims.after(claim, nowMillis);
+    KeyRow after =
+        claims == null
+            ? before
+            : new KeyRow(claims, Math.max(before.end, clock.bucketFor(memory)), before.formerEnd);
+    GroupReply reply = after.claims.answer(claim);
+    if (after.equals(before)) {
       log.await(Waiter.ofRead(reply, then));
     } else if (log.hasRoom()) {
-      pending.write(row, after.encode(), bucket);
+      pending.write(row, after.encode(), bucketOf(after));
       log.await(Waiter.ofWrite(reply, then));
       log.sealIfFull();
     } else {
       then.accept(NO_ROOM);
     }
+  }
+
+  /** An earlier release would take the claims to last for as long as the row. */
+  private long bucketOf(KeyRow row) {
+    return log.featureLevel() < FeatureLevel.ASKED_HOLDERS
+        ? row.end
+        : GroupClock.bucketFor(row.end, ClaimKey.LONGEST_WAIT);
   }
 }

@@ -25,6 +25,7 @@ import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,32 @@ class ChosenKeyTest {
     assertThat(keys()).containsExactly("order%207", "order%207");
     assertThat(pay.actions).hasSize(1);
     assertThat(group.read("7")).isEqualTo("\"paid\"");
+  }
+
+  /** A call of the copy may have acted since. One that the copy lacks looks like any clash. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDuplicateAfterARestoreIsASuccessOnlyIfTheCallMayHaveActed(boolean isInTheCopy) {
+    start();
+    pay.down = true;
+    int copy = group.commit;
+    group.ask(ORDER);
+    group.runSeconds(1);
+    copy = isInTheCopy ? group.commit : copy;
+    pay.down = false;
+    group.runSeconds(20);
+    assertThat(pay.actions).hasSize(1);
+
+    pay.instead = _ -> response(409, "{}");
+    group.restore(copy);
+    group.ask(ORDER);
+    group.runSeconds(20);
+
+    assertThat(Set.copyOf(keys())).containsExactly("order%207");
+    assertThat(group.read("7").equals("\"paid\"")).isEqualTo(isInTheCopy);
+    assertThat(group.primary.report().destinations())
+        .filteredOn(it -> it.name().equals("pay") && it.unknown() == 1)
+        .hasSize(isInTheCopy ? 0 : 1);
   }
 
   @Test

@@ -14,6 +14,8 @@ import dev.semel.primary.request.GroupRequest.Release;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every member restarts, after a power cut or on snapshots, and cannot tell which. */
 class FullRestartTest {
@@ -91,6 +93,26 @@ class FullRestartTest {
     group.runSeconds(5);
     assertThat(pay.sent).isEmpty();
     assertThat(group.report("pay").hold()).contains("restarted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalNeedsAReplayOrAReleaseSinceALostHistoryMayHaveActed(boolean isReplayed) {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    int snapshot = orderInAnOutage();
+    pay.instead =
+        _ ->
+            FakeServices.response(
+                402, "{}", "idempotent-replayed", "" + (isReplayed && pay.sent.size() > 1));
+    group.restartAll(snapshot);
+    group.runSeconds(40);
+    assertThat(pay.sent).hasSize(2);
+    assertThat(group.report("pay").open()).isEqualTo(isReplayed ? 0 : 1);
+    assertThat(group.report("pay").hold() == null).isEqualTo(isReplayed);
+
+    group.release();
+    group.runSeconds(5);
+    assertThat(group.report("pay").open()).isZero();
   }
 
   @Test

@@ -108,6 +108,19 @@ class SharedKeyTest {
     assertThat(heard).containsEntry("second", "done");
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 2, 0", "120, 1, 1"})
+  void itsAgeCountsFromAClaimOfTheOldFormToo(int seconds, int calls, int unknown) {
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS - 1;
+    start();
+    emit("first");
+    group.featureLevel = FeatureLevel.HIGHEST;
+    group.runSeconds(seconds);
+    emit("second");
+    assertThat(pay.calls).hasSize(calls);
+    assertThat(group.report("pay").unknown()).isEqualTo(unknown);
+  }
+
   @Test
   void itsAgeLeavesOutAttemptsThatReachedNobody() {
     start();
@@ -134,7 +147,6 @@ class SharedKeyTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: waiting-effect-outlasts-a-later-claim")
   void norIsOneThatTheOtherHasOvertaken() {
     start();
     pay.instead =
@@ -146,6 +158,48 @@ class SharedKeyTest {
     emit("second");
     outwaitTheClaim();
     assertThat(pay.actions).hasSize(1);
+  }
+
+  @Test
+  void norIsOneWhoseKeyALaterEffectHasTakenAndGivenBack() {
+    start();
+    pay.instead =
+        _ ->
+            pay.calls.size() == 1
+                ? new Result.Response(429, _ -> null, new byte[0], false, 600_000)
+                : null;
+    emitWithNoHandler();
+    emit("second");
+    group.runSeconds(400);
+    pay.down = true;
+    emit("later");
+    cancel("later");
+    pay.down = false;
+    group.runSeconds(300);
+    assertThat(heard).isEqualTo(Map.of("second", "done", "later", "withdrawn"));
+    assertThat(pay.actions).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13, 1, 0", "15, 0, 1"})
+  void aKeyThatNobodySharesIsSentForAsLongAsRowsAreKept(int days, int actions, int unknown) {
+    start();
+    pause(true);
+    emitWithNoHandler();
+    group.freeze(Duration.ofDays(days));
+    outwaitTheClaim();
+    assertThat(pay.actions).hasSize(actions);
+    assertThat(group.report("pay").unknown()).isEqualTo(unknown);
+  }
+
+  @Test
+  void aKeyIsFreeForAnEffectThatIsEmittedAfterItsClaimHasEnded() {
+    start();
+    emit("first");
+    group.runSeconds(300);
+    emit("second", "key", "another body");
+    assertThat(heard).isEqualTo(Map.of("first", "done", "second", "done"));
   }
 
   /** One with a handler would keep the rows of this group, which also has the claim. */
@@ -245,7 +299,6 @@ class SharedKeyTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: paid-key-is-withdrawn-after-a-rename")
   void norIsOneWhoseDestinationWasRenamed() {
     start();
     useUrls("a");
@@ -260,6 +313,51 @@ class SharedKeyTest {
     cancel("second");
     group.runSeconds(10);
     assertThat(heard).doesNotContainEntry("second", "withdrawn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingEffectKnowsWhatWasDoneAtItsFormerHost(boolean isCancelled) {
+    start();
+    useUrls("a");
+    emit("first");
+    pause(true);
+    emit("second");
+    emit("alone", "another key", "body");
+    useUrls("b");
+    if (isCancelled) {
+      cancel("second");
+    }
+    pause(false);
+    group.runSeconds(10);
+    assertThat(heard).containsOnlyKeys("first", "alone");
+    assertThat(pay.calls).hasSize(2);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatThatIsCancelledUnsentIsUnknownUntilItIsRepeatedAgain(boolean isPaused) {
+    start();
+    pay.instead = _ -> FakeServices.response(409, "{}");
+    EffectId id = emit("first");
+    pay.instead = _ -> null;
+    pay.down = true;
+    pause(isPaused);
+    group.runSeconds(5);
+    group.ask(new GroupRequest.RepeatEffect(id, 0));
+    group.runSeconds(5);
+    assertThat(group.report("pay").unknown()).isZero();
+    cancel("first");
+    pay.down = false;
+    pause(false);
+    group.runSeconds(40);
+    assertThat(pay.actions).isEmpty();
+    assertThat(group.report("pay").unknown()).isOne();
+
+    group.ask(new GroupRequest.RepeatEffect(id, 1));
+    group.runSeconds(40);
+    assertThat(heard).isEqualTo(Map.of("first", "done"));
   }
 
   private void useUrls(String... urls) {
@@ -333,7 +431,6 @@ class SharedKeyTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: cancelled-call-waits-for-a-lost-report")
   void aCancelledEffectEndsThoughTheOtherClosesUnderALaterPrimary() {
     start();
     var handler = app.onOutcome;

@@ -3,6 +3,7 @@ package dev.semel.outbox;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -30,7 +31,6 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.state.DecisionLog;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -96,7 +96,7 @@ public final class DestinationQueue {
     this.stored = parts.stored;
     this.storedCommands = parts.storedCommands;
     this.progress = parts.progress;
-    this.keys = new ChosenKeys(ports, log, destinationState, progress);
+    this.keys = new ChosenKeys(ports, log, destinationState);
     EffectReports reports = new EffectReports(view, parts);
     loader = new EffectLoader(view, parts);
     status = new QueueStatus(view, parts, reports);
@@ -197,6 +197,11 @@ public final class DestinationQueue {
       mark = !begun && driver.mayMark(nowNanos) ? dispatcher.markAtOnce(decided, nowNanos) : null;
       row = row.withNonce(Nonce.at(destinationState.time().earliestMillis()));
       row = mark == null ? row : row.with(mark);
+      if (row.intent().hasChosenKey()) {
+        row =
+            row.withFields(
+                row.fields().with(EffectField.KEY_ORIGIN, destinationState.channel().origin()));
+      }
     }
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
@@ -225,13 +230,6 @@ public final class DestinationQueue {
       dispatcher.awaitFirstMark(effect);
     } else {
       ready.addFresh(effect);
-      if (effect.choosesKey) {
-        keys.lookAhead(
-            effect,
-            then ->
-                loader.fetch(
-                    sequence, () -> Optional.ofNullable(table.get(sequence)).ifPresent(then)));
-      }
     }
     return effect;
   }
@@ -281,10 +279,20 @@ public final class DestinationQueue {
             then.accept(false);
             return;
           }
-          boolean wasShared = keys.wasSharedToItsEnd(effect.row());
           keys.mayBeShared(
-              ChosenKeys.question(destinationState.channel(), sequence, effect.row()),
-              shared -> loader.fetch(sequence, () -> then.accept(shared || wasShared)));
+              keys.question(destinationState.channel(), sequence, effect.row()),
+              shared -> loader.fetch(sequence, () -> then.accept(shared)));
+        });
+  }
+
+  void isOpen(long sequence, Consumer<Boolean> then) {
+    loader.fetch(
+        sequence,
+        () -> {
+          OpenEffect effect = table.get(sequence);
+          if (!log.isStopped()) {
+            then.accept(effect != null && !effect.isKeptRefusal());
+          }
         });
   }
 

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -286,5 +287,17 @@ public final class DestinationQueues {
         .filter(queue -> queue.effectId(id.sequence()).equals(id))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Tells {@code then} whether the effect is open by the log so far, unless the view ends first.
+   */
+  public void isOpen(EffectId id, Consumer<Boolean> then) {
+    DestinationQueue queue = queueOf(id);
+    if (queue == null) {
+      then.accept(false);
+    } else {
+      queue.isOpen(id.sequence(), then);
+    }
   }
 }

@@ -82,7 +82,7 @@ final class EffectReports {
     this.formerPrimaries = parts.formerPrimaries;
     this.inheritedThrough = parts.inheritedThrough;
     this.doubts = view.doubts();
-    this.keys = new ChosenKeys(ports, view.log(), destinationState, parts.progress);
+    this.keys = new ChosenKeys(ports, view.log(), destinationState);
     this.restartCheck = parts.withdrawals.restartCheck();
   }
 
@@ -92,12 +92,10 @@ final class EffectReports {
   }
 
   private ListedEffect listed(EffectReport report, DestinationChannel channel, EffectRow row) {
-    if (keys.wasSharedToItsEnd(row) && report.state().awaitsCall()) {
-      return new ListedEffect(report.inDoubt(), null, keys);
-    }
+
     boolean asks = row.intent().hasChosenKey() && report.state().awaitsCall();
     return new ListedEffect(
-        report, asks ? ChosenKeys.question(channel, report.id().sequence(), row) : null, keys);
+        report, asks ? keys.question(channel, report.id().sequence(), row) : null, keys);
   }
 
   /** Picks the effects that a lost part of the log may have sent. Any thread may use the result. */

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param question null if no answer could change the report
  */
-public record ListedEffect(EffectReport report, @Nullable ClaimKey question, ChosenKeys keys) {
+public record ListedEffect(
+    EffectReport report, @Nullable List<ClaimKey> question, ChosenKeys keys) {
   public ListedEffect masked(UnaryOperator<byte[]> mask) {
     return new ListedEffect(report.masked(mask), question, keys);
   }

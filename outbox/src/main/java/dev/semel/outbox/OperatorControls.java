@@ -225,12 +225,10 @@ public final class OperatorControls {
       case GroupRequest.RetryEffect _ -> retryNow(effect);
       case GroupRequest.RepeatEffect repeat -> repeat(effect, repeat.andFollowOns());
       case GroupRequest.ResolveEffect resolve when effect.row().intent().hasHandler() -> {
-        effect.onLeaving();
         resolve(effect, resolve.answer().bounded());
         runOutcome.accept(effect);
       }
       case GroupRequest.ResolveEffect _, GroupRequest.DiscardEffect _ -> {
-        effect.onLeaving();
         discard(effect);
         close.accept(effect);
       }

@@ -11,14 +11,16 @@ public enum EffectField implements Fields.Field {
 
   /** The {@link KeptNames}, if it has an outcome handler. */
   KEPT(4),
-  /** 1 once it has been cancelled, or its deadline has passed. */
+  /** 1 plus its repeats at the time when it was cancelled, or its deadline passed. */
   CANCELLED(5),
   /**
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */
   DOUBTS_CLEARED(8),
-  /** The wall time at which its chosen key expires, once another effect is known to hold it. */
+  /** When its chosen key expires, if another effect held that. Only level 8 wrote it. */
   SHARED_KEY_END(40),
+  /** If it has a chosen key, its destination's scheme, host and port when it was emitted. */
+  KEY_ORIGIN(41),
   /** The hops of the message whose command began this chain, if one did. */
   HOPS(16),
   /** 1 if a timer's command began this chain. */

@@ -88,11 +88,16 @@ public record EffectRow(
         progress,
         nonce,
         repeats,
-        fields.with(EffectField.CANCELLED, 1));
+        fields.with(EffectField.CANCELLED, 1L + repeats));
   }
 
   public boolean isCancelled() {
     return intent.terms() != null && fields.number(EffectField.CANCELLED) != 0;
+  }
+
+  /** Whether it was cancelled after the last repeat, which therefore does not overrule that. */
+  public boolean isCancelledSinceItsRepeat() {
+    return fields.number(EffectField.CANCELLED) > repeats;
   }
 
   /** Whether its key has been purged since it was emitted, so that no handler follows it. */

@@ -1,5 +1,8 @@
 package dev.semel.host.wire;
 
+import dev.semel.primary.request.GroupReply.HolderFound;
+import dev.semel.primary.request.GroupRequest.FindHolder;
+import dev.semel.format.effect.EffectId;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.primary.request.GroupReply;
@@ -71,6 +74,8 @@ public record Parcel(
         }
       }
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
+      case Claim(long nonce, FindHolder(EffectId id)) -> out.int8(7).int64(nonce).text(id.toString());
+      case ClaimAnswer(long nonce, HolderFound(boolean open)) -> out.int8(8).int64(nonce).bool(open);
       case Claim(long nonce, ShareRate claim) -> {
         out.int8(3).int64(nonce).text(claim.destination());
         out.varint(claim.node()).varint(claim.address()).varint(claim.serial());
@@ -122,8 +127,18 @@ public record Parcel(
                   in.varint32(),
                   in.varint32()));
       case 4 -> new ClaimAnswer(in.int64(), new RateShared(in.varint32()));
+      case 7 -> new Claim(in.int64(), new FindHolder(readId(in)));
+      case 8 -> new ClaimAnswer(in.int64(), new HolderFound(in.bool()));
       default -> throw new ByteReader.Malformed("unknown content of a parcel: " + tag);
     };
+  }
+
+  private static EffectId readId(ByteReader in) {
+    try {
+      return EffectId.parse(in.text());
+    } catch (IllegalArgumentException e) {
+      throw new ByteReader.Malformed("a parcel names no effect");
+    }
   }
 
   private static Use readUse(ByteReader in) {

@@ -1,27 +1,22 @@
 package dev.semel.outbox.effect;
 
-import dev.semel.base.ByteWriter;
-import dev.semel.base.Digests;
 import dev.semel.format.FeatureLevel;
-import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
-import dev.semel.format.effect.Intent;
-import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupReply.Claimed;
-import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
+import dev.semel.primary.request.GroupReply.HolderFound;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
+import dev.semel.primary.request.GroupRequest.FindHolder;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.Waiter;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Claims the keys that handlers choose. A provider takes any call with a known key for a repeat, so
  * a different call must not be sent with it, and an equal call's effect may have acted already.
  */
-public record ChosenKeys(
-    PrimaryPorts ports, DecisionLog log, DestinationState destinationState, ProgressLog progress) {
+public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState destinationState) {
   /** Begins the reason of an effect that is unknown because of its key. */
   private static final String TAKEN = "it was not sent, because its idempotency key belongs to";
 
@@ -106,6 +100,7 @@ public record ChosenKeys(
           } else if (key.awaitsReport()
               && destinationState.time().likelyMillis() < key.expiresMillis()) {
             effect.explain("it is cancelled, and waits for the end of another effect with its key");
+            leaveIfClosed(effect, claimed.first());
           } else {
             key.onReleased();
           }
@@ -113,25 +108,40 @@ public record ChosenKeys(
         });
   }
 
+  /** A holder that has closed reports nothing more, whether it had no verdict or that was lost. */
+  private void leaveIfClosed(OpenEffect waiting, String holder) {
+    if (level() < FeatureLevel.ASKED_HOLDERS) {
+      return;
+    }
+    ports.claim(
+        new FindHolder(EffectId.parse(holder)),
+        reply -> {
+          if (reply instanceof HolderFound(boolean open) && !open) {
+            for (ClaimKey own : claims(waiting, Purpose.LEAVE)) {
+              report(new ClaimKey(own.key(), own.call(), holder, own.seconds(), own.use()));
+            }
+          }
+        });
+  }
+
   /** Tells the key's group at once of a verdict that the provider will repeat. */
   public void onVerdict(OpenEffect effect, boolean succeeded) {
     // After doubt, a refusal is a verdict only if it is a replay.
     if (succeeded || effect.isActionInDoubt()) {
-      reportsOf(effect, Purpose.ANSWERED).forEach(this::report);
+      claims(effect, Purpose.ANSWERED).forEach(this::report);
     } else {
       effect.onRefused();
     }
   }
 
   /**
-   * Tells it of another end once that has committed. Until then the next primary could call again.
+   * Tells it of a refusal once that has committed. Until then the next primary could call again.
    */
   public void onClosing(OpenEffect effect) {
-    Purpose purpose = effect.key().lastReport();
-    if (purpose == null) {
+    if (!effect.key().isRefused()) {
       return;
     }
-    List<ClaimKey> reports = reportsOf(effect, purpose);
+    List<ClaimKey> reports = claims(effect, Purpose.REFUSED);
     log.await(
         new Waiter() {
           @Override
@@ -144,13 +154,6 @@ public record ChosenKeys(
             // It stays a holder, which errs towards doubt.
           }
         });
-  }
-
-  private List<ClaimKey> reportsOf(OpenEffect effect, Purpose purpose) {
-    DestinationChannel channel = destinationState.channel();
-    return channel.destination().origins().stream()
-        .map(origin -> claim(channel, origin, effect.sequence, effect.row(), purpose))
-        .toList();
   }
 
   private void report(ClaimKey claim) {
@@ -168,128 +171,77 @@ public record ChosenKeys(
   /**
    * The question whether another effect may have done this one's action. Any thread may call it.
    */
-  public static ClaimKey question(DestinationChannel channel, long sequence, EffectRow row) {
-    return claim(channel, channel.origin(), sequence, row, Purpose.READ);
+  public List<ClaimKey> question(DestinationChannel channel, long sequence, EffectRow row) {
+    return claims(channel, sequence, row, Purpose.READ);
   }
 
   /** Answers such a question, with yes if the key's group does not. */
-  public void mayBeShared(ClaimKey question, Consumer<Boolean> then) {
-    if (!knowsPurposes()) {
-      then.accept(true);
+  public void mayBeShared(List<ClaimKey> question, Consumer<Boolean> then) {
+    if (question.isEmpty() || !knowsPurposes()) {
+      then.accept(!question.isEmpty());
       return;
     }
     ports.claim(
-        question,
+        question.getFirst(),
         reply -> {
-          if (!log.isStopped()) {
-            then.accept(
-                !(reply instanceof Claimed claimed) || claimed.standing() == Standing.SHARED);
+          if (log.isStopped()) {
+            return;
+          } else if (reply instanceof Claimed claimed && claimed.standing() != Standing.SHARED) {
+            mayBeShared(question.subList(1, question.size()), then);
+          } else {
+            then.accept(true);
           }
         });
-  }
-
-  /**
-   * Reads the key of an effect that must wait, since another effect's claim may end before this
-   * one's turn comes. {@code fetch} gives the effect again if it is still open.
-   */
-  public void lookAhead(OpenEffect effect, Consumer<Consumer<OpenEffect>> fetch) {
-    if (!knowsPurposes()) {
-      return;
-    }
-    ports.claim(
-        question(destinationState.channel(), effect.sequence, effect.row()),
-        reply -> {
-          if (!log.isStopped()
-              && reply instanceof Claimed claimed
-              && claimed.standing() == Standing.SHARED) {
-            fetch.accept(open -> logEnd(open, claimed.expiresMillis()));
-          }
-        });
-  }
-
-  /** Once the key has expired, a missing claim may only have ended, and proves nothing. */
-  public boolean wasSharedToItsEnd(EffectRow row) {
-    long endMillis = row.fields().number(EffectField.SHARED_KEY_END);
-    return endMillis != 0
-        && row.repeats() == 0
-        && endMillis <= destinationState.time().likelyMillis();
-  }
-
-  private void hear(OpenEffect effect, Claimed claimed) {
-    if (wasSharedToItsEnd(effect.row())) {
-      effect
-          .key()
-          .onAnswer(true, effect.row().fields().number(EffectField.SHARED_KEY_END), Fate.UNTOLD);
-      return;
-    }
-    boolean shared = claimed.standing() == Standing.SHARED;
-    effect.key().onAnswer(shared, claimed.expiresMillis(), claimed.fate());
-    logEnd(effect, shared ? claimed.expiresMillis() : 0);
-  }
-
-  private void logEnd(OpenEffect effect, long endMillis) {
-    EffectRow row = effect.row();
-    if (endMillis != Long.MAX_VALUE
-        && endMillis != row.fields().number(EffectField.SHARED_KEY_END)
-        && row.repeats() == 0
-        && effect.stage() != OpenEffect.Stage.CLOSED
-        && !effect.isAnswered()) {
-      progress.amend(
-          effect, row.withFields(row.fields().with(EffectField.SHARED_KEY_END, endMillis)));
-    }
   }
 
   /** If not, any question about a key would claim it. */
   public boolean knowsPurposes() {
-    return Math.min(log.featureLevel(), ports.peersLevel()) >= FeatureLevel.RECORDED_DOUBTS;
+    return level() >= FeatureLevel.RECORDED_DOUBTS;
   }
 
-  /**
-   * An application cannot choose which of a destination's URLs it gets, so all their hosts count.
-   */
+  private int level() {
+    return Math.min(log.featureLevel(), ports.peersLevel());
+  }
+
   private void ask(OpenEffect effect, Purpose purpose, Consumer<@Nullable Claimed> then) {
-    List<String> origins = destinationState.channel().destination().origins();
-    askAt(
-        origins,
-        effect,
-        purpose,
+    askEach(
+        claims(effect, purpose),
+        // A different call at one host stops a call, but does not undo the action at another.
+        purpose == Purpose.RELEASE ? Standing.SHARED : Standing.TAKEN,
         null,
         claimed -> {
           if (claimed != null) {
-            hear(effect, claimed);
+            boolean shared = claimed.standing() == Standing.SHARED;
+            effect.key().onAnswer(shared, claimed.expiresMillis(), claimed.fate());
           }
           then.accept(claimed);
         });
   }
 
   /** Passes on the gravest of the answers, or null if one is missing. */
-  private void askAt(
-      List<String> origins,
-      OpenEffect effect,
-      Purpose purpose,
+  private void askEach(
+      List<ClaimKey> claims,
+      Standing worst,
       @Nullable Claimed gravest,
       Consumer<@Nullable Claimed> then) {
-    if (origins.isEmpty() || (gravest != null && gravest.standing() == Standing.TAKEN)) {
+    boolean isWorst = gravest != null && gravest.standing() == worst;
+    if (claims.isEmpty() || (isWorst && worst == Standing.TAKEN)) {
       then.accept(gravest);
       return;
     }
     send(
-        claim(
-            destinationState.channel(), origins.getFirst(), effect.sequence, effect.row(), purpose),
-        purpose == Purpose.RELEASE || knowsPurposes(),
+        claims.getFirst(),
         claimed -> {
           if (claimed == null) {
             then.accept(null);
             return;
           }
           boolean isGraver =
-              gravest == null || claimed.standing().compareTo(gravest.standing()) > 0;
-          askAt(
-              origins.subList(1, origins.size()),
-              effect,
-              purpose,
-              isGraver ? claimed : gravest,
-              then);
+              gravest == null
+                  || (!isWorst
+                      && claimed.standing() != Standing.SOLE
+                      && claimed.standing() != gravest.standing());
+          askEach(claims.subList(1, claims.size()), worst, isGraver ? claimed : gravest, then);
         });
   }
 
@@ -298,30 +250,37 @@ public record ChosenKeys(
    * only the old form, which claims the key, and whose answer lacks the time that a shared key
    * needs.
    */
-  private void send(ClaimKey claim, boolean withUse, Consumer<@Nullable Claimed> then) {
+  private void send(ClaimKey claim, Consumer<@Nullable Claimed> then) {
     Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
+    boolean withUse = purpose == Purpose.RELEASE || knowsPurposes();
     ports.claim(
-        withUse ? claim : new ClaimKey(claim.key(), claim.call(), claim.effect(), claim.seconds()),
+        withUse ? claim : oldForm(claim),
         reply -> {
           if (log.isStopped()) {
             return;
           } else if (reply instanceof Claimed claimed) {
             then.accept(claimed);
           } else if (withUse && purpose != Purpose.RELEASE) {
-            send(
-                claim,
-                false,
-                old -> {
-                  if (old == null) {
-                    then.accept(null);
-                  } else {
+            ports.claim(
+                oldForm(claim),
+                answer -> {
+                  if (log.isStopped()) {
+                    return;
+                  } else if (answer instanceof Claimed old) {
                     sendAgain(claim, old, then);
+                  } else {
+                    then.accept(null);
                   }
                 });
           } else {
             then.accept(null);
           }
         });
+  }
+
+  private ClaimKey oldForm(ClaimKey claim) {
+    long seconds = destinationState.channel().destination().keyMemory().toSeconds();
+    return new ClaimKey(claim.key(), claim.call(), claim.effect(), seconds);
   }
 
   /** The group has answered the old form, and may only have been down before. */
@@ -338,30 +297,12 @@ public record ChosenKeys(
         });
   }
 
-  private static ClaimKey claim(
-      DestinationChannel channel, String origin, long sequence, EffectRow row, Purpose purpose) {
-    Destination destination = channel.destination();
-    Intent intent = row.intent();
-    ByteBuffer key = hash(new ByteWriter().text(origin).text(intent.idempotencyKey()));
-    ByteBuffer call =
-        hash(new ByteWriter().text(channel.address()).text(intent.head()).bytes(intent.body()));
-    long request = hash(new ByteWriter().text(intent.head()).bytes(intent.body())).getLong();
-    // It is short, so that a copy of the log cannot confirm a guess at a strong secret.
-    int account =
-        hash(new ByteWriter().text(channel.address()).int64(destination.account().getAsLong()))
-                .getInt()
-            | 1;
-    long sinceMillis = row.progress() instanceof EffectProgress.Marked mark ? mark.wallMillis() : 0;
-    return new ClaimKey(
-        new UUID(key.getLong(), key.getLong()),
-        call.getLong(),
-        channel.effectId(sequence).toString(),
-        destination.keyMemory().toSeconds(),
-        new ClaimKey.Use(
-            purpose, request, account, sinceMillis, destination.keyLifetime().toMillis()));
+  private List<ClaimKey> claims(OpenEffect effect, Purpose purpose) {
+    return claims(destinationState.channel(), effect.sequence, effect.row(), purpose);
   }
 
-  private static ByteBuffer hash(ByteWriter text) {
-    return ByteBuffer.wrap(Digests.sha256().digest(text.toArray()));
+  private List<ClaimKey> claims(
+      DestinationChannel channel, long sequence, EffectRow row, Purpose purpose) {
+    return new KeyUse(destinationState, channel, sequence, row).claims(purpose);
   }
 }

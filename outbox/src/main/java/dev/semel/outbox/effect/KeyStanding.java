@@ -1,8 +1,6 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.primary.request.GroupReply.Claimed.Fate;
-import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an effect has last heard of its chosen key. It is not logged, because the key's group is
@@ -11,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyStanding {
   private boolean shared;
   private boolean released;
-  private @Nullable Purpose lastReport;
+  private boolean refused;
   private long expiresMillis;
   private Fate fate = Fate.OPEN;
 
@@ -40,13 +38,13 @@ public final class KeyStanding {
     return shared && fate != Fate.ANSWERED;
   }
 
-  /** What the key's group must hear once the effect has closed, if anything. */
-  @Nullable Purpose lastReport() {
-    return lastReport;
+  /** Whether the effect ends as refused, and none of its attempts has acted. */
+  boolean isRefused() {
+    return refused;
   }
 
-  void onEnding(Purpose report) {
-    lastReport = lastReport == null ? report : lastReport;
+  void onRefused() {
+    refused = true;
   }
 
   void onAnswer(boolean isShared, long millis, Fate reported) {

@@ -11,7 +11,6 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
 import dev.semel.outbox.limit.Permit;
-import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +126,7 @@ public final class OpenEffect {
   private Doubt doubt = Doubt.NONE;
   private boolean mayHaveBeenSeenUndone = true;
   private long firstRefusalMillis;
+  private byte unprovenRefusals;
   private int[] rowHashes = NO_HASHES;
   private @Nullable LiveChain chain;
   private final @Nullable KeyStanding key;
@@ -244,19 +244,20 @@ public final class OpenEffect {
     firstRefusalMillis = firstRefusalMillis == 0 ? clockMillis : firstRefusalMillis;
   }
 
+  /** Notes a refusal that is no verdict, because a lost history may have had a success. */
+  public void onUnprovenRefusal() {
+    expect(Stage.IN_FLIGHT);
+    unprovenRefusals++;
+  }
+
+  public int unprovenRefusals() {
+    return unprovenRefusals;
+  }
+
   /** Notes that the service or an operator is about to end it as refused. */
   public void onRefused() {
     if (choosesKey && !isInDoubt() && row.repeats() == 0) {
-      key().onEnding(Purpose.REFUSED);
-    } else if (hasHandler) { // Otherwise it may be kept, and repeated.
-      onLeaving();
-    }
-  }
-
-  /** Notes that it is about to end for good, with no answer that another effect could fetch. */
-  public void onLeaving() {
-    if (choosesKey) {
-      key().onEnding(Purpose.LEAVE);
+      key().onRefused();
     }
   }
 
@@ -333,6 +334,16 @@ public final class OpenEffect {
     return hasTerms && isCertainlyUndone() && row.isCancelled();
   }
 
+  /** Whether an operator wants it sent again, and no attempt since can have acted. */
+  public boolean isBeingRepeated() {
+    return row.repeats() > 0 && !isInDoubt() && !answered && answer == null;
+  }
+
+  /** Whether such a repeat has been cancelled. The effect is then unknown, as it was before. */
+  public boolean isRecalled() {
+    return hasTerms && isBeingRepeated() && row.isCancelledSinceItsRepeat();
+  }
+
   /** Notes that an operator has been shown that it has not acted. */
   public void onSeenUndone() {
     mayHaveBeenSeenUndone = true;
@@ -400,6 +411,11 @@ public final class OpenEffect {
   /** The permit of its present or last call. Null if this primary has made none. */
   public @Nullable Permit permit() {
     return permit;
+  }
+
+  /** The same, if this primary has marked or sent it. */
+  public Permit heldPermit() {
+    return requireNonNull(permit);
   }
 
   /** Whether it was read back from the store for a retry, and has had no call since. */
@@ -491,7 +507,8 @@ public final class OpenEffect {
 
   /** Makes sure that a cancellation in the open entry is followed by no first call. */
   public void callOff() {
-    if (isCertainlyUndone() && (stage == Stage.MARKING || stage == Stage.IN_FLIGHT)) {
+    if ((isCertainlyUndone() || isBeingRepeated())
+        && (stage == Stage.MARKING || stage == Stage.IN_FLIGHT)) {
       destinationState.callOff(sequence);
     }
   }

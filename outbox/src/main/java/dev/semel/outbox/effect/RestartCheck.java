@@ -33,6 +33,11 @@ public record RestartCheck(
     return destinationState.record().kind() != DestinationKind.FENCED && isUnreleased(effect);
   }
 
+  /** The same, unless an operator has had the effect sent again since. */
+  public boolean mayHaveSent(OpenEffect effect) {
+    return covers(effect.row()) && !effect.wasRepeatedInThisView();
+  }
+
   private boolean isUnreleased(EffectRow effect) {
     return restart.op() > 0 && restart.earliestMillis(effect) != 0 && releasedOp() < restart.op();
   }
@@ -48,9 +53,11 @@ public record RestartCheck(
 
   /** Whether an effect that is due for a call must wait. If so, the destination gets its hold. */
   public boolean holds(OpenEffect effect) {
-    if (!covers(effect.row())
-        || effect.wasRepeatedInThisView()
-        || !(effect.row().progress() instanceof EffectProgress.Plain)) {
+    if (!mayHaveSent(effect)) {
+      return false;
+    } else if (effect.unprovenRefusals() > 1) { // The second could have been a replay.
+      return holdsWithdrawal(effect);
+    } else if (!(effect.row().progress() instanceof EffectProgress.Plain)) {
       return false;
     }
     if (!destinationState.channel().destination().honoursKey(effect.row().intent())) {
@@ -93,7 +100,7 @@ public record RestartCheck(
 
   /** A lost history may have used the key from the restart on, so its age counts from then. */
   public EffectProgress.Marked backdate(OpenEffect effect, EffectProgress.Marked mark) {
-    return covers(effect.row()) && !effect.wasRepeatedInThisView() && restart.wallMillis() > 0
+    return mayHaveSent(effect) && restart.wallMillis() > 0
         ? mark.since(Math.min(restart.sinceMillis(effect.row(), releasedOp()), mark.wallMillis()))
         : mark;
   }

@@ -277,9 +277,12 @@ public final class Scheduler {
       outcomes.add(effect);
     } else {
       withdrawals.cancel(effect);
-      if (effect.stage() == Stage.QUEUED && effect.awaitsWithdrawal()) {
+      if (effect.stage() == Stage.QUEUED && (effect.awaitsWithdrawal() || effect.isRecalled())) {
         ready.withdraw(effect);
         backOff(effect, 0);
+      } else if (effect.stage() == Stage.BACKING_OFF && effect.isRecalled()) {
+        release(effect);
+        waitOn(effect, 0);
       }
     }
   }
@@ -288,7 +291,10 @@ public final class Scheduler {
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
-        if (withdrawals.mustReleaseKey(effect)) {
+        if (effect.isRecalled()) {
+          makeUnknown(
+              effect, "it was cancelled before its repeat was sent, and may have acted earlier");
+        } else if (withdrawals.mustReleaseKey(effect)) {
           releaseKey(effect);
         } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
           resume(effect);

@@ -13,9 +13,7 @@ import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
-import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.limit.CallPermits;
-import dev.semel.outbox.limit.FailedCall;
 import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.limit.Permit;
@@ -27,7 +25,6 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.report.Counters;
-import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
@@ -37,8 +34,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one destination's effects within its limits. The {@link CallProtocol} judges each result,
- * and the dispatcher then acknowledges, retries or parks the effect.
+ * Sends one destination's effects within its limits, and passes each result to {@link
+ * CallVerdicts}.
  */
 public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /**
@@ -49,12 +46,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
   private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /**
-   * So many attempts need no back-off after a lease has ended. Each of a receiver's processes may
-   * end the leases in turn, and must be called again soon if it is not to do so again.
-   */
-  private static final int PROMPT_ATTEMPTS = 32;
 
   /** At a declared rate, effects keep their order until one has waited this long. */
   private static final long IN_ORDER_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -68,7 +59,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private final int halfConcurrency;
   private final PrimaryPorts ports;
-  private final Counters counters;
+
   private final DecisionLog log;
 
   private final DestinationState destinationState;
@@ -83,6 +74,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final EffectCounts counts;
 
   private final ChosenKeys chosenKeys;
+  private final CallVerdicts verdicts;
   private final RowPrefetcher prefetcher = new RowPrefetcher();
 
   /** Effects that wait for their marks to commit, in order of op. */
@@ -118,7 +110,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
     this.halfConcurrency = destinationState.channel().destination().concurrency() / 2;
     this.ports = ports;
-    this.counters = counters;
+
     this.log = log;
 
     this.destinationState = destinationState;
@@ -129,7 +121,20 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.table = table;
     this.ended = ended;
     this.restartCheck = restartCheck;
-    this.chosenKeys = new ChosenKeys(ports, log, destinationState, progress);
+    this.chosenKeys = new ChosenKeys(ports, log, destinationState);
+    this.verdicts =
+        new CallVerdicts(
+            ports,
+            counters,
+            destinationState,
+            permits,
+            protocol,
+            ready,
+            progress,
+            scheduler,
+            acknowledgements,
+            chosenKeys,
+            this::awaitMark);
     this.counts = table.counts();
 
     this.heldUntilNanos = ports.nanos();
@@ -230,7 +235,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   public void liftUnusedMarks() {
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();
-      permits.release(permitOf(effect));
+      permits.release(effect.heldPermit());
       progress.betweenAttempts(effect, 0);
       ready.addRetry(effect);
     }
@@ -243,7 +248,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return;
     }
     marking.removeLastOccurrence(effect);
-    permits.release(permitOf(effect));
+    permits.release(effect.heldPermit());
     if (effect.row().progress() instanceof EffectProgress.Marked) {
       progress.amendWithinDecision(effect, effect.row().with(EffectProgress.PLAIN));
     }
@@ -276,10 +281,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private void awaitMark(OpenEffect effect) {
     effect.awaitMark();
     marking.add(effect);
-  }
-
-  private static Permit permitOf(OpenEffect effect) {
-    return Objects.requireNonNull(effect.permit());
   }
 
   /**
@@ -329,7 +330,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     // What is known of a chosen key may be stale, so without doubt of its own it is claimed first.
     String hazard = effect.choosesKey && !effect.isInDoubt() ? null : protocol.hazard(effect);
     if (hazard != null || !scheduler.mayStart(effect)) {
-      permits.release(permitOf(effect));
+      permits.release(effect.heldPermit());
       if (hazard != null && effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);
       } else {
@@ -445,75 +446,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (result instanceof Result.WithBody reply) {
       memory.addAnswer(-reply.body().length);
     }
-    if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
-      counters.count(Event.CALL_DUPLICATE);
-    }
-    switch (protocol.judge(effect, result)) {
-      case CallProtocol.Final(ServiceAnswer answer) -> {
-        permits.onAnswer(permitOf(effect), effect.attempts(), effect.calledNanos(), nowNanos);
-        noteIfOld(effect, true);
-        if (effect.choosesKey) {
-          chosenKeys.onVerdict(effect, answer.succeeded());
-        }
-        acknowledgements.acknowledge(effect, answer.bounded());
-      }
-      case CallProtocol.Again again -> {
-        destinationState.lastReplies().add(effect.sequence, result);
-        boolean goesOn = result instanceof Result.Reserved && scheduler.mayStart(effect);
-        if (again.failed()) {
-          countFailure(effect, result, again.retryAfterMillis() == 0, nowNanos);
-        } else if (!goesOn) {
-          permits.release(permitOf(effect));
-        }
-        if (goesOn) {
-          permits.onSecondCall();
-          awaitMark(effect); // It keeps its slot for the second half of the attempt.
-        } else if (result instanceof Result.LeaseExpired && effect.attempts() <= PROMPT_ATTEMPTS) {
-          retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
-        } else {
-          backOff(effect, again.why(), again.retryAfterMillis());
-        }
-      }
-      case CallProtocol.Unknown(String why) -> {
-        destinationState.lastReplies().add(effect.sequence, result);
-        if (result instanceof Result.Unsent) {
-          permits.release(permitOf(effect));
-        } else {
-          countFailure(effect, result, false, nowNanos);
-        }
-        scheduler.makeUnknown(effect, why);
-      }
-    }
-  }
-
-  private void countFailure(
-      OpenEffect effect, Result.OfSend result, boolean retriedSoon, long nowNanos) {
-    counters.count(Event.CALL_FAILED);
-    int status =
-        switch (result) {
-          case Result.Response response -> response.status();
-          case Result.Failed failed -> failed.status();
-          default -> 0;
-        };
-    FailedCall call = new FailedCall(status, effect.attempts(), retriedSoon, effect.calledNanos());
-    permits.onFailure(permitOf(effect), call, nowNanos);
-    noteIfOld(effect, false);
-  }
-
-  private void noteIfOld(OpenEffect effect, boolean answered) {
-    if (permitOf(effect).line() != Line.NEW && effect.attempts() == 1) {
-      ready.onOldTried(effect.sequence, answered);
-    }
-  }
-
-  private void backOff(OpenEffect effect, String why, long retryAfterMillis) {
-    retryAfter(
-        effect, why, retryAfterMillis, RetryPolicy.CALL.nanos(effect.attempts(), ports.random()));
-  }
-
-  private void retryAfter(OpenEffect effect, String why, long retryAfterMillis, long moreNanos) {
-    effect.explain(why);
-    progress.betweenAttempts(effect, retryAfterMillis);
-    scheduler.backOff(effect, TimeUnit.MILLISECONDS.toNanos(retryAfterMillis) + moreNanos);
+    verdicts.apply(effect, result, nowNanos);
   }
 }

@@ -155,7 +155,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
     if (effect.isActionInDoubt()
-        && !isBeingRepeated(effect)
+        && !effect.isBeingRepeated()
         && !destination.honoursKey(effect.row().intent())) {
       return "it may have been sent, and the service takes no idempotency key for this operation";
     } else if (!isInScope(mark)) {
@@ -167,13 +167,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
       return null;
     }
     return effect.sharesKey()
-        ? "another effect has used its key, and the service can no longer be relied on to repeat that answer"
+        ? "another effect may have used its key, and the service can no longer be relied on to repeat that answer"
         : "the service may have forgotten the key before it gave an answer";
-  }
-
-  /** Whether an operator wants it sent, and no attempt since can have acted. */
-  private static boolean isBeingRepeated(OpenEffect effect) {
-    return effect.row().repeats() > 0 && !effect.isInDoubt();
   }
 
   @Override
@@ -308,6 +303,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
     if (effect.isActionInDoubt() && !reading.replay()) {
       return beWary(effect, response);
+    } else if (!reading.replay() && restartCheck.mayHaveSent(effect)) {
+      destinationState.onReply();
+      effect.onUnprovenRefusal();
+      return new Again(response + " came after a restart that may have lost an attempt", false, 0);
     } else if (reading.fromService()) {
       return verdict(false, response);
     } else if (destinationState.address().believes(response, ports.nanos())) {

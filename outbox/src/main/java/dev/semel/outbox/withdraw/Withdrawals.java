@@ -105,11 +105,13 @@ public record Withdrawals(
    * Whether no call may start for the effect. One that may have acted goes on until its verdict.
    */
   public boolean stops(OpenEffect effect) {
-    return (effect.hasTerms || !cancellations.isEmpty())
-        && isUndone(effect)
-        && (effect.row().isCancelled()
-            || ports.isOverdue(termsOf(effect))
-            || cancellations.covers(effect));
+    if (!effect.hasTerms && cancellations.isEmpty()) {
+      return false;
+    }
+    return effect.row().isCancelled()
+        ? isUndone(effect) || effect.isRecalled()
+        : (isUndone(effect) || effect.isBeingRepeated())
+            && (ports.isOverdue(termsOf(effect)) || cancellations.covers(effect));
   }
 
   /** What {@link #stops} becomes for a sender, which may be on another thread. */
@@ -160,7 +162,7 @@ public record Withdrawals(
   }
 
   public ChosenKeys keys() {
-    return new ChosenKeys(ports, log, destinationState, progress);
+    return new ChosenKeys(ports, log, destinationState);
   }
 
   /** See {@link ChosenKeys#release}. Returns false, and does nothing, if that is too early. */

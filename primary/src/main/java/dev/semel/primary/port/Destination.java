@@ -91,6 +91,10 @@ public record Destination(
    * For how long a key counts as used. A service keeps one for at least its lifetime, not at most.
    */
   public Duration keyMemory() {
+    return keyMemory(keyLifetime);
+  }
+
+  public static Duration keyMemory(Duration keyLifetime) {
     return keyLifetime.multipliedBy(2);
   }
 

@@ -121,7 +121,7 @@ public sealed interface GroupReply {
   /**
    * How a claim to a chosen key stands, now committed.
    *
-   * @param first the ID of the effect that claimed the key first
+   * @param first the ID of the first other effect that holds the key, or else of the first that did
    * @param expiresMillis the wall time from which the provider may not repeat its answer for a
    *     shared key; 0 if the claim named no use
    */
@@ -150,6 +150,9 @@ public sealed interface GroupReply {
       TAKEN
     }
   }
+
+  /** The answer to a {@link GroupRequest.FindHolder}. */
+  record HolderFound(boolean open) implements OfClaim {}
 
   /** The answer to a {@link GroupRequest.ShareRate}. */
   record RateShared(int share) implements OfClaim {}

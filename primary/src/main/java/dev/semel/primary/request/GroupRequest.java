@@ -6,6 +6,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.report.EffectReport;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -108,11 +109,15 @@ public sealed interface GroupRequest {
    * @param key a hash of the key and its provider, which picks the group that is asked
    * @param call a hash of the call's address, path and body
    * @param effect the ID of the effect that makes the call
-   * @param seconds for how long the provider may remember the key
+   * @param seconds how far back a use of the key concerns the effect: its own age, plus the time
+   *     for which the provider may remember a key
    * @param use null in the form that a node below level 8 reads, which is always for a call
    */
   record ClaimKey(UUID key, long call, String effect, long seconds, @Nullable Use use)
       implements Claim {
+    /** An effect may wait this long, and still learn of every other that has used its key. */
+    public static final Duration LONGEST_WAIT = Duration.ofDays(14);
+
     /**
      * What the effect means to do with the key.
      *
@@ -141,9 +146,7 @@ public sealed interface GroupRequest {
       RELEASE,
       /** The provider calls it a duplicate. If no other holds the key, that is another action's. */
       CLASH,
-      /**
-       * This holder has closed with no verdict that the provider will repeat, and may have acted.
-       */
+      /** Another effect has found that this holder has closed with no report. It may have acted. */
       LEAVE
     }
 
@@ -154,6 +157,14 @@ public sealed interface GroupRequest {
     @Override
     public int groupAmong(int groups) {
       return Math.floorMod(key.getLeastSignificantBits(), groups);
+    }
+  }
+
+  /** Whether an effect that holds a chosen key is still open. */
+  record FindHolder(EffectId id) implements Claim {
+    @Override
+    public int groupAmong(int groups) {
+      return id.group();
     }
   }
 

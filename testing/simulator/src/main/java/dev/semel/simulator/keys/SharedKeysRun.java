@@ -147,6 +147,7 @@ public final class SharedKeysRun {
     return reports.size() == cluster.shape().groups()
         && reports.stream()
             .flatMap(report -> report.destinations().stream())
-            .allMatch(it -> it.open() == it.unknown());
+            // An effect whose destination has lost its name needs an operator.
+.filter(it -> it.name().equals(Provider.CARDS.destination())).allMatch(it -> it.open() == it.unknown());
   }
 }

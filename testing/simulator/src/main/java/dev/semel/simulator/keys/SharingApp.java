@@ -150,7 +150,7 @@ final class SharingApp implements Application, Checker {
     if (event instanceof Event.Acted acted) {
       ObservedCall call = acted.call();
       Key key = Objects.requireNonNull(keysByIntent.get(call.intent()));
-      if (key.acted != null) {
+      if (key.acted != null && key.acted.succeeded()) { // A decline may be tried again.
         throw new Violation("a chosen key acts once", call + " repeats " + key.acted.call());
       }
       key.acted = acted;
