@@ -47,8 +47,10 @@ final class AccessTokens {
      */
     private final long leastMillis;
 
-    /** Whether a refusal of it has left a call in doubt. */
+    /** Whether a refusal of it has left an at-most-once call in doubt. */
     private volatile boolean leavesDoubt;
+
+    private volatile boolean wasAccepted;
 
     Token(
         AsciiString authorization,
@@ -68,8 +70,14 @@ final class AccessTokens {
       return ageMillis() >= lifeMillis - lifeMillis / 10;
     }
 
+    /** One that stops calls is replaced at once, if it has shown that new tokens do help. */
     boolean isRefused() {
-      return refusal.getCount() == 0 && ageMillis() >= leastMillis;
+      return refusal.getCount() == 0
+          && (ageMillis() >= leastMillis || (leavesDoubt && wasAccepted));
+    }
+
+    void onAccepted() {
+      wasAccepted = true;
     }
 
     void onRefused(boolean inDoubt) {
@@ -127,11 +135,11 @@ final class AccessTokens {
   }
 
   /**
-   * Whether the token is refused and another is being fetched. The fault may be one call's, so once
-   * the issuer has failed, the others go on unless a refusal would leave them in doubt.
+   * Whether at-most-once calls must wait for another token. The fault may be one call's, so unless
+   * a refusal would leave them in doubt, they wait only while one is being fetched.
    */
   boolean awaitsSuccessor(Token held) {
-    return held.isRefused() && (held.leavesDoubt || lastFailure.isEmpty());
+    return held.leavesDoubt || (held.isRefused() && lastFailure.isEmpty());
   }
 
   /** Why this node has failed to get the token that it needs now, or null. */

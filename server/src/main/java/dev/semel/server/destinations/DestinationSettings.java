@@ -1,10 +1,12 @@
 package dev.semel.server.destinations;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
 import dev.semel.http.Tls;
 import dev.semel.primary.port.AllowedShapes;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.SettingsTable;
 import dev.semel.server.signature.HmacScheme;
@@ -62,6 +64,7 @@ public final class DestinationSettings {
 
   final long timeoutMillis;
   final Tls tls;
+  final boolean isStripe;
   final @Nullable OAuthSettings oauth;
   final @Nullable HmacScheme signing;
 
@@ -84,6 +87,11 @@ public final class DestinationSettings {
     }
   }
 
+  String methodOf(EffectCall call) {
+    Shape shape = call.shape();
+    return shape == null || shape.method().isEmpty() ? method : shape.method();
+  }
+
   public static boolean isLoopback(URI url) {
     return url.getHost().matches("localhost|\\[::1]|127(\\.[0-9]+){3}");
   }
@@ -91,6 +99,7 @@ public final class DestinationSettings {
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
   private DestinationSettings(String name, SettingsTable table) {
     Preset provider = Preset.of(table);
+    isStripe = provider.name().equals("stripe");
     Destination declared = declare(name, table, provider);
     boolean fenced = declared.kind() == DestinationKind.FENCED;
     if (fenced && table.has("provider")) {

@@ -18,11 +18,13 @@ import java.util.stream.Collectors;
  * The defaults that a destination's {@code provider} supplies. A preset for a payment service is a
  * TOML resource of this package.
  *
+ * @param name empty unless it has such a resource
  * @param kind empty if the destination must give it
  * @param keyLifetime zero if the destination must give it
  * @param replies takes the destination's method, and the path of its URL
  */
 record Preset(
+    String name,
     String kind,
     String keyHeader,
     int keyLength,
@@ -49,6 +51,7 @@ record Preset(
   private static Preset generic(ReplyRules replies) {
     return new Preset(
         "",
+        "",
         "idempotency-key",
         Destination.MAX_KEY_LENGTH,
         Duration.ZERO,
@@ -62,6 +65,7 @@ record Preset(
       SettingsTable preset = new SettingsTable(new TomlMapper().readTree(resource), Path.of(""));
       SettingsTable headers = preset.table("headers");
       return new Preset(
+          name,
           "idempotency-key",
           preset.text("key-header"),
           preset.number("key-length", 1, Destination.MAX_KEY_LENGTH),

@@ -95,8 +95,7 @@ final class ShapedExchange extends EffectExchange {
 
   private record Attempt(Endpoint endpoint, EffectCall call, @Nullable Token token) {
     String method() {
-      Shape shape = call.shape();
-      return shape == null || shape.method().isEmpty() ? endpoint.settings.method : shape.method();
+      return endpoint.settings.methodOf(call);
     }
 
     boolean mustNotStart() {
@@ -131,12 +130,20 @@ final class ShapedExchange extends EffectExchange {
         String why = obstacle();
         return why == null ? failed : new Result.Failed(why, false, 0);
       }
-      if (token == null || !(result instanceof Result.Response reply) || !refusesToken(reply)) {
+      if (token == null || !(result instanceof Result.Response reply)) {
+        return result;
+      } else if (!refusesToken(reply)) {
+        if (reply.status() / 100 == 2) {
+          token.onAccepted();
+        }
         return result;
       }
       Meaning meaning =
           endpoint.settings.destination.replies().read(call.path(), call.shape(), reply).meaning();
-      token.onRefused(meaning != Meaning.RETRY && meaning != Meaning.REFUSED);
+      token.onRefused(
+          endpoint.settings.kind() == DestinationKind.AT_MOST_ONCE
+              && meaning != Meaning.RETRY
+              && meaning != Meaning.REFUSED);
       String why = reply + " refused the OAuth token";
       return switch (meaning) {
         case REFUSED -> new Result.Failed(why, false, 0, reply.status());

@@ -116,6 +116,18 @@ class ShapedCallsTest {
     await().untilAsserted(() -> assertThat(rig.send("/act")).hasToString("HTTP 200"));
   }
 
+  /** Each token but the first is refused during its pause. */
+  @Test
+  void noAtMostOnceCallFollowsOneThatItsTokenHasLeftUnknown() throws IOException {
+    startWithTokens("replies.unknown = [401]");
+    for (int i = 1; i <= 5; i++) {
+      revoked = "Bearer t" + i;
+      assertThat(rig.send("/act")).hasToString("HTTP 401");
+      Result next = await().until(() -> rig.send("/act"), Result.Response.class::isInstance);
+      assertThat(next).hasToString("HTTP 200");
+    }
+  }
+
   @Test
   void aTokenThatReplacesARefusedOneStaysInUseForItsPause() {
     long hour = 3_600_000;

@@ -4,17 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.http.HttpResponse;
+import dev.semel.primary.port.CallStop;
+import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The Stripe preset against a service that shows a subscription's invoice only when asked. */
+/**
+ * The Stripe preset against a service that shows a subscription's invoice only when asked for it.
+ */
 class StripeSubscriptionTest {
   @TempDir Path folder;
+  private int invoiceReply = 200;
+  private String collection = "charge_automatically";
+  private long createdSeconds = System.currentTimeMillis() / 1000;
 
   @Test
   void aPaidSubscriptionIsDone() throws IOException {
@@ -27,9 +33,26 @@ class StripeSubscriptionTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: stripe-pending-debit-reads-as-paid")
   void aPendingDebitIsUnknownByDefault() throws IOException {
     assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @Test
+  void anInvoiceThatIsSentToTheCustomerIsNoPendingDebit() throws IOException {
+    collection = "send_invoice";
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.DONE);
+  }
+
+  @Test
+  void anInvoiceFromLongBeforeTheCallIsNotItsOwn() throws IOException {
+    createdSeconds -= 2 * 86_400;
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.DONE);
+  }
+
+  @Test
+  void anInvoiceThatCannotBeReadLeavesTheCallInDoubt() throws IOException {
+    invoiceReply = 403;
+    assertThat(subscribe("customer=1", "paid")).isEqualTo(Meaning.DOUBT);
   }
 
   private Meaning subscribe(String form, String invoiceStatus) throws IOException {
@@ -37,6 +60,16 @@ class StripeSubscriptionTest {
       String url =
           rig.serve(
               (request, responder) -> {
+                if (request.target().equals("/v1/invoices/in_1")) {
+                  String invoice =
+                      "{'status':'%s','collection_method':'%s','created':%d}"
+                          .formatted(invoiceStatus, collection, createdSeconds)
+                          .replace('\'', '"');
+                  boolean isAllowed = "Bearer k".equals(request.headers().get("authorization"));
+                  responder.respond(
+                      HttpResponse.json(isAllowed ? invoiceReply : 401, invoice.getBytes(UTF_8)));
+                  return;
+                }
                 String asked = request.target() + new String(request.body(), UTF_8);
                 String invoice =
                     asked.contains("latest_invoice")
@@ -49,9 +82,24 @@ class StripeSubscriptionTest {
                 responder.respond(
                     HttpResponse.json(200, body.getBytes(UTF_8)).with("stripe-version", "1"));
               });
-      rig.start("provider = 'stripe'", "url = '" + url + "/v1'");
+      rig.start(
+          "provider = 'stripe'", "headers.authorization = 'Bearer k'", "url = '" + url + "/v1'");
       var channel = rig.channel(0, 1, "");
-      var reply = (Result.Response) rig.send(channel, 1, "/subscriptions", form);
+      Result result =
+          rig.send(
+              channel,
+              new EffectCall.ThirdParty(
+                  1,
+                  "/subscriptions",
+                  form.getBytes(UTF_8),
+                  null,
+                  "k",
+                  () -> false,
+                  CallStop.NEVER,
+                  System::currentTimeMillis));
+      if (!(result instanceof Result.Response reply)) {
+        return ((Result.Failed) result).maybeTaken() ? Meaning.DOUBT : Meaning.RETRY;
+      }
       return channel.destination().replies().read("/subscriptions", null, reply).meaning();
     }
   }

@@ -1,0 +1,107 @@
+package dev.semel.server.destinations;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.HttpClient;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
+import dev.semel.server.template.JsonDocument;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the invoice of a Stripe subscription, which is active whether its bank debit is paid or
+ * pending. Expanding the invoice would change the call's parameters, which its key forbids, and the
+ * reply that handlers read. So the finding is added as a header, for the preset's rules.
+ *
+ * @param api the call's target up to {@code /subscriptions}
+ */
+record StripeInvoiceCheck(
+    Endpoint endpoint, HttpClient client, String api, EffectCall.ThirdParty call, CallListener next)
+    implements CallListener {
+  private static final String HEADER = "semel-invoice";
+
+  private static final Pattern SUBSCRIPTION =
+      Pattern.compile("([^?]*)/subscriptions(/[^/?]+(/resume)?)?/?(\\?.*)?");
+
+  /** The listener for a call to Stripe. */
+  static CallListener around(
+      Endpoint endpoint,
+      HttpClient client,
+      String target,
+      EffectCall.ThirdParty call,
+      CallListener next) {
+    Matcher path = SUBSCRIPTION.matcher(target);
+    return path.matches() && endpoint.settings.methodOf(call).equals("POST")
+        ? new StripeInvoiceCheck(endpoint, client, path.group(1), call, next)
+        : next;
+  }
+
+  @Override
+  public void accept(long sequence, Result.OfSend result) {
+    if (result instanceof Result.Response reply && reply.status() == 200) {
+      JsonDocument subscription = new JsonDocument(reply.body());
+      String invoice = field(subscription, "latest_invoice");
+      if (field(subscription, "status").equals("active") && invoice.matches("\\w+")) {
+        client.send(
+            HttpRequest.get(api + "/invoices/" + invoice, headers()),
+            endpoint.settings.timeoutMillis,
+            new HttpAttempt<Result.OfSend>(
+                endpoint.maxReplyBytes(),
+                found -> withFinding(reply, found),
+                judged -> next.accept(sequence, judged),
+                failed -> next.accept(sequence, unread(failed.why()))));
+        return;
+      }
+    }
+    next.accept(sequence, result);
+  }
+
+  /** Those of the call, since they select its account. */
+  private Headers headers() {
+    Headers headers = new Headers().addAll(endpoint.headers());
+    if (call.shape() != null) {
+      call.shape().headers().forEach(headers::add);
+    }
+    AccessTokens.Token token = endpoint.tokens == null ? null : endpoint.tokens.latest();
+    return token == null ? headers : headers.add("authorization", token.authorization);
+  }
+
+  private Result.OfSend withFinding(Result.Response reply, HttpResponse found) {
+    JsonDocument invoice = new JsonDocument(found.body());
+    if (found.status() != 200 || !invoice.hasText("status")) {
+      return unread("HTTP " + found.status());
+    }
+    // An invoice from before the first attempt is not this call's. The hour is for clock error.
+    long sinceSeconds =
+        call.wallMillis().getAsLong() / 1000
+            - endpoint.settings.destination.keyLifetime().toSeconds()
+            - 3600;
+    if (!field(invoice, "status").equals("open")
+        || field(invoice, "collection_method").equals("send_invoice")
+        || Long.parseLong(invoice.text("created")) < sinceSeconds) {
+      return reply;
+    }
+    return new Result.Response(
+        reply.status(),
+        name -> name.equals(HEADER) ? "pending" : reply.headers().apply(name),
+        reply.body(),
+        reply.truncated(),
+        0);
+  }
+
+  private static Result.Failed unread(String why) {
+    return new Result.Failed("the subscription's invoice cannot be read: " + why, true, 0);
+  }
+
+  /** Empty if it is absent or unreadable. A call must get its result whatever the reply holds. */
+  private static String field(JsonDocument json, String name) {
+    try {
+      return json.text(name);
+    } catch (IllegalArgumentException absent) {
+      return "";
+    }
+  }
+}
