@@ -11,6 +11,7 @@ import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Stage;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
@@ -214,7 +215,7 @@ final class Outcomes {
 
   /** Runs an outcome that has been taken, or queues it again if it cannot run now. */
   void resume(OpenEffect effect, Restarts restarts) {
-    if (effect.stage() == OpenEffect.Stage.CLOSED) {
+    if (effect.stage() == Stage.CLOSED) {
       return; // An operator has discarded it.
     } else if (log.hasRoom() && turn.isUnderWay()) {
       run(effect, restarts);

@@ -1,16 +1,16 @@
 package dev.semel.host.wire;
 
-import dev.semel.primary.request.GroupReply.HolderFound;
-import dev.semel.primary.request.GroupRequest.FindHolder;
-import dev.semel.format.effect.EffectId;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupReply.HolderFound;
 import dev.semel.primary.request.GroupReply.RateShared;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Use;
+import dev.semel.primary.request.GroupRequest.FindHolder;
 import dev.semel.primary.request.GroupRequest.ShareRate;
 import java.util.List;
 import java.util.UUID;
@@ -74,8 +74,10 @@ public record Parcel(
         }
       }
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
-      case Claim(long nonce, FindHolder(EffectId id)) -> out.int8(7).int64(nonce).text(id.toString());
-      case ClaimAnswer(long nonce, HolderFound(boolean open)) -> out.int8(8).int64(nonce).bool(open);
+      case Claim(long nonce, FindHolder(EffectId id)) ->
+          out.int8(7).int64(nonce).text(id.toString());
+      case ClaimAnswer(long nonce, HolderFound(boolean open)) ->
+          out.int8(8).int64(nonce).bool(open);
       case Claim(long nonce, ShareRate claim) -> {
         out.int8(3).int64(nonce).text(claim.destination());
         out.varint(claim.node()).varint(claim.address()).varint(claim.serial());

@@ -3,7 +3,6 @@ package dev.semel.outbox.effect;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
-import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -19,72 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and it halts the node if that cannot happen in its stage.
  */
 public final class OpenEffect {
-  /** Where the effect is on its way from emission to closing. */
-  public enum Stage {
-    /** It has just been emitted or loaded, and no part holds it yet. */
-    NEW,
-    /** It waits in one of the ready queues for its turn to be sent. */
-    QUEUED,
-    /** It is inherited, and the take-over is asking the receiver whether it has taken it. */
-    CHECKING,
-
-    /**
-     * Its {@link EffectProgress.Marked} progress, or the count of its reservation, is in the log
-     * and must commit before the call.
-     */
-    MARKING,
-    IN_FLIGHT,
-    /** It waits to retry the call, or the handler if it has an answer. It may be spilled. */
-    BACKING_OFF,
-    /** It has an answer, which may be logged, and waits for its handler to run. */
-    HANDLING,
-    /** It is unknown or a kept refusal, and waits for an operator. It may be spilled. */
-    PARKED,
-    CLOSED;
-
-    private boolean mayFollow(Stage before) {
-      return switch (before) {
-        case NEW -> this != CLOSED && this != IN_FLIGHT;
-        case QUEUED -> this == MARKING || this == IN_FLIGHT || isSetAside() || this == HANDLING;
-        case CHECKING -> this == QUEUED || this == HANDLING || isSetAside();
-
-        case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
-        case IN_FLIGHT -> this == HANDLING || this == MARKING || isSetAside();
-        case BACKING_OFF -> this == PARKED || mayFollow(PARKED);
-        case PARKED -> this == QUEUED || this == HANDLING || this == CHECKING;
-        case HANDLING -> this == CLOSED || this == BACKING_OFF;
-        case CLOSED -> false;
-      };
-    }
-
-    private boolean isSetAside() {
-      return this == BACKING_OFF || this == PARKED;
-    }
-  }
-
-  /**
-   * Whether an earlier attempt may have acted. A later reply never lowers the doubt, because it
-   * describes only its own attempt.
-   */
-  public enum Doubt {
-    /** Every attempt certainly did nothing. */
-    NONE,
-    /** Every attempt was turned away with a 4xx status, but not all of those were proof. */
-    REJECTED,
-    /** Some attempt had a server's error, or no response at all. */
-    UNANSWERED;
-
-    /** What must be assumed of an effect whose attempts are known only from its row. */
-    public static Doubt ofStored(DestinationKind kind, EffectRow row) {
-      return switch (row.progress()) {
-        // A fenced effect's row says nothing of its attempts.
-        case EffectProgress.Plain _ when kind != DestinationKind.FENCED -> NONE;
-        case EffectProgress.Marked mark when mark.rejected() -> REJECTED;
-        default -> UNANSWERED;
-      };
-    }
-  }
-
   /** About what the objects of one effect take, apart from its texts and bodies. */
   private static final int OVERHEAD_BYTES = 384;
 

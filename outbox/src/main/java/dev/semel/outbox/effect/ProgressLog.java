@@ -110,7 +110,7 @@ public final class ProgressLog {
 
   private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
     if (effect.isInDoubt() && effect.row().progress() instanceof EffectProgress.Marked mark) {
-      boolean rejected = effect.doubt() == OpenEffect.Doubt.REJECTED;
+      boolean rejected = effect.doubt() == Doubt.REJECTED;
       return mark.withAttempts(rejected, effect.firstRefusalMillis(), dueMillis);
     }
     return new EffectProgress.Plain(dueMillis);

@@ -2,7 +2,7 @@ package dev.semel.outbox.schedule;
 
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.Stage;
 import dev.semel.outbox.schedule.StoredEffects.Place;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

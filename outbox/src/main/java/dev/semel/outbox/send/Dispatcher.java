@@ -13,6 +13,7 @@ import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
+import dev.semel.outbox.effect.Stage;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.limit.MemoryShare;
@@ -243,7 +244,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** An unused mark goes with the cancellation, or the next primary would take it for a call. */
   private void callOff(OpenEffect effect) {
-    if (effect.stage() == OpenEffect.Stage.IN_FLIGHT) {
+    if (effect.stage() == Stage.IN_FLIGHT) {
       destinationState.stoppedCalls().add(effect.sequence);
       return;
     }

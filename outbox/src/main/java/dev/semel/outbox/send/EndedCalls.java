@@ -2,7 +2,7 @@ package dev.semel.outbox.send;
 
 import dev.semel.base.Invariant;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.Stage;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.state.DecisionLog;

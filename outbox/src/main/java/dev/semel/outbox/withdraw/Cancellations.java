@@ -9,6 +9,7 @@ import dev.semel.format.effect.EffectName;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Stage;
 import dev.semel.outbox.withdraw.EffectPass.Target;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
@@ -121,7 +122,7 @@ public final class Cancellations {
           _ ->
               queues
                   .inMemory()
-                  .filter(it -> it.stage() == OpenEffect.Stage.IN_FLIGHT && covers(it))
+                  .filter(it -> it.stage() == Stage.IN_FLIGHT && covers(it))
                   .forEach(OpenEffect::callOff));
     }
   }
