@@ -450,6 +450,18 @@ class SharedKeyTest {
   }
 
   @Test
+  void aCallThatIsCancelledWhileItsKeyIsClaimedIsNotSentByTheNextPrimary() {
+    start();
+    group.claimAnswers = _ -> {};
+    emit("first");
+    cancel("first");
+    group.claimAnswers = Runnable::run;
+    group.newView().runSeconds(10);
+    assertThat(pay.calls).isEmpty();
+    assertThat(heard).containsEntry("first", "withdrawn");
+  }
+
+  @Test
   void aLateAnswerAboutItsKeyLeavesAClosedEffectAlone() {
     start();
     emit("first");

@@ -545,6 +545,11 @@ final class TestGroup {
     }
 
     @Override
+    public int peersLevel() {
+      return featureLevel;
+    }
+
+    @Override
     public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
       tasks.add(
           () ->

@@ -45,10 +45,12 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
         effect.row().repeats() > 0
             ? Purpose.REPEAT
             : effect.key().hasReleased() && !effect.isInDoubt() ? Purpose.RELEASE : Purpose.CALL;
+    effect.key().setClaiming(true);
     ask(
         effect,
         purpose,
         claimed -> {
+          effect.key().setClaiming(false);
           if (claimed == null) {
             instead.accept(new Result.Unsent(UNANSWERED, false));
           } else if (purpose == Purpose.RELEASE && effect.key().isUnsettled()) {
@@ -252,7 +254,8 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    */
   private void send(ClaimKey claim, Consumer<@Nullable Claimed> then) {
     Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
-    boolean withUse = purpose == Purpose.RELEASE || knowsPurposes();
+    boolean withUse =
+        purpose == Purpose.RELEASE || ports.peersLevel() >= FeatureLevel.RECORDED_DOUBTS;
     ports.claim(
         withUse ? claim : oldForm(claim),
         reply -> {

@@ -10,6 +10,7 @@ public final class KeyStanding {
   private boolean shared;
   private boolean released;
   private boolean refused;
+  private boolean claiming;
   private long expiresMillis;
   private Fate fate = Fate.OPEN;
 
@@ -51,6 +52,15 @@ public final class KeyStanding {
     fate = reported;
     shared = isShared;
     expiresMillis = millis;
+  }
+
+  /** Whether the effect counts as in flight, though no sender has its call yet. */
+  public boolean isClaiming() {
+    return claiming;
+  }
+
+  void setClaiming(boolean underWay) {
+    claiming = underWay;
   }
 
   void onReleased() {

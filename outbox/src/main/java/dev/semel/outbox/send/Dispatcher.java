@@ -244,16 +244,18 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** An unused mark goes with the cancellation, or the next primary would take it for a call. */
   private void callOff(OpenEffect effect) {
-    if (effect.stage() == Stage.IN_FLIGHT) {
-      destinationState.stoppedCalls().add(effect.sequence);
-      return;
-    }
-    marking.removeLastOccurrence(effect);
-    permits.release(effect.heldPermit());
-    if (effect.row().progress() instanceof EffectProgress.Marked) {
+    boolean isMarking = effect.stage() == Stage.MARKING;
+    if ((isMarking || (effect.choosesKey && effect.key().isClaiming()))
+        && effect.row().progress() instanceof EffectProgress.Marked) {
       progress.amendWithinDecision(effect, effect.row().with(EffectProgress.PLAIN));
     }
-    scheduler.backOff(effect, 0);
+    if (isMarking) {
+      marking.removeLastOccurrence(effect);
+      permits.release(effect.heldPermit());
+      scheduler.backOff(effect, 0);
+    } else {
+      destinationState.stoppedCalls().add(effect.sequence);
+    }
   }
 
   /**
@@ -354,10 +356,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Claiming a key takes time, in which the effect may be cancelled or the archive's gate shut. */
   private void callOnceClaimed(OpenEffect effect) {
-    String hazard = protocol.hazard(effect);
-    if (!scheduler.mayStart(effect)) {
+    if (!(effect.row().progress() instanceof EffectProgress.Marked)
+        || !scheduler.mayStart(effect)) {
       accept(effect.sequence, CallStop.STOPPED);
-    } else if (hazard != null) {
+      return;
+    }
+    String hazard = protocol.hazard(effect);
+    if (hazard != null) {
       accept(effect.sequence, new Result.Unsent(hazard, effect.isActionInDoubt()));
     } else if (!log.mayLeave(effect.op())) {
       accept(effect.sequence, new Result.Unsent("it waits for the log or the archive", false));
