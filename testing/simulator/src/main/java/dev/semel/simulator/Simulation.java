@@ -1,6 +1,5 @@
 package dev.semel.simulator;
 
-import dev.semel.simulator.keys.SharedKeysRun;
 import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.engine.Engine;
@@ -52,6 +51,7 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
+import dev.semel.simulator.keys.SharedKeysRun;
 import dev.semel.simulator.pacing.PacingRun;
 import dev.semel.simulator.purge.PurgeRun;
 import dev.semel.simulator.restore.Disasters;
@@ -81,6 +81,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +140,8 @@ public final class Simulation {
     watcher = new StatusWatcher(world, history, client, this::primaries);
     nemesis = new Nemesis(world, history, cluster, logs, services, clients);
 
+    DueByMostClocks clocks = new DueByMostClocks(cluster);
+    LongPredicate hasPassed = wallMillis -> clocks.hadShown(wallMillis, world.now());
     List.of(
             logs,
             new StoredState(logs),
@@ -149,7 +152,7 @@ public final class Simulation {
             new ImportedLogs(world, cluster, logs),
             new Linearizability(),
             new PromptRefusal(world),
-            new ExactlyOnce(),
+            new ExactlyOnce(shape.groupSize(), hasPassed),
             new NothingSentAgain(),
             new OldViewsRejected(world, logs),
             new NothingInvented(),
@@ -159,7 +162,7 @@ public final class Simulation {
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),
             new TrueOutcomes(world),
-            new TrueWithdrawals(world),
+            new TrueWithdrawals(world, hasPassed),
             new OperatorInformed(),
             new OperatorWaits(world, FakeServices.TIMEOUT.toNanos()),
             new RestoreNoticed(),
@@ -167,7 +170,7 @@ public final class Simulation {
             new AnsweredOnce(world),
             new BarsHold(world),
             new TimersFire(world, cluster.founders().getFirst().size()),
-            new DueByMostClocks(cluster),
+            clocks,
             new TrueVerdicts(world),
             new OneJar(world, logs),
             new OneMap(cluster))
@@ -196,10 +199,10 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
-   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun} or {@link Disasters}. Every eighth has a {@link SharedKeysRun}. Another
-   * sixteenth has one of the runs of the package {@code scale}. Three in 32 also have a run whose
-   * handlers are in a {@link FakeWorker}. The trace, if there is one, gets a line for each thing
-   * that happens.
+   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun} or {@link Disasters}. Every
+   * eighth has a {@link SharedKeysRun}. Another sixteenth has one of the runs of the package {@code
+   * scale}. Three in 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if
+   * there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);

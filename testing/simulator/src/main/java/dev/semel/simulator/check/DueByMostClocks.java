@@ -37,15 +37,19 @@ public final class DueByMostClocks implements Checker {
     }
   }
 
-  private void check(Decision decision, long dueMillis) {
+  /** Whether most of a group's clocks can have shown a wall time by then. */
+  public boolean hadShown(long wallMillis, long byNanos) {
     long clocks =
         cluster.machines().stream()
-            .filter(machine -> machine.latestWallMillisBy(decision.nanos()) >= dueMillis)
+            .filter(machine -> machine.latestWallMillisBy(byNanos) >= wallMillis)
             .count();
-    if (2 * clocks <= cluster.founders().getFirst().size()) {
+    return 2 * clocks > cluster.founders().getFirst().size();
+  }
+
+  private void check(Decision decision, long dueMillis) {
+    if (!hadShown(dueMillis, decision.nanos())) {
       throw new Violation(
-          "nothing is due before most clocks have shown its time",
-          decision + " ran when " + clocks + " had");
+          "nothing is due before most clocks have shown its time", decision + " ran early");
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.semel.simulator.check;
 
-import dev.semel.primary.report.EffectReport;
-import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
@@ -15,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,34 +24,33 @@ public final class ExactlyOnce implements Checker {
   private final Map<Integer, EmittedEffect> owed = new LinkedHashMap<>();
   private final Map<Integer, ObservedCall> acted = new HashMap<>();
 
-  /**
-   * The intents that a third party has rejected as invalid, or that were listed as cancelled. No
-   * other can be discarded without having acted or been resolved.
-   */
-  private final Set<Integer> discardable = new HashSet<>();
+  private final Set<Integer> rejected = new HashSet<>();
+  private final CancelledIntents cancelled;
+  private final int members;
 
   private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
   private final Set<Integer> wrongClocks = new HashSet<>();
 
+  public ExactlyOnce(int members, LongPredicate hasPassed) {
+    this.members = members;
+    cancelled = new CancelledIntents(hasPassed);
+  }
+
   @Override
   public void observe(Event event) {
+    cancelled.observe(event);
     resolved.observe(event);
     switch (event) {
       case Event.Committed(Decision decision) -> {
         decision.intents().forEach(intent -> owed.put(intent.number(), intent));
         if (decision.cause() instanceof Decision.Outcome outcome && !outcome.succeeded()) {
-          owed.remove(outcome.intent().number());
+          excuse(outcome.intent().number());
         }
       }
-      case Event.Answered(var _, GroupReply.Effects reply, var _) ->
-          reply.effects().stream()
-              .filter(EffectReport::cancelled)
-              .forEach(effect -> discardable.add(EmittedEffect.numberIn(effect.path())));
+
       case Event.Acted(ObservedCall call, int _, boolean _) -> onActed(call);
-      case Event.Deciding(int intent, GroupRequest.DiscardEffect _)
-          when discardable.contains(intent) ->
-          owed.remove(intent);
-      case Event.Rejected(ObservedCall call, int _) -> discardable.add(call.intent());
+      case Event.Deciding(int intent, GroupRequest.DiscardEffect _) -> excuse(intent);
+      case Event.Rejected(ObservedCall call, int _) -> rejected.add(call.intent());
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
       case Event.ClockJumped(int node) -> wrongClocks.add(node);
       default -> {}
@@ -68,12 +66,19 @@ public final class ExactlyOnce implements Checker {
         .orElse(null);
   }
 
+  /** An effect that ends with no action stays owed, unless the world gave a reason for that. */
+  private void excuse(int intent) {
+    if (rejected.contains(intent) || cancelled.mayBeWithdrawn(intent)) {
+      owed.remove(intent);
+    }
+  }
+
   private void onActed(ObservedCall call) {
     owed.remove(call.intent());
     ObservedCall first = acted.putIfAbsent(call.intent(), call);
-    // An idempotency key's age is measured by most of its group's clocks, so two wrong ones may
-    // repeat a call.
-    if (first != null && (call.provider() != Provider.CARDS || wrongClocks.size() < 2)) {
+    // An idempotency key's age is measured by most of its group's clocks, so a call may repeat
+    // if half of them are wrong.
+    if (first != null && (call.provider() != Provider.CARDS || 2 * wrongClocks.size() < members)) {
       throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
     }
   }

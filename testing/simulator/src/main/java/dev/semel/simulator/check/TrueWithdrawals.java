@@ -9,13 +9,13 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * A withdrawn effect never acts, and was cancelled or overdue. Once a cancellation has committed,
@@ -30,8 +30,7 @@ public final class TrueWithdrawals implements Checker {
   private final World world;
   private final Map<Integer, View> views = new HashMap<>();
   private final Map<Integer, Long> emittedNanos = new HashMap<>();
-  private final Map<String, List<Integer>> namedByKey = new HashMap<>();
-  private final Set<Integer> cancelled = new HashSet<>();
+  private final CancelledIntents cancelled;
 
   /** Those that a sender had got, and those whose cancellation found them with no mark. */
   private final Set<Integer> handedOver = new HashSet<>();
@@ -44,12 +43,19 @@ public final class TrueWithdrawals implements Checker {
   /** Every open effect of such a receiver is in doubt. */
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
 
-  public TrueWithdrawals(World world) {
+  public TrueWithdrawals(World world, LongPredicate hasPassed) {
+    cancelled = new CancelledIntents(hasPassed);
     this.world = world;
   }
 
   @Override
   public void observe(Event event) {
+    for (int intent : cancelled.observe(event)) {
+      long lastViewNanos = views.values().stream().mapToLong(View::sinceNanos).max().orElse(0);
+      if (!handedOver.contains(intent) && lastViewNanos < emittedNanos.getOrDefault(intent, 0L)) {
+        unmarked.add(intent);
+      }
+    }
     switch (event) {
       case Event.Learnt learnt ->
           views.merge(
@@ -77,22 +83,7 @@ public final class TrueWithdrawals implements Checker {
   }
 
   private void onCommitted(Decision decision) {
-    List<Integer> named = namedByKey.computeIfAbsent(decision.key(), _ -> new ArrayList<>());
-    if (decision.writes() && Decision.cancels(decision.number())) {
-      cancelled.addAll(named);
-      long lastViewNanos = views.values().stream().mapToLong(View::sinceNanos).max().orElse(0);
-      named.stream()
-          .filter(
-              it -> !handedOver.contains(it) && lastViewNanos < emittedNanos.getOrDefault(it, 0L))
-          .forEach(unmarked::add);
-      named.clear();
-    }
-    for (EmittedEffect intent : decision.intents()) {
-      emittedNanos.put(intent.number(), decision.nanos());
-      if (intent.isNamed()) {
-        named.add(intent.number());
-      }
-    }
+    decision.intents().forEach(intent -> emittedNanos.put(intent.number(), decision.nanos()));
     if (decision.cause() instanceof Decision.Outcome outcome && outcome.withdrawn()) {
       EmittedEffect intent = outcome.intent();
       withdrawn.add(intent.number());
@@ -100,7 +91,7 @@ public final class TrueWithdrawals implements Checker {
           sent.contains(intent.number()) ? Rare.WITHDRAWN_AFTER_A_CALL : Rare.WITHDRAWN_UNSENT);
       if (acted.contains(intent.number())) {
         throw new Violation(NEVER_ACTS, outcome + ", but it has acted");
-      } else if (!cancelled.contains(intent.number()) && intent.patience() == null) {
+      } else if (!cancelled.mayBeWithdrawn(intent.number())) {
         throw new Violation("only a cancelled effect is withdrawn", outcome.toString());
       }
     }
@@ -112,11 +103,8 @@ public final class TrueWithdrawals implements Checker {
         view != null
             && view.number == call.view()
             && view.sinceNanos < emittedNanos.getOrDefault(call.intent(), 0L);
-    // A call with a chosen key keeps its mark while the key is claimed.
-    boolean isKnownUnsent =
-        !call.provider().isFenced()
-            && unmarked.contains(call.intent())
-            && EmittedEffect.chosenKey(call.provider(), call.intent()) == null;
+
+    boolean isKnownUnsent = !call.provider().isFenced() && unmarked.contains(call.intent());
     if (cancelled.contains(call.intent())
         && !sent.contains(call.intent())
         && !restored.contains(call.provider())

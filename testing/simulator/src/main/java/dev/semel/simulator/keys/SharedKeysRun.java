@@ -78,7 +78,7 @@ public final class SharedKeysRun {
         cluster.machines().forEach(it -> world.trace(() -> it + " " + Cluster.statusOf(it)));
         throw new Violation("an effect with a shared key closes or becomes unknown", "one waits");
       }
-      for (int group = 0; group < cluster.shape().groups(); group++) {
+      for (int group = 0; poll % 100 == 0 && group < cluster.shape().groups(); group++) {
         setPaused(group, false);
         cluster.askPrimaries(group, new GroupRequest.Release(null), _ -> {});
       }
@@ -98,7 +98,8 @@ public final class SharedKeysRun {
       default -> {
         CallFault fault = prng.chance(0.3) ? CallFault.REFUSED_CONNECTION : prng.pick(FAULTS);
         var trouble =
-            new ServiceTrouble(Provider.CARDS, ServiceTrouble.ANY_NODE, fault, prng.oneOf(0.3, 1.0));
+            new ServiceTrouble(
+                Provider.CARDS, ServiceTrouble.ANY_NODE, fault, prng.oneOf(0.3, 1.0));
         services.begin(trouble);
         world.after(prng.millis(300, 6_000), () -> services.end(trouble));
       }
@@ -148,6 +149,7 @@ public final class SharedKeysRun {
         && reports.stream()
             .flatMap(report -> report.destinations().stream())
             // An effect whose destination has lost its name needs an operator.
-.filter(it -> it.name().equals(Provider.CARDS.destination())).allMatch(it -> it.open() == it.unknown());
+            .filter(it -> it.name().equals(Provider.CARDS.destination()))
+            .allMatch(it -> it.open() == it.unknown());
   }
 }

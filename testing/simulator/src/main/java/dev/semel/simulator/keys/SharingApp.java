@@ -140,7 +140,8 @@ final class SharingApp implements Application, Checker {
       history.fail(
           new Violation(
               "a shared key's outcome is true of its action",
-              "%s for %s is %s, after %s".formatted(use.name, use.call.path(), what, use.key.acted)));
+              "%s for %s is %s, after %s"
+                  .formatted(use.name, use.call.path(), what, use.key.acted)));
     }
     checkWanted(use.key);
   }

@@ -115,7 +115,7 @@ class EffectCheckersTest {
   @Test
   void aResolveThatWasRefusedDoesNotExcuseAnEffectThatNeverHappened() {
     assertExcusedOnlyWhileItMayApply(
-        new ExactlyOnce(),
+        new ExactlyOnce(3, _ -> false),
         new GroupRequest.ResolveEffect(ID, Resolution.GIVEN_UP.answer(), null, 0));
   }
 

@@ -1,9 +1,12 @@
 package dev.semel.simulator.check;
 
 import static dev.semel.simulator.check.CheckersTest.rejects;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.semel.format.effect.EffectId;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.history.Decision;
@@ -29,7 +32,7 @@ class TrueWithdrawalsTest {
   private static final Event BEGUN = new Event.Begun(CALL);
   private static final Event SENT = new Event.Sent(CALL);
 
-  private final Checker checker = new TrueWithdrawals(new World(1, null));
+  private final Checker checker = new TrueWithdrawals(new World(1, null), _ -> false);
 
   @Test
   void aCallThatHadBegunBeforeItsCancellationIsInFlight() {
@@ -48,6 +51,19 @@ class TrueWithdrawalsTest {
   @Test
   void aCallMayNotBeSentAfterItsCancellation() {
     rejects(checker, RULE, VIEW, EMITTED, CANCELLED, SENT, BEGUN);
+  }
+
+  @Test
+  void aDiscardExcusesOnlyAnEffectThatAHandlerHasCancelled() {
+    Checker once = new ExactlyOnce(3, _ -> false);
+    Event discard =
+        new Event.Deciding(
+            NAMED.number(), new GroupRequest.DiscardEffect(CALL.id(), State.OUTCOME_PENDING));
+    List.of(EMITTED, discard).forEach(once::observe);
+    assertThat(once.unfinished()).contains("nothing has acted");
+
+    List.of(CANCELLED, discard).forEach(once::observe);
+    assertThat(once.unfinished()).isNull();
   }
 
   private static Event committed(int number, List<EmittedEffect> intents) {
