@@ -13,4 +13,6 @@ Status: open.
 - The distance has changed since the first attempt, or a member has left or returned. A backup's clock that jumps ahead looks just like a primary whose machine stood still with both clocks, and whose key has expired.
 - The key's age dates from another primary, another effect or a restart of all nodes. No distance is stored with it.
 
+**What a fix needs.** In one run a slow backup's clock is mended by 200 s. In another a fast primary's machine stands still for 200 s, and its key expires. The wall times in the heartbeats are the same in both, so they would have to carry their senders' monotonic times too. That has not been tried.
+
 **Test.** `WrongClockTest.aLoneBackupsWrongClockStopsNoRetry`. `mendingThatClockStopsNoRetry` is expected to fail.

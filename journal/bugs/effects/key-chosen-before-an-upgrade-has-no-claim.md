@@ -10,4 +10,6 @@ Status: open.
 
 **What is left.** A provider that replays with no such header and compares no bodies, as in the run that found this, and a cluster that another build has already taken past level 4. There a replay looks just like a first answer, so only holding every chosen key for its lifetime would help.
 
+**Why no fix exists.** In one run the old build charges under `order-1`, and in another under `order-2`. Both effects close, and leave the same data. After the upgrade a refund uses `order-1`. It must be sent in the second run, so it is sent in the first, and both get an unmarked 200 whose body Semel cannot judge.
+
 **Test.** `SharedKeyTest.aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims`. Expected to fail: `norIsOneThatTheProviderDoesNotMark`.

@@ -6,8 +6,6 @@ Status: fixed.
 
 **Cause.** The subscription stays `active`, and the preset read only its status.
 
-**Fix.** A POST whose reply has a `pending_update` is unknown. So is one whose expanded `latest_invoice` is still `open`, as with a bank debit. A reply that does not expand the invoice holds nothing that tells a pending debit from a paid card, so the manual says to ask for it.
-
-**Still open.** Without that, [a pending debit reads as paid](stripe-pending-debit-reads-as-paid.md).
+**Fix.** A POST whose reply has a `pending_update` is unknown. So is one whose expanded `latest_invoice` is still `open`, as with a bank debit. A reply that does not expand the invoice holds nothing that tells a pending debit from a paid card, so [the node reads the invoice](stripe-pending-debit-reads-as-paid.md).
 
 **Test.** `PresetOperationsTest`.

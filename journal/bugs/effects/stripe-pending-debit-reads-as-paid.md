@@ -1,6 +1,6 @@
 # A Stripe subscription with a pending bank debit reads as paid
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the fix of [a declined change](stripe-declined-upgrade-reads-as-paid.md). It has been shown in a test, and not on real processes.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** The subscription is `active` either way, and the reply has only the invoice's ID. So it looks like the reply for a paid card.
 
-**Why it is open.** No rule on the reply can help: calling all such replies unknown would send every paid subscription to an operator. The preset would have to add the parameter, and presets cannot change a call's parameters. Stripe also refuses a key that returns with other parameters, so an effect that was first sent before such a change must go on without it. That has not been tried.
+**Fix.** After such a reply the node reads the invoice. The call is unknown if that is open, is collected automatically, and is young enough to be this call's. If it cannot be read, the call is in doubt, and is repeated under its key.
 
-**Test.** `StripeSubscriptionTest.aPendingDebitIsUnknownByDefault` is expected to fail. The same call passes if it expands the invoice.
+**Rejected.** Adding `expand[]` would turn an ID that handlers read into an object. Stripe also refuses a key that returns with other parameters, as it would across the upgrade.
+
+**Cost.** One more request for each such call, which a declared rate does not count. The API key must be allowed to read invoices.
+
+**Test.** `StripeSubscriptionTest`, against a mock. It has not been run against Stripe.

@@ -1,13 +1,13 @@
 # A waiting effect outlasts another's claim to its key
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, reading its own fix of [a shared key's age](shared-key-is-retried-past-its-lifetime.md).
 
 **Cause.** A key's row ends two to three lifetimes after its last attempt. An effect that has waited that long, as in a pause, finds no row, is sent, and acts a second time.
 
-**Fixed where the other effect came first.** An effect that cannot be sent at once reads the row when it is emitted. Whenever it hears that the key is shared, it logs when the key expires, and from then on it becomes unknown.
+**What failed.** A waiting effect read the row when it was emitted, and logged what it heard. It never heard of an effect that overtook it.
 
-**What is left.** The effect never hears of the other if that overtakes it, or if a fail-over loses the read. It must then make no attempt for two lifetimes. Making every effect unknown that has waited so long would leave a whole backlog to an operator. A row that lasts until its waiting effects close would fix it, for another commit on each call.
+**Fix.** The row is kept for 14 days after its claims end, and an effect is judged [as of its emission](../../decisions/effects/keys-as-of-emission.md). One that has waited even longer becomes unknown.
 
-**Test.** `SharedKeyTest.anEffectThatWaitsUntilTheOthersClaimHasEndedIsNotSent`. `norIsOneThatTheOtherHasOvertaken` is expected to fail.
+**Test.** `SharedKeyTest.norIsOneThatTheOtherHasOvertaken` and the three after it, and the simulator's `SharedKeysRun`.

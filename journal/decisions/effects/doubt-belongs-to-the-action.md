@@ -4,7 +4,7 @@ Status: in force.
 
 **Problem.** Effects with one chosen key are one action, but each judged it by its own attempts. One was [retried past the key's life](../../bugs/effects/shared-key-is-retried-past-its-lifetime.md), and one [withdrawn though paid](../../bugs/effects/shared-key-is-withdrawn-though-paid.md).
 
-The key's row now has the first time, the account, and the *holders*: the effects that may have acted. It is asked before each call, doubtful verdict, withdrawal and operator's look. An effect's own doubt comes only from its own attempts. It also logs when a shared key expires, since it [may wait longer than the row lasts](../../bugs/effects/waiting-effect-outlasts-a-later-claim.md).
+The key's row now has the first time, the account, and the *holders*: the effects that may have acted. It is asked before each call, doubtful verdict, withdrawal and operator's look. An effect's own doubt comes only from its own attempts. It is judged [as of its emission](keys-as-of-emission.md).
 
 | Before a withdrawal | Result |
 |---|---|
@@ -25,8 +25,8 @@ The key's row now has the first time, the account, and the *holders*: the effect
 | Becomes unknown | Safe, but a cancelled double click needs an operator. |
 | **Waits for the holder's report** | Chosen. Holders report their verdicts to the row. Only a reported answer lets another effect build on it, with a call or by trusting a `duplicate`. |
 
-No outcome waits for its report, which would add a commit to every chain. So a report can be lost with its primary. The other effect then becomes unknown, a cancelled one [only when the key expires](../../bugs/effects/cancelled-call-waits-for-a-lost-report.md). A holder that an operator ends though it may have acted [leaves the row pinned](../../bugs/effects/cancelled-call-waits-for-nobody.md). A refusal does not free the key for a different call, since the provider may replay it.
+No outcome waits for its report, which would add a commit to every chain. So a report can be lost with its primary. The other effect then becomes unknown. A cancelled one [asks whether the holder is still open](../../bugs/effects/cancelled-call-waits-for-a-lost-report.md), and pins the row if it is not. A refusal does not free the key for a different call, since the provider may replay it.
 
-**Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once the group and every heard peer are at level 8. Nodes that share no group do not hear each other, so a claim that gets no answer is also tried in the old form. That delays such a call by 4 s until the key's group has been upgraded.
+**Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once every heard peer is at level 8. Nodes that share no group do not hear each other, so a claim that gets no answer is also tried in the old form. That delays such a call by 4 s until the key's group has been upgraded.
 
-**Cost.** Generated keys pay nothing. A verdict under a chosen key costs a commit at the key's group, in the background. A chosen key's withdrawal costs a round trip, and a commit if it had been claimed. One that cannot be sent at once costs a read. A retry after an attempt that did nothing rewrites the row.
+**Cost.** Generated keys pay nothing. A verdict under a chosen key costs a commit at the key's group, in the background. A chosen key's withdrawal costs a round trip, and a commit if it had been claimed. A retry after an attempt that did nothing rewrites the row.

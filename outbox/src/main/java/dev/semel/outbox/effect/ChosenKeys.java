@@ -254,8 +254,9 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    */
   private void send(ClaimKey claim, Consumer<@Nullable Claimed> then) {
     Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
+    int peersLevel = ports.peersLevel(); // It is 0 until a new process has first looked.
     boolean withUse =
-        purpose == Purpose.RELEASE || ports.peersLevel() >= FeatureLevel.RECORDED_DOUBTS;
+        purpose == Purpose.RELEASE || peersLevel == 0 || peersLevel >= FeatureLevel.RECORDED_DOUBTS;
     ports.claim(
         withUse ? claim : oldForm(claim),
         reply -> {
