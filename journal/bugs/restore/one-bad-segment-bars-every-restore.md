@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** Every restore reads each stream's end, and compares it with the manifest. Only live nodes could fill a hole.
 
-**Fix.** With `--incomplete`, a missing or damaged segment reads as the filler that a node would have stored. The rules for gaps and lost ends then apply, so a hole in the state is still refused, with a time that works.
+**Fix.** With `--incomplete`, a missing or damaged segment reads as the filler that a node would have stored. The rules for gaps and lost ends then apply, so a hole in the state is still refused, with a time that works. A bad checkpoint object, which barred every time too, reads as its predecessor.
 
-**Test.** `BadSegmentsTest`.
+**Tests.** `BadSegmentsTest`, `FolderRestoreTest.anIncompleteRestoreGoesOnFromTheCheckpointBeforeADamagedOne`.

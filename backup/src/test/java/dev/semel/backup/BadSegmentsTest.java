@@ -53,8 +53,8 @@ class BadSegmentsTest {
     assertThat(reachedOps(true)).isEqualTo(expected);
   }
 
-  private long[] reachedOps(boolean skipsBadSegments) throws IOException {
-    return new HistoryReader(new Archive(vault, skipsBadSegments).history(HISTORY))
+  private long[] reachedOps(boolean skipsBadObjects) throws IOException {
+    return new HistoryReader(new Archive(vault, skipsBadObjects).history(HISTORY))
         .replayAvailable(new long[3], new long[] {1, 1, 1}, _ -> {});
   }
 }

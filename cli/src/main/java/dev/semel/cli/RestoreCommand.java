@@ -121,7 +121,7 @@ final class RestoreCommand implements Callable<Integer> {
             backup.effectsWait(),
             file.limits().idempotencyRetention().toSeconds(),
             file.detached());
-    Archive archive = new Archive(backup.open().vault(), /* skipsBadSegments= */ incomplete);
+    Archive archive = new Archive(backup.open().vault(), /* skipsBadObjects= */ incomplete);
     Vault vault = plans == null ? archive.vault() : archive.vault().on(new FolderStore(plans));
     Planner planner =
         new Planner(

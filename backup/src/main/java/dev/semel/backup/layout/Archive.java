@@ -13,10 +13,10 @@ import java.util.random.RandomGenerator;
 /**
  * All the histories in one store. A history is named after its cluster, and a restore adds one.
  *
- * @param skipsBadSegments whether a missing or damaged segment reads as a gap. Only a restore that
- *     takes the archive for incomplete may do that.
+ * @param skipsBadObjects whether a missing or damaged segment reads as a gap, and such a checkpoint
+ *     as the one before it. Only a restore that takes the archive for incomplete may do that.
  */
-public record Archive(Vault vault, boolean skipsBadSegments) {
+public record Archive(Vault vault, boolean skipsBadObjects) {
   private static final String IDENTITY = "semel-archive";
   private static final String HISTORIES = "histories";
 
@@ -115,6 +115,6 @@ public record Archive(Vault vault, boolean skipsBadSegments) {
   }
 
   public ArchivedHistory history(String cluster) {
-    return new ArchivedHistory(vault, HISTORIES + "/" + cluster, skipsBadSegments);
+    return new ArchivedHistory(vault, HISTORIES + "/" + cluster, skipsBadObjects);
   }
 }

@@ -30,10 +30,10 @@ public final class ArchivedHistory {
 
   private final Vault vault;
   private final String folder;
-  private final boolean skipsBadSegments;
+  private final boolean skipsBadObjects;
 
-  ArchivedHistory(Vault vault, String folder, boolean skipsBadSegments) {
-    this.skipsBadSegments = skipsBadSegments;
+  ArchivedHistory(Vault vault, String folder, boolean skipsBadObjects) {
+    this.skipsBadObjects = skipsBadObjects;
     this.vault = vault;
     this.folder = folder;
   }
@@ -43,7 +43,7 @@ public final class ArchivedHistory {
   }
 
   public CheckpointShelf checkpoints(int group) {
-    return new CheckpointShelf(vault, folder + "/groups/" + group);
+    return new CheckpointShelf(vault, folder + "/groups/" + group, skipsBadObjects);
   }
 
   /** Whether the group's first upload has finished, even if its checkpoints were lost since. */
@@ -66,12 +66,12 @@ public final class ArchivedHistory {
         vault,
         folder + "/streams/" + node,
         StreamSegment::readFrom,
-        skipsBadSegments ? number -> fillerAt(node, number) : null);
+        skipsBadObjects ? number -> fillerAt(node, number) : null);
   }
 
-  /** See {@link Archive#skipsBadSegments}. */
-  public boolean skipsBadSegments() {
-    return skipsBadSegments;
+  /** See {@link Archive#skipsBadObjects}. */
+  public boolean skipsBadObjects() {
+    return skipsBadObjects;
   }
 
   /** A segment with the marks of the last one before it, and no entries. */

@@ -1,6 +1,7 @@
 package dev.semel.backup.layout;
 
 import dev.semel.backup.layout.ArchivedCheckpoint.Part;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.backup.store.Vault;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
@@ -26,10 +27,24 @@ public final class CheckpointShelf {
   private final String partsFolder;
   private final Series<ArchivedCheckpoint> series;
 
-  CheckpointShelf(Vault vault, String folder) {
+  CheckpointShelf(Vault vault, String folder, boolean skipsBadObjects) {
     this.vault = vault;
     partsFolder = folder + "/parts";
-    series = new Series<>(vault, folder + "/checkpoints", ArchivedCheckpoint::readFrom);
+    series =
+        new Series<>(
+            vault,
+            folder + "/checkpoints",
+            ArchivedCheckpoint::readFrom,
+            skipsBadObjects ? this::before : null);
+  }
+
+  private ArchivedCheckpoint before(long number) throws IOException {
+    long before = series.lastBefore(number);
+    if (before == 0) {
+      throw BadArchive.object(
+          series.nameOf(number), "is missing or damaged, and has no predecessor");
+    }
+    return series.get(before);
   }
 
   public Series<ArchivedCheckpoint> series() {

@@ -12,9 +12,15 @@ import java.util.List;
  * @param ops the last such entry of each group, or empty if there is no bound
  */
 public record Shortfall(String why, List<Long> ops) {
+  private static final String LOSS = "it lost objects, and had not caught up again";
+
   /** The archive had these ops, or needs them, and has lost objects. */
   public static Shortfall ofLoss(List<Long> ops) {
-    return new Shortfall("it lost objects, and had not caught up again", ops);
+    return new Shortfall(LOSS, ops);
+  }
+
+  public boolean isLoss() {
+    return why.equals(LOSS);
   }
 
   /** Whether it still stands against an archive that restores a group through this op. */

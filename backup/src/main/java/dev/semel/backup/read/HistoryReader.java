@@ -6,12 +6,14 @@ import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Series;
+import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.layout.StreamNumbers;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.store.BadArchive;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -42,7 +44,7 @@ public final class HistoryReader {
       StreamEnd end = ends.get(node);
       long listed = manifest.stream(node).last();
       if (listed > (end == null ? 0 : end.number() + (end.sealed() ? 1 : 0))
-          && !history.skipsBadSegments()
+          && !history.skipsBadObjects()
           && !StreamNumbers.isAbandoned(node, ends.keySet())) {
         throw BadArchive.object(history.stream(node).nameOf(listed), "is missing");
       }
@@ -106,6 +108,26 @@ public final class HistoryReader {
       }
     }
     return new GroupEnd(latest, op, Math.min(op, commit), waitsFromOp != 0 && waitsFromOp <= op);
+  }
+
+  /**
+   * Throws {@link BadArchive} if a noted loss has left a hole between a group's latest checkpoint
+   * and its end. The streams' marks do not show one, so it reads the entries of the groups
+   * concerned.
+   */
+  public void checkNotedLosses(List<GroupEnd> groups) throws IOException {
+    long[] after = groups.stream().mapToLong(it -> it.latest().op()).toArray();
+    long[] through = after.clone();
+    for (Shortfall noted : history.shortfalls(List.of())) {
+      for (int group = 0; group < after.length; group++) {
+        if (noted.isLoss() && noted.standsAt(group, after[group])) {
+          through[group] = groups.get(group).op();
+        }
+      }
+    }
+    if (!Arrays.equals(after, through)) {
+      replay(after, through, _ -> {});
+    }
   }
 
   /**

@@ -109,12 +109,14 @@ public final class ArchiveSummary {
       long latest =
           reader.streamEnds().values().stream().mapToLong(StreamEnd::wallMillis).max().orElse(0);
       long bytes = 0;
+      List<GroupEnd> ends = new ArrayList<>();
       List<Integer> incomplete = new ArrayList<>();
       for (int group = 0; group < reader.manifest().description().groups(); group++) {
         if (sealed && !history.hasHadCheckpoint(group)) {
           return new Summary(name, true, shortfall, null);
         }
         GroupEnd end = reader.end(group);
+        ends.add(end);
         long first = reader.manifest().checkpoints().get(group).first();
         earliest = Math.max(earliest, history.checkpoints(group).series().get(first).wallMillis());
         latest = Math.max(latest, end.latest().wallMillis());
@@ -123,6 +125,7 @@ public final class ArchiveSummary {
           incomplete.add(group);
         }
       }
+      reader.checkNotedLosses(ends);
       return new Summary(
           name,
           sealed,

@@ -10,6 +10,7 @@ import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamWriter;
+import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.MemoryStore;
 import dev.semel.backup.store.Vault;
@@ -138,6 +139,39 @@ class FolderRestoreTest {
     archive(1, decide(1, 9));
 
     assertThat(restore(planner).messageGaps()).containsExactly(1);
+  }
+
+  @Test
+  void aNotedHoleIsAFaultUntilACheckpointHasPassedIt() throws IOException {
+    archive(1, decide(1, 10));
+    long lost = stream.last();
+    archive(1, decide(1, 20));
+    objects.delete(history.stream(1).nameOf(lost));
+    history.note("hole", Shortfall.ofLoss(List.of(1L, 3L)));
+    history.fillStream(1, List.of(lost));
+    HistoryReader reader = new HistoryReader(history);
+
+    assertThatThrownBy(() -> reader.checkNotedLosses(List.of(reader.end(0), reader.end(1))))
+        .hasMessageContaining("lacks entry 2 of group 1");
+    checkpoint(1, 20);
+    reader.checkNotedLosses(List.of(reader.end(0), reader.end(1)));
+  }
+
+  @Test
+  void anIncompleteRestoreGoesOnFromTheCheckpointBeforeADamagedOne() throws IOException {
+    archive(1, decide(1, 10));
+    checkpoint(1, 10);
+    objects.objects().get(history.checkpoints(1).series().nameOf(2))[40] ^= 1;
+    Archive lenient = new Archive(archive.vault(), /* skipsBadObjects= */ true);
+    RestoreRequest request =
+        new RestoreRequest(NODES, true, null, null, Trust.INCOMPLETE, true, 60, null);
+    Planner planner = new Planner(lenient, "here", archive.vault(), request, (_, _) -> List.of());
+
+    assertThat(
+            new FolderRestore(lenient, planner, 1, _ -> {})
+                .run(folder.resolve("new"), false)
+                .lastEntryMillis())
+        .isEqualTo(millis(10));
   }
 
   @Test
