@@ -29,4 +29,4 @@ No outcome waits for its report, which would add a commit to every chain. So a r
 
 **Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once every heard peer is at level 8. Nodes that share no group do not hear each other, so a claim that gets no answer is also tried in the old form. That delays such a call by 4 s until the key's group has been upgraded.
 
-**Cost.** Generated keys pay nothing. A verdict under a chosen key costs a commit at the key's group, in the background. A chosen key's withdrawal costs a round trip, and a commit if it had been claimed. A retry after an attempt that did nothing rewrites the row.
+**Cost.** Generated keys pay nothing. A verdict under a chosen key costs a commit at the key's group, in the background. A chosen key's withdrawal costs a commit there too. A retry after an attempt that did nothing rewrites the row.

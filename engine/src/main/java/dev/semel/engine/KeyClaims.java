@@ -34,7 +34,7 @@ record KeyClaims(
     Fate fate) {
   static final KeyClaims NONE = new KeyClaims(0, "", List.of(), false, 0, 0, 0, 0, Fate.OPEN);
 
-  private static final int MOST_HOLDERS = 8;
+  static final int MOST_HOLDERS = 8;
 
   /** The time of a key whose replies say nothing of its own action. */
   private static final long LONG_AGO = 1;

@@ -7,7 +7,9 @@ import dev.semel.format.SystemTable;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
+import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
@@ -17,6 +19,7 @@ import dev.semel.primary.state.Waiter;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * This group's part of the cluster's chosen idempotency keys. A provider's keys are common to all
@@ -31,28 +34,54 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
    * A key's row. Its times are in this group's seconds.
    *
    * @param formerEnd when the claims of an earlier action under this key ended, or 0
+   * @param released the last effects that gave the key back, whose claims may still be on their way
    */
-  private record KeyRow(KeyClaims claims, long end, long formerEnd) {
-    static final KeyRow NONE = new KeyRow(KeyClaims.NONE, 0, 0);
+  private record KeyRow(KeyClaims claims, long end, long formerEnd, List<String> released) {
+    static final KeyRow NONE = new KeyRow(KeyClaims.NONE, 0, 0, List.of());
 
     /** An earlier release ignores the times, and writes a row that ends with its bucket. */
     static KeyRow decode(byte[] value, long bucket) {
       ByteReader in = new ByteReader(value);
       KeyClaims claims = KeyClaims.readFrom(in);
       return in.hasMore()
-          ? new KeyRow(claims, in.varint(), in.varint())
-          : new KeyRow(claims, bucket, 0);
+          ? new KeyRow(
+              claims,
+              in.varint(),
+              in.varint(),
+              in.hasMore() ? in.list(ByteReader::text) : List.of())
+          : new KeyRow(claims, bucket, 0, List.of());
     }
 
     byte[] encode() {
-      return claims.writeTo(new ByteWriter()).varint(end).varint(formerEnd).toArray();
+      return claims
+          .writeTo(new ByteWriter())
+          .varint(end)
+          .varint(formerEnd)
+          .list(released, (each, item) -> item.text(each))
+          .toArray();
     }
 
     /** The row for an effect that was emitted then. */
     KeyRow asOf(long seconds) {
       return seconds < end
           ? this
-          : new KeyRow(KeyClaims.NONE, 0, claims.isFree() ? formerEnd : end);
+          : new KeyRow(KeyClaims.NONE, 0, claims.isFree() ? formerEnd : end, List.of());
+    }
+
+    /** The row after a claim, which lasts until {@code until} if it is used. */
+    KeyRow after(ClaimKey claim, long nowMillis, long until) {
+      KeyClaims next = claims.after(claim, nowMillis);
+      return next == null ? this : new KeyRow(next, Math.max(end, until), formerEnd, released);
+    }
+
+    KeyRow releasedBy(String effect, long until) {
+      List<String> last =
+          Stream.concat(Stream.of(effect), released.stream())
+              .limit(KeyClaims.MOST_HOLDERS)
+              .toList();
+      return released.contains(effect)
+          ? this
+          : new KeyRow(claims, end == 0 ? until : end, formerEnd, last);
     }
   }
 
@@ -86,11 +115,19 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
       log.await(Waiter.ofRead(KeyClaims.FORGOTTEN, then));
       return;
     }
-    KeyClaims claims = before.claims.after(claim, nowMillis);
-    KeyRow after =
-        claims == null
-            ? before
-            : new KeyRow(claims, Math.max(before.end, clock.bucketFor(memory)), before.formerEnd);
+    Purpose purpose = claim.use() == null ? Purpose.CALL : claim.use().purpose();
+    if (purpose == Purpose.CALL && before.released.contains(claim.effect())) {
+      // It may still fetch another effect's answer, but is never the one to act.
+      GroupReply.Claimed read = before.claims.answer(claim);
+      log.await(Waiter.ofRead(read.standing() == Standing.SOLE ? KeyClaims.FORGOTTEN : read, then));
+      return;
+    }
+    KeyRow after = before.after(claim, nowMillis, clock.bucketFor(memory));
+    if (purpose == Purpose.RELEASE
+        && log.hasRoom()
+        && log.featureLevel() >= FeatureLevel.ASKED_HOLDERS) {
+      after = after.releasedBy(claim.effect(), clock.bucketFor(memory));
+    }
     GroupReply reply = after.claims.answer(claim);
     if (after.equals(before)) {
       log.await(Waiter.ofRead(reply, then));

@@ -9,6 +9,7 @@ import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
+import dev.semel.primary.port.ApiOperations;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.Result;
@@ -250,6 +251,54 @@ class SharedKeyTest {
     emit("second");
     assertThat(heard).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void norIsItBesideAClaimOfTheOldForm() {
+    start();
+    pay.instead = _ -> FakeServices.response(409, "{}");
+    group.claimsFail = true;
+    emit("first");
+    emit("second");
+    List<GroupRequest.ClaimKey> asked = List.copyOf(group.keyClaims);
+    asked.forEach(
+        it -> group.ask(new GroupRequest.ClaimKey(it.key(), it.call(), it.effect(), 200)));
+    group.claimsFail = false;
+    group.runSeconds(60);
+    assertThat(heard).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateCopyOfAWithdrawnEffectsClaimLeavesTheKeyFree(boolean firstCopyIsLost) {
+    start();
+    pay.down = true;
+    group.claimsFail = firstCopyIsLost;
+    emit("first");
+    GroupRequest.ClaimKey late = group.keyClaims.getFirst();
+    cancel("first");
+    group.claimsFail = false;
+    group.runSeconds(5);
+    group.ask(late);
+    pay.down = false;
+    emit("second", "key", "another body");
+    group.runSeconds(10);
+    assertThat(heard).isEqualTo(Map.of("first", "withdrawn", "second", "done"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DELETE, 2", "POST, 1"})
+  void ifTheProviderIgnoresTheKeyOnlyASecondPostIsHeld(String method, int sent) {
+    start();
+    var operations = new ApiOperations(method, "", ApiOperations.matching(List.of("GET")));
+    var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
+    group.destinations = List.of(group.destinations.getFirst().withReplies(rules));
+    group.newView();
+    emit("first");
+    emit("second");
+    assertThat(pay.calls).hasSize(sent);
+    assertThat(heard).hasSize(sent);
   }
 
   @Test

@@ -110,6 +110,9 @@ final class TestGroup {
 
   private boolean ticking;
 
+  final List<GroupRequest.ClaimKey> keyClaims = new ArrayList<>();
+  boolean claimsFail;
+
   /** What the members support. */
   int featureLevel = Engine.FEATURE_LEVEL;
 
@@ -551,6 +554,13 @@ final class TestGroup {
 
     @Override
     public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
+      if (claim instanceof GroupRequest.ClaimKey ofKey) {
+        keyClaims.add(ofKey);
+      }
+      if (claimsFail) {
+        tasks.add(() -> then.accept(new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN)));
+        return;
+      }
       tasks.add(
           () ->
               primary.submit(

@@ -154,9 +154,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
+    // Other methods change what their path names, so each effect may make such a call once.
     if (effect.isActionInDoubt()
         && !effect.isBeingRepeated()
-        && !destination.honoursKey(effect.row().intent())) {
+        && !destination.honoursKey(effect.row().intent())
+        && (effect.isInDoubt() || destination.replies().isPost(effect.shape))) {
       return "it may have been sent, and the service takes no idempotency key for this operation";
     } else if (!isInScope(mark)) {
       return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))
@@ -288,7 +290,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     if ((effect.doubt() != Doubt.UNANSWERED || effect.firstRefusalMillis() != 0)
         && effect.row().repeats() == 0
         && effect.sharesKey()
-        && effect.key().awaitsReport()) {
+        && effect.key().isUnsettled()) {
       return beWary(effect, response);
     }
     return (effect.doubt() == Doubt.UNANSWERED || effect.sharesKey()) && effect.row().repeats() == 0

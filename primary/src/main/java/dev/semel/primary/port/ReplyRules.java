@@ -230,6 +230,10 @@ public record ReplyRules(
     return operations.repeatable().matcher(operations.nameOf(path, shape)).matches();
   }
 
+  public boolean isPost(@Nullable Shape shape) {
+    return operations.nameOf("", shape).startsWith("POST ");
+  }
+
   /** Judges the response to an effect with this path and shape. */
   public Reading read(String path, @Nullable Shape shape, Result.Response response) {
     JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
