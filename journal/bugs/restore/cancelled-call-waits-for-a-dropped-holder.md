@@ -1,6 +1,6 @@
 # A cancelled call waits for a holder of its key that a restore dropped
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** `CarriedRows` carries the claim with its holder, which is not in the new history and so never reports.
 
-**Fix.** None has been tried. The carried row could turn dropped holders into its pin, but a holder may be in another group, whose cut this one does not know.
+**Fix.** The waiting effect [asks whether the holder is still open](../effects/cancelled-call-waits-for-a-lost-report.md), and becomes unknown if it is not.
 
-**Test.** `RestoredKeysTest.aCancelledCallDoesNotWaitForADroppedHolderOfItsKey`, which is expected to fail.
+**Test.** `RestoredKeysTest.aCancelledCallDoesNotWaitForADroppedHolderOfItsKey`.

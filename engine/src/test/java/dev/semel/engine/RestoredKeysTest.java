@@ -50,7 +50,6 @@ class RestoredKeysTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("Known issue: cancelled-call-waits-for-a-dropped-holder")
   void aCancelledCallDoesNotWaitForADroppedHolderOfItsKey() {
     start(DestinationKind.IDEMPOTENCY_KEY);
     long before = moment();
