@@ -42,6 +42,14 @@ public final class RequestQueue {
         default -> null;
       };
     }
+
+    int side() {
+      return switch (request) {
+        case GroupRequest.Command _ -> 1;
+        case GroupRequest.Query _ -> -1;
+        default -> 0;
+      };
+    }
   }
 
   private final ArrayDeque<Waiting> usual = new ArrayDeque<>();
@@ -53,6 +61,7 @@ public final class RequestQueue {
   private Map<String, Integer> counts = new HashMap<>();
 
   private boolean crowdingIsNext;
+  private int commandsLessQueries;
   private int refused;
 
   RequestQueue(int limit, Counters counters) {
@@ -61,17 +70,38 @@ public final class RequestQueue {
   }
 
   /**
-   * Queues a request. If too many wait, it refuses the newest of a crowding key, or else this one.
-   * An operator's request is never refused.
+   * Queues a request. If too many wait, it refuses the newest of a crowding key. Failing that,
+   * commands and queries each have a right to half of the places, so that neither shuts the other
+   * out. An operator's request is never refused.
    *
    * @param begun how many requests have left the queue and still wait for their answers
    */
   public void add(GroupRequest request, Consumer<GroupReply> then, int begun, long nowNanos) {
     Waiting added = new Waiting(request, then, nowNanos);
     (crowds(added) ? crowding : usual).add(added);
+    count(added, 1);
     if (size() + begun > limit && !(request instanceof GroupRequest.Operation)) {
-      refuse((crowding.isEmpty() ? usual : crowding).removeLast(), TOO_MANY);
+      refuse(crowding.isEmpty() ? displacedBy(added) : crowding.removeLast(), TOO_MANY);
     }
+  }
+
+  /** Removes the first request of the other kind if that has more places, and else the new one. */
+  private Waiting displacedBy(Waiting added) {
+    if (added.side() * commandsLessQueries < 0) {
+      for (Iterator<Waiting> rest = usual.iterator(); ; ) {
+        Waiting next = rest.next();
+        if (next.side() == -added.side()) {
+          rest.remove();
+          return next;
+        }
+      }
+    }
+    return usual.removeLast();
+  }
+
+  private Waiting count(Waiting request, int change) {
+    commandsLessQueries += change * request.side();
+    return request;
   }
 
   private boolean crowds(Waiting added) {
@@ -100,7 +130,7 @@ public final class RequestQueue {
 
   Waiting remove() {
     crowdingIsNext = !crowding.isEmpty() && (usual.isEmpty() || !crowdingIsNext);
-    return (crowdingIsNext ? crowding : usual).remove();
+    return count((crowdingIsNext ? crowding : usual).remove(), -1);
   }
 
   long longestWaitNanos(long nowNanos) {
@@ -147,6 +177,7 @@ public final class RequestQueue {
   }
 
   private void refuse(Waiting request, GroupReply refusal) {
+    count(request, -1);
     refused++;
     counters.count(Event.OVERLOAD_REFUSAL);
     request.then.accept(refusal);

@@ -10,7 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestQueueTest {
   private static final int LIMIT = 500;
@@ -55,6 +58,26 @@ class RequestQueueTest {
     add("neighbour");
     assertThat(refused).containsExactly("hot");
     assertThat(queue.takeRefused()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queriesAndCommandsEachGetHalfOfAFullQueueWhicheverComeFirst(boolean queriesFirst) {
+    for (int i = 0; i < 4 * LIMIT; i++) {
+      if ((i < 2 * LIMIT) == queriesFirst) {
+        add("key " + i);
+      } else {
+        queue.add(
+            new GroupRequest.Command("app", "key " + i, "put", "once", new byte[0], 0),
+            _ -> {},
+            0,
+            0);
+      }
+    }
+    assertThat(queue.size()).isEqualTo(LIMIT);
+    assertThat(Stream.generate(queue::remove).limit(LIMIT))
+        .filteredOn(it -> it.request() instanceof GroupRequest.Query)
+        .hasSize(LIMIT / 2);
   }
 
   @Test

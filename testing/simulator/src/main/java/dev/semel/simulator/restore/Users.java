@@ -1,7 +1,6 @@
 package dev.semel.simulator.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Comparator.comparing;
 
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
@@ -65,12 +64,9 @@ final class Users {
     superseded = true;
   }
 
-  /**
-   * Sends each unfinished order's next request. Retries go first: reads of held orders would fill
-   * the group's queue at every poll, and the release that ends them waits for the retries.
-   */
+  /** Sends each unfinished order's next request. */
   void pollOrders() {
-    for (Order order : orders.stream().sorted(comparing(it -> !isRetry(it))).toList()) {
+    for (Order order : orders) {
       String key = Integer.toString(order.number);
       int group = order.number % cluster.shape().groups();
       if (order.state == State.SENDING) {

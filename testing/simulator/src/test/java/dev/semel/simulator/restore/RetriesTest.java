@@ -3,12 +3,14 @@ package dev.semel.simulator.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.simulator.Simulation;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetriesTest {
-  /** In this seed, more orders are held after a restore than a group's queue has places. */
-  @Test
-  void readsOfHeldOrdersDoNotShutOutTheRetries() {
-    assertThat(Simulation.run(363703610273L, null).violation()).isNull();
+  /** In these seeds, more orders are held after a restore than a group's queue has places. */
+  @ParameterizedTest
+  @ValueSource(longs = {363703610273L, 363703612345L, 363703613241L, 363703615545L})
+  void readsOfHeldOrdersDoNotShutOutTheRetries(long seed) {
+    assertThat(Simulation.run(seed, null).violation()).isNull();
   }
 }
