@@ -16,8 +16,11 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.RecentEffects;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.report.MessageCounts;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.rows.Erasure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -238,6 +241,44 @@ class OrphansTest {
     lone.runSeconds(3);
 
     assertThat(heard).containsOnly("first", "own");
+  }
+
+  @Test
+  void aPurgeCopiesNoMessageIntoTheDisksReserveAndItsHandlerStillNeverRuns() {
+    lone.app.destinations = Set.of();
+    group.newView();
+    lone.hearsItself = false;
+    Effect message = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "old");
+    lone.run("ann", tx -> tx.emit(message));
+    lone.runSeconds(1);
+    var messages =
+        group.rows.rows.subMap(SystemTable.MESSAGES.key().toArray(), SystemTable.MESSAGES.endKey());
+    var before = List.copyOf(messages.values());
+    group.shortOfRoom = true;
+    group.diskRoom = new DiskRoom(0, 400 << 20, 400 << 20);
+    assertThat(lone.run("ann", Transaction::purge)).isInstanceOf(GroupReply.Done.class);
+    lone.runSeconds(5);
+    assertThat(messages.values()).isNotEmpty().containsExactlyElementsOf(before);
+
+    lone.hearsItself = true;
+    lone.runSeconds(5);
+    assertThat(messages).isEmpty();
+    assertThat(heard).isEmpty();
+    group.diskRoom = DiskRoom.AMPLE;
+    lone.runSeconds(5);
+    assertThat(rowsOf(SystemTable.PURGES)).isZero();
+  }
+
+  @Test
+  void aPrimarysFastClockDelaysNoErasure() {
+    group.newView();
+    group.ownClockErrorMillis = 340_000;
+    lone.run("ann", Transaction::purge);
+    lone.runSeconds(5);
+
+    assertThat(Erasure.oldestIn(group.rows, 100))
+        .isNotEmpty()
+        .allMatch(it -> it.wallMillis() <= group.wallMillis);
   }
 
   @Test

@@ -169,17 +169,21 @@ public final class OutgoingMessages {
 
   OrphanPass orphanAll(Predicate<EffectRow> test, Runnable onRead) {
     isPurged = test;
-    return new OrphanPass(log, table, this::orphan, onRead, () -> isPurged = _ -> false);
+    return new OrphanPass(
+        log,
+        table,
+        row -> !row.effect().isOrphan() && test.test(row.effect()),
+        this::orphan,
+        onRead,
+        () -> isPurged = _ -> false);
   }
 
   private void orphan(MessageRow row) {
-    if (!row.effect().isOrphan() && isPurged.test(row.effect())) {
-      replace(row, row);
-      MessageStream stream = streamTo(row.id().targetGroup());
-      if (row.state() == MessageState.WAITING
-          && (stream.backlog == null || Arrays.compareUnsigned(row.key(), stream.backlog) < 0)) {
-        stream.backlog = row.key();
-      }
+    replace(row, row);
+    MessageStream stream = streamTo(row.id().targetGroup());
+    if (row.state() == MessageState.WAITING
+        && (stream.backlog == null || Arrays.compareUnsigned(row.key(), stream.backlog) < 0)) {
+      stream.backlog = row.key();
     }
   }
 

@@ -180,7 +180,9 @@ public final class DecisionLog {
 
   /** Adds an {@link Erasure} to the open entry. A family's requests of one second share a row. */
   public void requestErasure(byte[] family) {
-    long wallMillis = Math.max(0, ports.wallMillis()) / 1000 * 1000;
+    long agreedMillis = ports.agreedTime().reachedMillis();
+    long nowMillis = agreedMillis == AgreedTime.UNKNOWN ? ports.wallMillis() : agreedMillis;
+    long wallMillis = Math.max(0, nowMillis) / 1000 * 1000;
     entry()
         .put(new Erasure(wallMillis, family).rowKey(), new byte[0], Row.PERMANENT, Row.PERMANENT);
     setGroupFields(groupFields.with(GroupField.LAST_ERASURE, clock.seconds() + 1));
@@ -253,6 +255,13 @@ public final class DecisionLog {
   /** Whether a deletion or a longer lifetime may be decided. They lead to more room. */
   public boolean hasRoomForFreeing() {
     return !isAheadOfBackups() && !isAheadOfCheckpoints() && fits(ports.diskRoom().forFreeing());
+  }
+
+  /**
+   * Whether work that can wait, and frees nothing, may be decided. It leaves the disk's reserve.
+   */
+  public boolean hasRoomToSpare() {
+    return hasRoom() && fits(ports.diskRoom().forCommands());
   }
 
   private boolean fits(long roomBytes) {
