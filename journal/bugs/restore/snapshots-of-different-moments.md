@@ -1,13 +1,17 @@
-# Disks from different moments lose or repeat a message's run
+# Disks from different moments repeat a message's run
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model, reading the code.
 
-**How it showed.** The manual admitted it. Every disk is put back from unmarked snapshots, and a sender's group is older than its target's. A message that had run and closed is open again, and runs a second time. If the target's group is the older, a run is lost although its sender has the answer. Nothing reported either.
+**How it showed.** The manual admitted it. Every disk is put back from unmarked snapshots, and a sender's group is older than its target's. A message that had run and closed is open again, and runs a second time. Nothing reported it. [An older target](older-target-loses-a-messages-run.md) is another bug.
 
 **Cause.** Groups store how far they have heard each other's logs, but only a restore from an archive compared that.
 
-**What is done, and what is left.** Each batch now names the op of its sender's last full restart. A group that had heard that op before the restart logs a warning, and makes the sender's earlier messages unknown. That costs 14 bytes a batch. A lost run is only reported, and only once the two groups exchange a message. Nothing is noticed if the same snapshot is put back twice, or if the group restarts again, with a log that has grown past the loss, before it is next heard: a log remembers only its last restart.
+**What failed.** The first fix named only the op of the sender's last full restart in each batch. It missed a second restart before the next batch, the same snapshot put back twice, and disks of level 7, which a model that tested from outside saw once. A later sound restart also cleared the doubt. Doubting every contact of level 7 would have warned in ordinary upgrades.
 
-**Test.** `MessagesTest.aMessageIsHeldIfItsSenderRestartsFromDisksOlderThanItsTargets`. `aMessageIsHeldThoughItsSenderRestartsAgainBeforeItIsHeard` is expected to fail.
+**Fix.** A group that uses messages dates each full restart, and each batch lists its last eight *epochs*. The target finds where the epoch that it last heard has ended. If it had heard that op, or the epoch is not the sender's, it warns and stores a time, and whatever the sender can have had by then becomes unknown. If the epoch has left the list, only messages older than the list are doubted. A contact of level 7 is compared with the epochs that began after its own group had stopped.
+
+**Cost.** Nothing before a first full restart, and then 30 to 100 bytes a batch. If all nodes restart during an upgrade from level 7, and an old node then leads, messages that stay open can become unknown needlessly.
+
+**Test.** In `MessagesTest`, from `aMessageIsHeldIfItsSenderRestartsFromDisksOlderThanItsTargets` to `manySoundRestartsThatATargetNeverHeardOfHoldNoMessage`.

@@ -236,7 +236,8 @@ public final class Engine {
             clock,
             pending,
             dueIndex,
-            outbox.watermark());
+            outbox.watermark(),
+            metadata.op());
     Purges purges =
         new Purges(
             rows,

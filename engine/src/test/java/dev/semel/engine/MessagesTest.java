@@ -16,6 +16,9 @@ import dev.semel.base.KeyGroups;
 import dev.semel.engine.restore.MessageCut;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.message.Contact;
+import dev.semel.format.message.Epochs;
+import dev.semel.format.message.Epochs.Epoch;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.port.EffectCall;
@@ -26,8 +29,10 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ChangeMessage;
 import dev.semel.primary.request.GroupRequest.ChangeMessage.Verb;
+import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +44,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages among three groups, whose batches a test can lose, hold and repeat. */
@@ -439,7 +446,6 @@ class MessagesTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: snapshots-of-different-moments")
   void aMessageIsHeldThoughItsSenderRestartsAgainBeforeItIsHeard() {
     int snapshot = runAMessageAfterASnapshot();
     deaf.add(1);
@@ -452,6 +458,83 @@ class MessagesTest {
     run(2000);
 
     assertThat(counts(0).unknown()).isEqualTo(1);
+  }
+
+  @Test
+  void aMessageIsHeldIfTheSameSnapshotIsPutBackTwice() {
+    deaf.add(1);
+    send("add", 1);
+    int snapshot = groups.get(0).commit;
+    groups.get(0).restartAll(snapshot);
+    deaf.clear();
+    run(2000);
+    assertThat(read(1, "sum")).isOne();
+
+    groups.get(0).restartAll(snapshot);
+    run(2000);
+    assertThat(counts(0).unknown()).isOne();
+    assertThat(read(1, "sum")).isOne();
+  }
+
+  @Test
+  void aLossThatWasNoticedIsRememberedAfterASoundRestartButHoldsNoLaterMessage() {
+    Epochs first = new Epochs(0, List.of(new Epoch(0, 0)));
+    Epoch lossy = new Epoch(5, 20_000);
+    Epochs second = new Epochs(10_000, List.of(lossy));
+    Epochs third = new Epochs(26_000, List.of(new Epoch(30, 40_000), lossy));
+    Contact contact = Contact.unheard(false).after(9, first, 0).after(6, second, 0);
+    contact = Contact.decode(contact.after(31, third, 0).encode());
+
+    assertThat(contact.doubts(6, third)).as("open at both restarts").isTrue();
+    assertThat(contact.doubts(1, third)).as("sent between them").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void disksOfLevel7HoldAMessageOnlyIfTheyAreOfDifferentMoments(boolean differ) {
+    int older = runAMessageAfterASnapshot();
+    deaf.add(1);
+    send("add", 1);
+    TestGroup target = groups.get(1);
+    target.checkpoint();
+    Row row = target.rows.rows.get(Contact.rowKey(0));
+    target.rows.rows.put(
+        row.key(), new Row(row.key(), Arrays.copyOf(row.value(), Long.BYTES + 1), row.bucket()));
+    target.restartAll(target.commit);
+    groups.get(0).restartAll(differ ? older : groups.get(0).commit);
+    travelling.clear();
+    deaf.clear();
+    run(2000);
+
+    assertThat(counts(0).unknown()).isEqualTo(differ ? 1 : 0);
+    assertThat(read(1, "sum")).isEqualTo(differ ? 1 : 2);
+  }
+
+  @Test
+  void manySoundRestartsThatATargetNeverHeardOfHoldNoMessage() {
+    runAMessageAfterASnapshot();
+    deaf.add(1);
+    for (int i = 0; i < 30; i++) {
+      groups.get(0).restartAll(groups.get(0).commit);
+    }
+    send("add", 1);
+    groups.get(0).restartAll(groups.get(0).commit);
+    travelling.clear();
+    deaf.clear();
+    run(2000);
+
+    assertThat(read(1, "sum")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: older-target-loses-a-messages-run")
+  void aClosedMessageKeepsItsRunIfItsTargetRestartsFromOlderDisks() {
+    int snapshot = groups.get(1).commit;
+    runAMessageAfterASnapshot();
+    groups.get(1).restartAll(snapshot);
+    run(2000);
+
+    assertThat(read(1, "sum")).isOne();
   }
 
   @Test

@@ -44,6 +44,8 @@ public enum GroupField implements Fields.Field {
   DRILL(22),
   /** The op of a {@link #FULL_RESTART}, and a wall time by which its lost history had stopped. */
   RESTART_END(18),
+  /** The dated epochs of a group that uses messages. */
+  EPOCHS(47),
   /**
    * If the group was restored before it reached {@link FeatureLevel#CALL_SHAPES}, the group time in
    * seconds until which it still draws timers' roots from their names.

@@ -2,10 +2,14 @@ package dev.semel.engine.message;
 
 import dev.semel.base.KeyGroups;
 import dev.semel.format.AppKey;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.SystemTable;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.entry.FullRestart;
 import dev.semel.format.message.Contact;
+import dev.semel.format.message.Epochs;
+import dev.semel.format.message.Epochs.Epoch;
 import dev.semel.format.message.MessageRow;
 import dev.semel.format.message.MessageState;
 import dev.semel.format.message.Ticket;
@@ -61,6 +65,9 @@ public final class GroupMessages {
   private long arrivedBytes;
   private boolean inUse;
 
+  /** When this group stopped before its first dated epoch. No older release has led it since. */
+  private long upgradedMillis = Long.MAX_VALUE;
+
   public GroupMessages(
       GroupId group,
       PrimaryPorts ports,
@@ -71,7 +78,8 @@ public final class GroupMessages {
       GroupClock clock,
       PendingState pending,
       DueIndex index,
-      ExpiryWatermark watermark) {
+      ExpiryWatermark watermark,
+      long inheritedOp) {
     this.group = group;
     this.ports = ports;
     this.limits = limits;
@@ -90,6 +98,11 @@ public final class GroupMessages {
     watermark.add(table);
     inUse = log.groupFields().number(GroupField.USES_MESSAGES) != 0;
     if (inUse) {
+      // An epoch that an earlier release began stays undated, since that release may have told of
+      // it.
+      Epochs epochs = Epochs.of(log.groupFields());
+      beginEpoch(
+          epochs.current().op() == inheritedOp || epochs.firstOp(Epoch::isDated) < inheritedOp);
       table.countInherited(outgoing::onInherited);
       incoming.load(receipts, log::requestFlush);
     }
@@ -236,11 +249,11 @@ public final class GroupMessages {
     // So a restore to any time that keeps what follows from this batch also keeps what caused it.
     log.advanceHybridClock(batch.hybrid());
     Contact before = Contact.decode(pending.read(row));
-    Contact contact = before.after(batch.op(), batch.restartOp());
+    Contact contact = before.after(batch.op(), batch.epochs(), upgradedMillis);
     if (!contact.equals(before)) {
       pending.write(row, contact.encode(), Row.PERMANENT);
     }
-    if (contact.restartHasGap() && contact.restartOp() != before.restartOp()) {
+    if (contact.epochHasGap() && !contact.epoch().equals(before.epoch())) {
       ports.warn(
           ("group %d has restarted from disks that lack entries which group %d has heard of, so messages between them may have lost their runs;"
                   + " compare their keys' records, and see `semel messages list`")
@@ -251,7 +264,7 @@ public final class GroupMessages {
       switch (notice) {
         // A later batch may have closed it, and taken its receipt away. If not, it comes again.
         case Notice.Message _ when batch.op() < contact.heardOp() -> {}
-        case Notice.Message message -> incoming.onMessage(message, contact);
+        case Notice.Message message -> incoming.onMessage(message, contact, batch.epochs());
         case Notice.Closed(Ticket ticket) -> incoming.onClosed(ticket);
         case Notice.Answer answer -> outgoing.onAnswer(answer);
         case Notice.Failure failure -> outgoing.onFailure(failure);
@@ -269,6 +282,21 @@ public final class GroupMessages {
     if (!inUse) {
       inUse = true;
       log.setGroupFields(log.groupFields().with(GroupField.USES_MESSAGES, 1));
+      beginEpoch(log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS);
+    }
+  }
+
+  private void beginEpoch(boolean mayDate) {
+    Epochs epochs = Epochs.of(log.groupFields());
+    if (mayDate && epochs.current().op() != 0 && !epochs.current().isDated()) {
+      epochs = epochs.datedAt(ports.wallMillis());
+      log.setGroupFields(log.groupFields().with(GroupField.EPOCHS, epochs.encode()));
+    }
+    sender.announce(epochs);
+    long datedOp = epochs.firstOp(Epoch::isDated);
+    FullRestart restart = FullRestart.of(log.groupFields());
+    for (; restart != null && restart.op() >= datedOp; restart = restart.before()) {
+      upgradedMillis = restart.wallMillis();
     }
   }
 

@@ -8,6 +8,7 @@ import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.Contact;
+import dev.semel.format.message.Epochs;
 import dev.semel.format.message.Ticket;
 import dev.semel.primary.due.OrderedRows;
 import dev.semel.primary.port.Limits;
@@ -172,7 +173,7 @@ public final class IncomingMessages {
   }
 
   /** Takes a message that its sender had not closed when it sent the last batch heard from it. */
-  void onMessage(Notice.Message message, Contact contact) {
+  void onMessage(Notice.Message message, Contact contact, Epochs senders) {
     Ticket ticket = message.ticket();
     Receipt receipt = receipts.get(ticket);
     if (receipt != null) {
@@ -181,8 +182,7 @@ public final class IncomingMessages {
       String why =
           "it may have run before a restore, whose archive lacked the end of its sender's log";
       sender.send(ticket.group(), new Notice.Failure(ticket, why, true));
-    } else if (contact.restartHasGap()
-        && message.predatesRestart()
+    } else if (contact.doubts(message.restartLead(), senders)
         && message.handling() != Notice.Handling.RUN_IN_DOUBT) {
       String why = "it may have run before its sender's group restarted from older disks";
       sender.send(ticket.group(), new Notice.Failure(ticket, why, true));

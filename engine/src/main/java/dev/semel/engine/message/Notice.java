@@ -48,11 +48,7 @@ public sealed interface Notice {
       boolean cancelled,
       String trace,
       boolean jarReadsReply)
-      implements Notice {
-    public boolean predatesRestart() {
-      return restartLead != 0;
-    }
-  }
+      implements Notice {}
 
   /** To the sender: the command's reply or refusal, which is final. */
   record Answer(Ticket ticket, ServiceAnswer answer) implements Notice {}

@@ -4,7 +4,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.format.message.Contact;
+import dev.semel.format.message.Epochs;
 import dev.semel.format.message.Ticket;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +16,8 @@ import java.util.List;
  *     unanswered
  * @param hybrid the sender's hybrid clock, which is at or above that of every entry behind the
  *     notices
- * @param restartOp see {@link Contact#restartOp}
  */
-record NoticeBatch(long op, long hybrid, long restartOp, List<Notice> notices) {
+record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
   private static final Notice.Handling[] HANDLINGS = Notice.Handling.values();
 
   /**
@@ -36,28 +35,41 @@ record NoticeBatch(long op, long hybrid, long restartOp, List<Notice> notices) {
    */
   private static final Ticket OF_RESTART = new Ticket(0, 0, 2);
 
+  /** The answer with this ticket comes next. It has the sender's epochs, once one is dated. */
+  private static final Ticket OF_EPOCHS = new Ticket(0, 0, 3);
+
+  /** The notices that start each of a sender's batches. */
+  static byte[] preamble(Epochs epochs) {
+    ByteWriter out = new ByteWriter();
+    write(new Notice.Failure(OF_RESTART, Long.toString(epochs.current().op()), false), out);
+    if (epochs.current().isDated()) {
+      write(new Notice.Answer(OF_EPOCHS, ServiceAnswer.ofStatus(200, epochs.encode(), false)), out);
+    }
+    return out.toArray();
+  }
+
   /** {@code notices} are what {@link #write} has made. */
-  static byte[] encode(long op, long hybrid, long restartOp, ByteWriter notices) {
-    ByteWriter out = new ByteWriter(notices.size() + 56).varint(op).int64(hybrid);
-    write(new Notice.Failure(OF_RESTART, Long.toString(restartOp), false), out);
-    return out.raw(notices.array(), 0, notices.size()).toArray();
+  static byte[] encode(long op, long hybrid, byte[] preamble, ByteWriter notices) {
+    ByteWriter out = new ByteWriter(preamble.length + notices.size() + 24).varint(op).int64(hybrid);
+    return out.raw(preamble, 0, preamble.length).raw(notices.array(), 0, notices.size()).toArray();
   }
 
   static NoticeBatch decode(byte[] batch) {
     ByteReader in = new ByteReader(batch);
     long op = in.varint();
     long hybrid = in.int64();
-    long restartOp = Contact.UNKNOWN;
+    Epochs epochs = Epochs.NONE;
     List<Notice> notices = new ArrayList<>(4);
     while (in.hasMore()) {
-      Notice notice = read(in, "", false);
-      if (notice instanceof Notice.Failure failure && failure.ticket().equals(OF_RESTART)) {
-        restartOp = Long.parseLong(failure.why());
-      } else {
-        notices.add(notice);
+      switch (read(in, "", false)) {
+        case Notice.Failure it when it.ticket().equals(OF_RESTART) ->
+            epochs = new Epochs(0, List.of(new Epochs.Epoch(Long.parseLong(it.why()), 0)));
+        case Notice.Answer it when it.ticket().equals(OF_EPOCHS) ->
+            epochs = Epochs.decode(it.answer().body());
+        case Notice notice -> notices.add(notice);
       }
     }
-    return new NoticeBatch(op, hybrid, restartOp, notices);
+    return new NoticeBatch(op, hybrid, epochs, notices);
   }
 
   static void write(Notice notice, ByteWriter out) {

@@ -1,7 +1,7 @@
 package dev.semel.engine.message;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.format.entry.FullRestart;
+import dev.semel.format.message.Epochs;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -28,7 +28,6 @@ final class NoticeSender {
 
   private final PrimaryPorts ports;
   private final DecisionLog log;
-  private final long restartOp;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
 
   /** By group, the notices that may leave. */
@@ -43,14 +42,19 @@ final class NoticeSender {
   /** The last entry that any notice which has left may rest on. */
   private long releasedOp;
 
+  private byte[] preamble = new byte[0];
   private long lingeredNanos;
   private long answerBytes;
 
   NoticeSender(PrimaryPorts ports, DecisionLog log) {
     this.ports = ports;
     this.log = log;
-    restartOp = FullRestart.of(log.groupFields()).op();
     lingeredNanos = ports.nanos();
+  }
+
+  /** Must come before the first notice. */
+  void announce(Epochs epochs) {
+    preamble = NoticeBatch.preamble(epochs);
   }
 
   long send(int group, Notice notice) {
@@ -127,7 +131,7 @@ final class NoticeSender {
     if (notices != null) {
       ports.post(
           group,
-          NoticeBatch.encode(releasedOp, log.hybridClock(), restartOp, notices),
+          NoticeBatch.encode(releasedOp, log.hybridClock(), preamble, notices),
           unanswered.remove(group));
     }
   }

@@ -71,6 +71,11 @@ public record FullRestart(
 
   /** The earliest time that a {@link #leadOf} can stand for, or 0. */
   public long millisOfLead(int lead) {
+    return millisOfLead(lead, wallMillis);
+  }
+
+  /** The same, for a restart with this {@link #wallMillis}. */
+  public static long millisOfLead(int lead, long wallMillis) {
     return lead == 0 ? 0 : Math.max(1, wallMillis - ((1L << (lead - 1)) - 1) * 1000);
   }
 

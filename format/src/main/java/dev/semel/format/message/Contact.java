@@ -3,6 +3,8 @@ package dev.semel.format.message;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.SystemTable;
+import dev.semel.format.entry.FullRestart;
+import dev.semel.format.message.Epochs.Epoch;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,29 +13,58 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heardOp the furthest that the other's log had come when it sent a batch, in this history
  * @param hasGap whether a restore has lost a part of the other's log that this group had heard of
- * @param restartOp the op of the other's last full restart before that batch, or {@link #UNKNOWN}
- * @param restartHasGap whether that restart, from old disks, has lost such a part
+ * @param epoch the other's epoch at that batch
+ * @param epochHasGap whether that epoch began from old disks, which lacked such a part
+ * @param doubtedMillis a lost history of the other may have sent what it can have had by this time
  */
-public record Contact(long heardOp, boolean hasGap, long restartOp, boolean restartHasGap) {
-  /** Builds below feature level 8 neither send nor store the op of a restart. */
-  public static final long UNKNOWN = -1;
-
+public record Contact(
+    long heardOp, boolean hasGap, Epoch epoch, boolean epochHasGap, long doubtedMillis) {
   private static final Contact NONE = unheard(false);
 
   public static Contact unheard(boolean hasGap) {
-    return new Contact(0, hasGap, UNKNOWN, false);
+    return new Contact(0, hasGap, Epoch.UNKNOWN, false, 0);
   }
 
-  /** This, after a batch that was sent at an op and after a restart. */
-  public Contact after(long op, long sendersRestartOp) {
-    if (sendersRestartOp == UNKNOWN || restartOp == UNKNOWN || sendersRestartOp == restartOp) {
-      return op > heardOp ? new Contact(op, hasGap, sendersRestartOp, restartHasGap) : this;
-    } else if (op < restartOp) {
-      return this; // It may have been on its way since before the restart that is known.
+  /**
+   * This, after a batch that was sent at an op.
+   *
+   * @param heardByMillis a time by which this was stored, if the release that did so knew no epochs
+   */
+  public Contact after(long op, Epochs senders, long heardByMillis) {
+    Epoch now = senders.newestFirst().isEmpty() ? Epoch.UNKNOWN : senders.current();
+    if (heardOp == 0 || now.equals(Epoch.UNKNOWN) || now.matches(epoch)) {
+      return op > heardOp ? new Contact(op, hasGap, now, epochHasGap, doubtedMillis) : this;
+    } else if (op < epoch.op() && now.millis() <= epoch.millis()) {
+      return this; // It has been on its way since before the epoch that is known.
+    } else if (heardOp >= endOp(senders, heardByMillis)) {
+      return new Contact(op, hasGap, now, true, Math.max(doubtedMillis, now.millis()));
     }
-    // A sound restart comes after every committed entry, and so after all that was heard before it.
-    boolean isGap = heardOp >= sendersRestartOp;
-    return new Contact(isGap ? op : Math.max(op, heardOp), hasGap, sendersRestartOp, isGap);
+    long forgotten = senders.forgetsEndOf(epoch) ? senders.newestFirst().getLast().millis() : 0;
+    return new Contact(
+        Math.max(op, heardOp), hasGap, now, false, Math.max(doubtedMillis, forgotten));
+  }
+
+  /**
+   * Where the sender's log leaves the epoch that was heard. A sound restart comes after every
+   * committed entry, and so after all that was heard before it.
+   */
+  private long endOp(Epochs senders, long heardByMillis) {
+    if (epoch.equals(Epoch.UNKNOWN)) {
+      return senders.firstOp(it -> it.millis() > heardByMillis);
+    }
+    boolean isLost =
+        epoch.isDated()
+            ? senders.newestFirst().stream().noneMatch(epoch::matches)
+                && !senders.forgetsEndOf(epoch)
+            : epoch.op() > senders.current().op();
+    return isLost ? 0 : senders.firstOp(it -> it.op() > epoch.op());
+  }
+
+  /** Whether a message with this {@link FullRestart#leadOf} may have run in a lost history. */
+  public boolean doubts(int lead, Epochs senders) {
+    return lead != 0
+        && (epochHasGap
+            || FullRestart.millisOfLead(lead, senders.stoppedMillis()) <= doubtedMillis);
   }
 
   public static byte[] rowKey(int group) {
@@ -46,11 +77,13 @@ public record Contact(long heardOp, boolean hasGap, long restartOp, boolean rest
 
   /** Its length is fixed, so that a primary can overwrite it in place. */
   public byte[] encode() {
-    return new ByteWriter(2 * Long.BYTES + 2)
+    return new ByteWriter(4 * Long.BYTES + 2)
         .int64(heardOp)
         .bool(hasGap)
-        .int64(restartOp)
-        .bool(restartHasGap)
+        .int64(epoch.op())
+        .bool(epochHasGap)
+        .int64(epoch.millis())
+        .int64(doubtedMillis)
         .toArray();
   }
 
@@ -61,8 +94,9 @@ public record Contact(long heardOp, boolean hasGap, long restartOp, boolean rest
     ByteReader in = new ByteReader(value);
     long heardOp = in.int64();
     boolean hasGap = in.bool();
-    return in.hasMore()
-        ? new Contact(heardOp, hasGap, in.int64(), in.bool())
-        : new Contact(heardOp, hasGap, UNKNOWN, false);
+    long epochOp = in.hasMore() ? in.int64() : Epoch.UNKNOWN.op();
+    boolean epochHasGap = in.hasMore() && in.bool();
+    Epoch epoch = new Epoch(epochOp, in.hasMore() ? in.int64() : 0);
+    return new Contact(heardOp, hasGap, epoch, epochHasGap, in.hasMore() ? in.int64() : 0);
   }
 }

@@ -20,6 +20,7 @@ import dev.semel.format.GroupField;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.message.Contact;
+import dev.semel.format.message.Epochs.Epoch;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.server.map.Address;
@@ -247,7 +248,7 @@ class FolderRestoreTest {
               entry.groupField(GroupField.USES_MESSAGES, new byte[] {1});
               entry.put(
                   Contact.rowKey(1),
-                  new Contact(2, false, 0, false).encode(),
+                  new Contact(2, false, new Epoch(0, 0), false, 0).encode(),
                   Row.PERMANENT,
                   Row.PERMANENT);
             }));
