@@ -17,6 +17,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,7 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class Sandbox {
   private static final byte[] NOTHING = new byte[0];
   private static final Comparator<Timer> FIRING_ORDER =
-      Comparator.comparing(Timer::due).thenComparing(Timer::key).thenComparing(Timer::name);
+      Comparator.comparing(Timer::due)
+          .thenComparing(Timer::key)
+          .thenComparing(timer -> timer.name().getBytes(UTF_8), Arrays::compareUnsigned);
 
   private final Set<String> destinations;
   private final Handlers handlers;
