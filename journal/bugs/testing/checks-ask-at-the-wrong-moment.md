@@ -1,6 +1,6 @@
 # Two of the simulator's checks asked at the wrong moment
 
-Status: open.
+Status: fixed.
 
 **Found by.** A run of 8,000 seeds.
 
@@ -11,8 +11,8 @@ every node in that case, at the same instant, and fails if all refuse. Seeds 363
 
 **The archive lacks an op.** `ArchiveRestores` noted a group's last op only once the groups before it had caught up. In seed
 363703616028 that was a minute after the faults had stopped, and the op was an idle group's clock entry, which waits another
-minute by design. Commit bd52bec0 excused small trailing entries, but a real decision can be as small. So that was undone, and the seed still fails.
+minute by design. Commit bd52bec0 excused small trailing entries, but a real decision can be as small. So that was undone. The check now notes every group's last op at once, and also wants each later entry that holds a handler's decision.
 
 **Cost.** None. The product is unchanged.
 
-**Test.** The five seeds of the first kind, which fail without the change.
+**Test.** The five seeds of the first kind, which fail without the change. `SimulationTest` runs seed 363703616028.

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.format.SystemTable;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.MessageCounts;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -17,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Each quota is filled with each kind of work, which must then drain with no operator. */
 class DrainingTest {
@@ -36,7 +41,12 @@ class DrainingTest {
   }
 
   private int counted() {
-    GroupRequest query = lone.app.query((it, _) -> it.get("count", Integer.class).orElse(1000));
+    return counted("ann");
+  }
+
+  private int counted(String key) {
+    GroupRequest query =
+        lone.app.query(key, (it, _) -> it.get("count", Integer.class).orElse(1000));
     return Integer.parseInt(TestGroup.body(group.ask(query))) - 1000;
   }
 
@@ -48,6 +58,97 @@ class DrainingTest {
   private void fillDisk(long leftBytes) {
     group.shortOfRoom = true;
     group.diskRoom = new DiskRoom(0, leftBytes, leftBytes);
+  }
+
+  enum Quota {
+    TIMERS,
+    MESSAGES,
+    BACKLOG,
+    PURGES
+  }
+
+  enum Work {
+    COMMAND,
+    TIMER,
+    MESSAGE,
+    CALLS_OUTCOME,
+    MESSAGES_OUTCOME
+  }
+
+  /** Nothing drains at first, so the work overruns the quota, as a refused command shows. */
+  @CartesianTest
+  void everyQuotaDrainsOfEveryKindOfWork(
+      @CartesianTest.Enum Quota quota, @CartesianTest.Enum Work work) {
+    group.limits =
+        switch (quota) {
+          case TIMERS -> Limits.DEFAULT.withTimerQuota(100);
+          case MESSAGES -> group.limits;
+          default -> Limits.DEFAULT;
+        };
+    lone.app.destinations = Set.of("pay", "ship");
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.FENCED, Duration.ZERO),
+            Destination.of("ship", DestinationKind.FENCED, Duration.ZERO).withBacklogQuota(100));
+    group.newView();
+    group.ask(new GroupRequest.SetPaused("ship", true));
+    Consumer<Transaction> fills = filling(quota);
+    lone.app.onOutcome = (tx, _) -> fills.accept(tx);
+    Consumer<Transaction> starts = starting(work, fills);
+    int keys = quota == Quota.PURGES ? 10_100 : 20;
+    List<String> all = IntStream.range(0, keys).mapToObj(i -> "key" + i).toList();
+    List<String> unstarted = new ArrayList<>(all);
+    unstarted.removeIf(key -> lone.run(key, starts) instanceof GroupReply.Done);
+    group.runSeconds(3);
+    assertThat(lone.run("late", fills))
+        .isInstanceOfSatisfying(
+            GroupReply.Failure.class,
+            it -> assertThat(it.problem()).isEqualTo(GroupReply.Problem.OVERLOADED));
+
+    isMended = true;
+    group.ask(new GroupRequest.SetPaused("ship", false));
+    for (int round = 0; round < 12; round++) {
+      lone.runSeconds(10);
+      unstarted.removeIf(key -> lone.run(key, starts) instanceof GroupReply.Done);
+    }
+    assertThat(unstarted).isEmpty();
+    int each = quota == Quota.TIMERS || quota == Quota.MESSAGES ? 21 : 1;
+    assertThat(all.stream().map(this::counted).distinct()).containsExactly(each);
+    assertThat(group.services.get("ship").actions).hasSize(quota == Quota.BACKLOG ? 20 * keys : 0);
+    assertThat(lone.run("late", fills)).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private Consumer<Transaction> filling(Quota quota) {
+    byte[] counts =
+        lone.input(
+            tx -> {
+              assertThat(isMended).isTrue();
+              count(tx);
+            });
+    int times = quota == Quota.PURGES ? 1 : 20;
+    return tx -> {
+      for (int i = 0; i < times; i++) {
+        switch (quota) {
+          case TIMERS -> tx.schedule("t" + i, Duration.ofSeconds(5), "run", counts);
+          case MESSAGES -> tx.emit(Effect.send("shop", tx.key(), "run", counts));
+          case BACKLOG -> tx.emit(Effect.call("ship", "/parcels", i));
+          case PURGES -> tx.purge();
+        }
+      }
+      count(tx);
+    };
+  }
+
+  private Consumer<Transaction> starting(Work work, Consumer<Transaction> handler) {
+    byte[] input = lone.input(handler);
+    Effect idle = lone.message("bob", _ -> {});
+    return switch (work) {
+      case COMMAND -> handler;
+      case TIMER -> tx -> tx.schedule("start", SECOND, "run", input);
+      case MESSAGE -> tx -> tx.emit(Effect.send("shop", tx.key(), "run", input));
+      case CALLS_OUTCOME -> tx -> tx.emit(Effect.call("pay", "/", 0).then(Scripted.OUTCOME, ""));
+      case MESSAGES_OUTCOME -> tx -> tx.emit(idle.then(Scripted.OUTCOME, ""));
+    };
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
 class FailingBacklogTest {
@@ -194,11 +195,13 @@ class FailingBacklogTest {
     assertThat(pay.actions).hasSize(GOOD);
   }
 
-  @Test
-  void largeEffectsThatKeptFailingDoNotFillANewPrimarysMemory() {
+  /** The larger ones come to three times the budget. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 42_000})
+  void largeEffectsThatKeptFailingDoNotFillANewPrimarysMemory(int bytes) {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, 2 << 20, 0);
     start(DestinationKind.FENCED, 503, 0);
-    gatherBadOnes("bad" + "x".repeat(10_000));
+    gatherBadOnes("bad" + "x".repeat(bytes));
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(BAD * 2 / 3);
     failOverWithGoodOnesBehind();
     for (int tick = 0; tick < 500; tick++) {

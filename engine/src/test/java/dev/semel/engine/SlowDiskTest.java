@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every fetch takes longer than any cache keeps a row, as it does behind a long queue. */
 class SlowDiskTest {
@@ -53,8 +55,10 @@ class SlowDiskTest {
     assertThat(fetched()).isEqualTo(3);
   }
 
-  @Test
-  void anOutcomeFinishes() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4_000})
+  void anOutcomeFinishes(int receiversMillis) {
+    group.services.get("pay").delayMillis = _ -> receiversMillis;
     app.onOutcome = (tx, _) -> tx.emit(Effect.call("ship", "", sum(tx)));
     group.submit(
         app.command(
@@ -64,7 +68,7 @@ class SlowDiskTest {
             }));
     List<String> shipped = group.services.get("ship").actions;
     group.heldReads = new ArrayList<>();
-    // Only the disk is slow here, since a receiver that is seconds away would get no lease.
+    // Fences are answered at once, since a receiver that is seconds away would get no lease.
     for (int step = 0; step < 50 && shipped.isEmpty(); step++) {
       group.checkpoint();
       group.runSeconds(8);

@@ -35,6 +35,13 @@ class SimulationTest {
     assertThat(Campaign.run(575615753782L, 1, 1, 1).failures()).isEmpty();
   }
 
+  /** These showed a deadline that waited, an idle group's late archive, and a gap in a ledger. */
+  @ParameterizedTest
+  @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L})
+  void seedsThatOnceFailedAreClean(long seed) {
+    assertThat(Simulation.run(seed, null).violation()).isNull();
+  }
+
   /** Another JVM has other identity hashes, and iterates over {@code Set.of} in another order. */
   @Test
   void seedsReplayExactlyInAnotherJvm() throws IOException {

@@ -37,7 +37,7 @@ public final class ArchiveRestores implements Checker {
   private final Interval audits = new Interval(PERIOD_NANOS);
   private final Map<Integer, GroupEnd> ends = new HashMap<>();
 
-  /** What each group had committed when the faults stopped. */
+  /** What each group had committed when the faults stopped. Later decisions are due too. */
   private final Map<Integer, Long> dueOps = new HashMap<>();
 
   public ArchiveRestores(World world, CommittedLogs logs, ArchivedHistory history) {
@@ -65,7 +65,10 @@ public final class ArchiveRestores implements Checker {
   @Override
   public @Nullable String unfinished() {
     for (int group = 0; group < logs.groups(); group++) {
-      long dueOp = dueOps.computeIfAbsent(group, it -> logs.of(it).getLast().op());
+      dueOps.putIfAbsent(group, logs.of(group).getLast().op());
+    }
+    for (int group = 0; group < logs.groups(); group++) {
+      long dueOp = Math.max(dueOps.getOrDefault(group, 0L), logs.decidedOp(group));
       GroupEnd end = ends.get(group);
       if (end == null || end.op() < dueOp) {
         return "the archive lacks op " + dueOp + " of group " + group;

@@ -19,8 +19,10 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class CommittedLogs implements Checker {
   private final List<List<Point>> points = new ArrayList<>();
   private final List<List<Entry>> entries = new ArrayList<>();
   private final Set<Decision> committed = new HashSet<>();
+  private final Map<Integer, Long> decidedOps = new HashMap<>();
 
   public CommittedLogs(
       World world, History history, Catalogues catalogues, List<Members> founders) {
@@ -59,6 +62,11 @@ public final class CommittedLogs implements Checker {
   /** The group's committed entries after {@code op}. */
   public List<Entry> entriesAfter(int group, long op) {
     return entries.get(group).subList((int) op, entries.get(group).size());
+  }
+
+  /** The group's last entry that holds a handler's decision, or 0. */
+  public long decidedOp(int group) {
+    return decidedOps.getOrDefault(group, 0L);
   }
 
   public int groups() {
@@ -106,7 +114,10 @@ public final class CommittedLogs implements Checker {
     entries.get(group).add(entry);
     of(group).add(new Point(entry.op(), entry.view(), entry.hash(), members, image, world.now()));
     count(entry, last.members(), members);
-    addDecisions(changes, committed).forEach(it -> history.record(new Event.Committed(it)));
+    for (Decision decision : addDecisions(changes, committed)) {
+      decidedOps.put(group, entry.op());
+      history.record(new Event.Committed(decision));
+    }
   }
 
   /** The decisions that these changes add to the known ones, each after its parent. */

@@ -2,7 +2,6 @@ package dev.semel.simulator.check;
 
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
-import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
@@ -32,14 +31,18 @@ public final class FeatureLevels implements Checker {
   }
 
   private void check(int node, int group, long op) {
-    Point point = logs.of(group).get((int) op);
-    int level = GroupMetadata.read(point.image()).featureLevel();
+    int level = levelAt(group, op);
     if (level > cluster.machine(node).featureLevel()) {
       throw new Violation(
           "a group uses only what all its members support",
           "node %d has op %d of group %d, at level %d".formatted(node, op, group, level));
-    } else if (level > FeatureLevel.LOWEST_WRITTEN) {
+    } else if (level > FeatureLevel.CALL_SHAPES
+        && levelAt(group, op - 1) == FeatureLevel.CALL_SHAPES) {
       world.reached(Rare.FEATURE_LEVEL_RAISED);
     }
+  }
+
+  private int levelAt(int group, long op) {
+    return GroupMetadata.read(logs.of(group).get((int) op).image()).featureLevel();
   }
 }

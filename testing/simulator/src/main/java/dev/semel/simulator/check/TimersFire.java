@@ -2,12 +2,14 @@ package dev.semel.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,17 +18,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A timer fires exactly once, unless a decision before that replaces or unschedules it. While fewer
- * than half of a group's clocks have ever been wrong, it is also never early, and fires in the end.
+ * than half of a group's clocks have ever been wrong, it is also never early, fires in the end, and
+ * overtakes no earlier timer of its key whose command has not failed.
  */
 public final class TimersFire implements Checker {
   /** A primary whose own clock is wrong counts a delay from heartbeats, which may be this old. */
   private static final long HEARTBEAT_AGE_NANOS = 5 * World.SECOND;
+
+  private static final Comparator<Decision.TimerStep> ORDER =
+      Comparator.comparingLong(Decision.TimerStep::wallMillis)
+          .thenComparing(Decision.TimerStep::name);
 
   private record Name(String key, String timer) {}
 
   private final World world;
   private final int members;
   private final Map<Name, Decision> pending = new LinkedHashMap<>();
+  private final Set<Decision> threw = new HashSet<>();
+  private final Set<String> barredKeys = new HashSet<>();
   private final Set<Integer> wrongClocks = new HashSet<>();
 
   public TimersFire(World world, int members) {
@@ -38,6 +47,11 @@ public final class TimersFire implements Checker {
   public void observe(Event event) {
     if (event instanceof Event.ClockJumped(int node)) {
       wrongClocks.add(node);
+    } else if (event instanceof Event.TimerThrew(Decision scheduledBy)) {
+      threw.add(scheduledBy);
+    } else if (event instanceof Event.LeftBehind(String handler, String key)
+        && handler.startsWith("command timed ")) {
+      barredKeys.add(key);
     } else if (event instanceof Event.Committed(Decision decision)) {
       if (decision.cause() instanceof Decision.Fired(Decision scheduledBy, boolean found)) {
         if (!found) {
@@ -68,11 +82,31 @@ public final class TimersFire implements Checker {
     }
     world.reached(Rare.TIMER_FIRED);
     if (mostClocksAreRight()) {
+      checkOrder(decision, step);
       long earlyNanos = step.dueNanos() - decision.nanos();
       if (earlyNanos > (step.isRelative() && !wrongClocks.isEmpty() ? HEARTBEAT_AGE_NANOS : 0)) {
         throw new Violation("a timer is never early", decision + " was, by " + earlyNanos + " ns");
       } else if (!wrongClocks.isEmpty()) {
         world.reached(Rare.TIMER_FIRED_BESIDE_A_WRONG_CLOCK);
+      }
+    }
+  }
+
+  private void checkOrder(Decision decision, Decision.TimerStep fired) {
+    for (Decision other : pending.values()) {
+      Decision.TimerStep step = requireNonNull(other.timer());
+      // Beside a wrong clock, a short delay may end in the past, which counts as now.
+      boolean keptItsTime =
+          !step.isRelative()
+              || wrongClocks.isEmpty()
+              || step.wallMillis() > Machine.WALL_ORIGIN_MILLIS + other.nanos() / World.MILLI;
+      if (other.key().equals(decision.key())
+          && ORDER.compare(step, fired) < 0
+          && keptItsTime
+          && !threw.contains(other)
+          && !barredKeys.contains(other.key())) {
+        throw new Violation(
+            "a key's timers fire in order", decision + " overtook " + step + " of " + other);
       }
     }
   }

@@ -4,7 +4,10 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.simulator.cluster.Machine;
 import java.util.function.BooleanSupplier;
 
-/** Starts the machines at this release's level, and upgrades each at a time of its own. */
+/**
+ * Starts the machines at an earlier release's feature level, and upgrades each at a time of its
+ * own.
+ */
 final class RollingUpgrade {
   private final FaultContext context;
   private final BooleanSupplier needsCalm;
@@ -15,12 +18,13 @@ final class RollingUpgrade {
     this.needsCalm = needsCalm;
   }
 
-  /** Must run before any machine starts. */
+  /** Must run before any machine starts. The upgrade begins by itself, if no fault begins it. */
   void prepare() {
-    context
-        .cluster
-        .machines()
-        .forEach(machine -> machine.startOnEarlierRelease(FeatureLevel.HIGHEST));
+    int level =
+        context.prng.oneOf(
+            FeatureLevel.CALL_SHAPES, FeatureLevel.CALL_SHAPES, FeatureLevel.HIGHEST - 1);
+    context.cluster.machines().forEach(machine -> machine.startOnEarlierRelease(level));
+    context.after(context.span(), this::begin);
   }
 
   void begin() {

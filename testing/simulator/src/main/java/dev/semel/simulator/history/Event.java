@@ -79,6 +79,9 @@ public sealed interface Event {
   /** A run of a handler, such as "command extend of chain", has been left behind. */
   record LeftBehind(String handler, String key) implements Event {}
 
+  /** The command of a timer has thrown. */
+  record TimerThrew(Decision scheduledBy) implements Event {}
+
   /** A process is frozen. */
   record Paused(int node, long untilNanos) implements Event {}
 

@@ -146,10 +146,11 @@ public final class ChainApp implements Application {
   }
 
   private Object onTimer(Transaction transaction, byte[] scheduledBy) {
+    Decision parent = catalogues.decisions().named(scheduledBy);
     if (prng.chance(0.05)) {
+      history.record(new Event.TimerThrew(parent));
       throw new IllegalStateException("a simulated bug in a timer's command");
     }
-    Decision parent = catalogues.decisions().named(scheduledBy);
     boolean found = transaction.get(TIMED + parent.number(), byte[].class).isPresent();
     beginChain(transaction, new Decision.Fired(parent, found), prng.between(0, 1));
     maybeStick("command " + TIMED, transaction);
