@@ -6,7 +6,6 @@ import dev.semel.base.Invariant;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
-import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
 import dev.semel.outbox.limit.Permit;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * and it halts the node if that cannot happen in its stage.
  */
 public final class OpenEffect {
-  /** About what the objects of one effect take, apart from its texts and bodies. */
-  private static final int OVERHEAD_BYTES = 384;
 
   /** An effect with this many attempts will probably fail again. */
   private static final int ATTEMPTS_WHEN_STUCK = 4;
@@ -304,7 +301,7 @@ public final class OpenEffect {
   /** Measures it again, and returns how much it has grown. */
   int remeasure() {
     int before = bytes;
-    bytes = bytesOf(row);
+    bytes = EffectTable.bytesOf(row);
     return bytes - before;
   }
 
@@ -404,20 +401,6 @@ public final class OpenEffect {
   /** Null unless it has a handler, and has been in memory since its command ran. */
   public @Nullable LiveChain chain() {
     return chain;
-  }
-
-  /** About how much memory an effect with this row takes. */
-  public static int bytesOf(EffectRow row) {
-    Intent intent = row.intent();
-    return OVERHEAD_BYTES
-        + intent.body().length
-        + intent.path().length()
-        + intent.shapeBytes()
-        + intent.idempotencyKey().length()
-        + intent.context().length()
-        + (row.progress() instanceof EffectProgress.Answered answered
-            ? answered.answer().body().length
-            : 0);
   }
 
   public Stage stage() {

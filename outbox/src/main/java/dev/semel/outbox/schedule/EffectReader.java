@@ -9,7 +9,7 @@ import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
-import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.EffectTable;
 import dev.semel.rows.Rows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -82,7 +82,7 @@ public final class EffectReader {
         EffectRow effect = row == null ? null : selection.select(sequences[i], row);
         if (effect != null) {
           found.effects.add(new StoredEffect(sequences[i], effect));
-          bytesLeft -= OpenEffect.bytesOf(effect);
+          bytesLeft -= EffectTable.bytesOf(effect);
         } else if (row == null) {
           found.closed.add(sequences[i]);
         }
@@ -118,9 +118,9 @@ public final class EffectReader {
           EffectRow effect = current == null ? null : selection.select(sequence, current);
           if (effect != null) {
             effects.add(new StoredEffect(sequence, effect));
-            bytesLeft -= OpenEffect.bytesOf(effect);
+            bytesLeft -= EffectTable.bytesOf(effect);
           } else if (current != null) {
-            passedLeft -= OpenEffect.bytesOf(current);
+            passedLeft -= EffectTable.bytesOf(current);
           }
           if (bytesLeft <= 0 || passedLeft <= 0 || effects.size() == limit) {
             return new Scanned(effects, new Range(range.first(), sequence));
