@@ -1,11 +1,13 @@
-# A setting for the next jar can stop a restart
+# A setting for the next jar could stop a restart
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, testing from outside.
 
 `fee-us` was added for the next jar while `fee-eu` was unset. A node that was killed then did not start.
 
-**Cause.** `NodeJars.areAlike` takes a name that is within two letters of an unset one for a slip. No distance tells the two cases apart; see [the opposite bug](restart-after-a-deploy-takes-a-misspelt-setting.md) for what might.
+**Cause.** A name within two letters of an unset one was taken for a slip. No distance tells the two cases apart.
 
-**Test.** `NodeJarsTest.soItDoesIfThatSettingIsSpeltMuchLikeAnUnsetOne`. It is expected to fail.
+**Fix.** [A rule](restart-after-a-deploy-takes-a-misspelt-setting.md) replaces the distance. Adding a name is allowed.
+
+**Test.** `NodeJarsTest.soItDoesIfThatSettingIsSpeltMuchLikeAnUnsetOne`.

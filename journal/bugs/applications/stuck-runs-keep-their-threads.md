@@ -25,4 +25,6 @@ Three more designs were weighed when [the loop's thread became replaceable](../.
 | Hand the node's groups over | Bad keys are spread evenly, so all nodes reach eight at about the same time. |
 | Hand over and restart | Clients' input would restart nodes, and one with no supervisor would stay down. |
 
+**Two runs that look alike.** A node holds as many stuck runs as it can afford, and a command comes for a new key. In one run the handler will return, and in the other it will stick. Nothing differs until it has begun, and then it cannot be ended. Refusing both is this bug. Running both lets clients' input use up the node. A higher bound only moves that point.
+
 **Test.** `BarsTest.anyNumberOfStuckRunsLeavesOtherKeysServed`, which is expected to fail.

@@ -1,6 +1,6 @@
-# A reply's amount can be read by the wrong constructor
+# A reply's amount could be read by the wrong constructor
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, testing from outside.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** It is written as text there. The check that an input reads back ignored keys that differ, and every field with `@JsonFormat`.
 
-**Fixed for an input of its command's class.** The check compares keys, and the numbers within formatted fields, so the sender fails.
+**Fix.** The check compares keys, and the numbers within formatted fields, so the sender of a command's own class fails. Replies and other inputs are not read back, so there the reader fails: `QuotedAmounts` refuses text that the class could have written, and reads as another number.
 
-**What remains.** Replies and inputs of other classes are not read back, since doing that stranded flows whose reader has a class of its own. No other fix has been tried.
+**Rejected.** Reading back every reply had stranded flows. Using the canonical constructor would turn a client's forwarded "25" euros into cents.
 
-**Tests.** In the kit's `CarriedValuesTest`: `anInputThatItsSpellingWouldChangeFailsTheSender`, and `aReplysKeysArriveEqualOrFailItsCommand`, which is expected to fail.
+**Tests.** In the kit's `CarriedValuesTest`: `anInputThatItsSpellingWouldChangeFailsTheSender` and `anAmountInTextWithTwoMeaningsFailsItsReader`.

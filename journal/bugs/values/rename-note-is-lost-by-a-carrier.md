@@ -1,6 +1,6 @@
-# A class that knows neither name drops a rename's note
+# A class that knows neither name dropped a rename's note
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, testing from outside.
 
@@ -8,6 +8,6 @@ After a rollback, the older jar rewrote a record as a class that carries the ren
 
 **Cause.** A writer notes only its own aliases. While [the note](rollback-and-rename-undo-a-zero.md) was a field, the map carried it. It became white space because that field showed to readers, and this case was wrongly dropped from the test then.
 
-**Not yet tried.** `WriteSet` could pass the notes of a record that a run has read on to its `put` of that name.
+**Fix.** A run passes the notes of a record that it has read on to its `put` of that name, except those by which it read a field under its former name. A plain class gets none. Where a note is still lost, as in a copy to another name, [a zero fails the read](rename-without-the-map-undoes-a-zero.md).
 
-**Test.** `NothingIsDroppedTest.soDoesOneAfterARewriteByAClassThatKnowsNeitherName`. It is expected to fail.
+**Test.** `GeneratedClassesTest.soItDoesAfterARewriteByAClassThatKnowsNoField`.

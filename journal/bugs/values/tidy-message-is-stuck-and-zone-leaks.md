@@ -1,6 +1,6 @@
-# A reply's time that is read as text ends in its zone ID
+# A reply's time that was read as text ended in its zone ID
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, testing from outside.
 
@@ -10,6 +10,6 @@ A message with an empty list under `NON_EMPTY` was stuck at a class that lacks t
 
 **Fixed for timers and messages.** If the whole JSON differs from what a client would get, the sender reads it as the target's class. It drops the zone IDs that arrive as text, and sends the client's form if only that fits. Always sending that form to other classes would have brought both silent bugs back. It costs a second writing of a value of another class, unless that class is plain.
 
-**What remains.** An outcome handler names a reply's class only as it runs, so a reply always has the zone ID.
+**Fixed for replies.** An outcome handler names a reply's class only as it runs. So the writer spells the bracket of a time's zone ID as a JSON escape, which earlier releases read alike. The reader drops the marked IDs that arrive as text. Inputs now share that code. Cutting every such suffix would have changed users' text. A reply that was logged before the upgrade has no marks.
 
-**Tests.** In the kit's `CarriedValuesTest`: `anEmptyFieldThatIsToBeLeftOutStrandsNoMessage`, `onlyACommandThatReadsATimeGetsItsZoneId`, and `aReplysTimeThatIsReadAsTextHasNoZoneId`, which is expected to fail.
+**Tests.** In the kit's `CarriedValuesTest`: `anEmptyFieldThatIsToBeLeftOutStrandsNoMessage`, `onlyACommandThatReadsATimeGetsItsZoneId` and `aReplysTimeThatIsReadAsTextHasNoZoneId`.
