@@ -3,6 +3,7 @@ package dev.semel.server.apps.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
@@ -69,7 +70,18 @@ public final class RemoteApplication implements Worker {
         run.name,
         inputHash + " " + run.key,
         ValueJson.writePlain(run),
-        line -> then.accept(line == null ? unavailable : WorkerAnswer.parse(line).asRun()));
+        line -> then.accept(line == null ? unavailable : replyIn(line)));
+  }
+
+  private static Ran replyIn(byte[] line) {
+    return !Arrays.equals(line, WorkerClient.TOO_LARGE)
+        ? WorkerAnswer.parse(line).asRun()
+        : new Ran(
+            List.of(),
+            List.of(),
+            _ -> {
+              throw new OverLimit("its worker's answer is too large");
+            });
   }
 
   /** Only a client can mend its input, so any other may be nested more deeply. */

@@ -2,19 +2,20 @@ package dev.semel.server.apps.remote;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when one loop may send a worker a run that has timed out before, which is called a trial.
  *
  * <p>A worker may have one thread, and go on with runs that have timed out. So a trial is sent only
- * once the worker has got past the one before it. Runs whose trials time out also rest: each for
- * longer each time, and all together for three times as long as a trial has blocked the worker.
+ * once the worker has got past the one before it. A run whose trials time out rests, for longer
+ * each time. Once two trials in a row have blocked the worker, all of the node's slow runs rest
+ * together.
  */
 final class SlowRuns {
   private static final int MOST_REMEMBERED = 1024;
   private static final int MOST_TRIALS_AT_ONCE = 8;
   private static final int LONGEST_REST_TIMEOUTS = 16;
-  private static final int REST_PER_BLOCKED_TIME = 3;
 
   /** {@code strikes} counts the trials that timed out at a worker which was known to be free. */
   private record Rest(int strikes, long untilNanos) {}
@@ -24,7 +25,11 @@ final class SlowRuns {
 
   private final long timeoutNanos;
   private final long longestRestNanos;
-  private long commonRestUntilNanos;
+
+  /** All of a node's loops share it. */
+  private final AtomicLong commonRestUntilNanos;
+
+  private boolean lastTrialBlocked;
   private long lastTrialNanos;
 
   /** How many trials may be sent, and since when that has been none. */
@@ -32,10 +37,10 @@ final class SlowRuns {
 
   private long closedNanos;
 
-  SlowRuns(long timeoutNanos, long nowNanos) {
+  SlowRuns(long timeoutNanos, AtomicLong commonRestUntilNanos, long nowNanos) {
     this.timeoutNanos = timeoutNanos;
     longestRestNanos = LONGEST_REST_TIMEOUTS * timeoutNanos;
-    commonRestUntilNanos = nowNanos;
+    this.commonRestUntilNanos = commonRestUntilNanos;
     lastTrialNanos = nowNanos;
   }
 
@@ -43,16 +48,19 @@ final class SlowRuns {
     return timedOut.containsKey(hash);
   }
 
-  int strikesOf(int run) {
-    Rest rest = timedOut.get(run);
+  int strikesOf(int hash) {
+    Rest rest = timedOut.get(hash);
     return rest == null ? 0 : rest.strikes;
   }
 
-  boolean isResting(int run, long nowNanos) {
+  boolean isResting(int run, int handler, long nowNanos) {
     Rest rest = timedOut.get(run);
-    return rest != null
-        && rest.strikes > 0
-        && (nowNanos - rest.untilNanos < 0 || nowNanos - commonRestUntilNanos < 0);
+    if (rest == null) {
+      return false;
+    }
+    boolean seemsSlow = rest.strikes > 1 || strikesOf(handler) > 0;
+    return nowNanos - rest.untilNanos < 0
+        || (seemsSlow && nowNanos - commonRestUntilNanos.get() < 0);
   }
 
   boolean isWorkerFree() {
@@ -79,10 +87,12 @@ final class SlowRuns {
   void onHeard(long sentNanos, long nowNanos) {
     if (permits == 0 && sentNanos - lastTrialNanos > 0) {
       permits = 1;
-      long blockedNanos = nowNanos - lastTrialNanos;
-      if (closedNanos == lastTrialNanos && blockedNanos > timeoutNanos) {
-        commonRestUntilNanos =
-            nowNanos + Math.min(REST_PER_BLOCKED_TIME * blockedNanos, longestRestNanos);
+      if (closedNanos == lastTrialNanos) {
+        boolean blocked = nowNanos - lastTrialNanos > timeoutNanos;
+        if (blocked && lastTrialBlocked) {
+          commonRestUntilNanos.set(nowNanos + longestRestNanos);
+        }
+        lastTrialBlocked = blocked;
       }
     }
   }
@@ -103,7 +113,7 @@ final class SlowRuns {
             : (long) Math.min(Math.pow(2, strikes) * timeoutNanos, (double) longestRestNanos);
     Rest rest = new Rest(strikes, nowNanos + restNanos);
     timedOut.putLast(run, rest);
-    timedOut.putLast(handler, rest);
+    timedOut.putLast(handler, new Rest(Math.max(strikes, strikesOf(handler)), nowNanos));
     while (timedOut.size() > MOST_REMEMBERED) {
       timedOut.pollFirstEntry();
     }

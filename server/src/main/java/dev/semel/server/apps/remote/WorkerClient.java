@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,9 @@ final class WorkerClient {
   private static final int MOST_BYTES = 512 << 10;
   private static final int MOST_ANSWER_BYTES = 8 << 20;
 
+  /** Stands for an answer that is over that limit, since no line can hold it. */
+  static final byte[] TOO_LARGE = {'\n'};
+
   private record Line(
       String handler,
       String subject,
@@ -67,6 +71,7 @@ final class WorkerClient {
     }
   }
 
+  private final AtomicLong commonRestUntilNanos = new AtomicLong(System.nanoTime());
   private final RemoteSettings settings;
   private final Secrets secrets;
   private final List<OnLoop> loops;
@@ -78,7 +83,11 @@ final class WorkerClient {
     this.secrets = secrets;
     headers = readHeaders();
     ClientOptions options =
-        new ClientOptions().http2(false).tls(settings.tls()).maxBodyBytes(MOST_ANSWER_BYTES);
+        new ClientOptions()
+            .http2(false)
+            .tls(settings.tls())
+            .maxBodyBytes(MOST_ANSWER_BYTES)
+            .truncateBodies(true);
     try {
       this.loops =
           loops.stream()
@@ -140,7 +149,8 @@ final class WorkerClient {
     private final Lane firstTrials = new Lane(MOST_REQUESTS, 1);
     private final Lane laterTrials = new Lane(MOST_SLOW_REQUESTS, 1);
     private final long timeoutNanos = settings.timeout().toNanos();
-    private final SlowRuns slow = new SlowRuns(timeoutNanos, System.nanoTime());
+    private final SlowRuns slow =
+        new SlowRuns(timeoutNanos, commonRestUntilNanos, System.nanoTime());
 
     private long heldBytes;
     private boolean isProbing;
@@ -158,11 +168,15 @@ final class WorkerClient {
       heldBytes += line.json.length;
       if (!slow.hasTimedOut(line.runHash())) {
         (slow.hasTimedOut(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
-      } else if (slow.isResting(line.runHash(), line.sinceNanos)) {
+      } else if (isResting(line)) {
         loop.execute(() -> end(line, null));
       } else {
         (slow.strikesOf(line.runHash()) == 0 ? firstTrials : laterTrials).add(line);
       }
+    }
+
+    private boolean isResting(Line line) {
+      return slow.isResting(line.runHash(), line.handlerHash(), System.nanoTime());
     }
 
     /** Whatever has ended may have made room for a trial. */
@@ -274,7 +288,8 @@ final class WorkerClient {
         long patienceNanos = timeoutNanos * (equals(repeats) || equals(firstTrials) ? 2 : 1);
         while (!queue.isEmpty()) {
           long nowNanos = System.nanoTime();
-          if (nowNanos - queue.element().sinceNanos > patienceNanos) {
+          if (nowNanos - queue.element().sinceNanos > patienceNanos
+              || (isOfTrials() && isResting(queue.element()))) {
             fail(List.of(queue.remove()), "it does not keep up");
           } else if (requests < mostRequests && (!isOfTrials() || slow.mayTry(nowNanos))) {
             new Batch(takeLines(), this).send();
@@ -351,6 +366,12 @@ final class WorkerClient {
           repeatSingly("it answers with status " + response.status());
         } else if (response.status() != 200) {
           fail(lines, "it answers with status " + response.status());
+        } else if (response.truncated()
+            && lines.size() == 1
+            && response.body().length >= MOST_ANSWER_BYTES) {
+          end(lines.getFirst(), TOO_LARGE);
+        } else if (response.truncated()) {
+          repeatSingly("its answer is cut short");
         } else if (answers.size() != lines.size()) {
           repeatSingly("it answers " + lines.size() + " lines with " + answers.size());
         } else {

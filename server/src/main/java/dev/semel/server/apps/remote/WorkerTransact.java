@@ -87,7 +87,7 @@ record WorkerTransact(
     if (Boolean.TRUE.equals(purge)) {
       tx.purge();
     }
-    orEmpty(put).forEach((name, value) -> write(tx, name, value.bytes()));
+    orEmpty(put).forEach((name, value) -> write(tx, name, value.shortestBytes()));
     orNone(delete).forEach(tx::delete);
     orNone(unschedule).forEach(tx::unschedule);
     orEmpty(schedule)

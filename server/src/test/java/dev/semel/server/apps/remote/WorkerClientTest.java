@@ -2,20 +2,25 @@ package dev.semel.server.apps.remote;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.semel.api.Transaction;
+import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
 import dev.semel.http.Tls;
 import dev.semel.http.Transport;
 import dev.semel.server.destinations.Secrets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +60,9 @@ class WorkerClientTest {
         exchange -> {
           byte[] lines = exchange.getRequestBody().readAllBytes();
           requests.add(new String(lines, UTF_8));
+          if (new String(lines, UTF_8).contains("huge")) {
+            lines = new byte[9 << 20];
+          }
           if (new String(lines, UTF_8).contains("slow")) {
             LockSupport.parkNanos(slowRunsBlockFor.toNanos());
           } else if (!isPaused) {
@@ -151,6 +159,28 @@ class WorkerClientTest {
     }
     var _ = ask(shop, "quick");
     await().until(() -> requests.stream().anyMatch(it -> it.contains("quick")));
+  }
+
+  @Test
+  void anAnswerThatIsTooLargeFailsItsRun() {
+    connect(settings.url(), Duration.ofMinutes(1));
+    var ran =
+        (Worker.Ran) ask(new RemoteApplication(settings, secrets, List.of(loops.next())), "huge");
+    assertThatThrownBy(() -> ran.decide().apply(null)).isInstanceOf(OverLimit.class);
+  }
+
+  @Test
+  void anEmojiIsStoredInFourBytes() {
+    String answer = "{\"read\":[],\"transact\":{\"put\":{\"note\":\"😀\"}}}";
+    List<Object> put = new ArrayList<>();
+    var tx =
+        (Transaction)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Transaction.class},
+                (_, _, arguments) -> put.add(arguments[1]));
+    var _ = WorkerAnswer.parse(answer.getBytes(UTF_8)).asRun().decide().apply(tx);
+    assertThat(put).containsExactly("\"😀\"".getBytes(UTF_8));
   }
 
   private static Worker.Reply ask(Worker shop, String input) {
