@@ -19,3 +19,8 @@ Models that tested from outside had left these untried, or seen them once. Each 
 | `tx.eventId` is encoded | It is: `a/b c` at the webhook `h` gives `h:a%2Fb+c` |
 
 One more showed in `GeneratedClassesTest`: a class that carries −0.0 as an undeclared field writes it back as 0.0.
+
+## The generated classes
+
+That test sends 60 random classes as records, timers, messages and replies. It also has an older jar, a newer one and a class with no fields rewrite each other's records. The seeds 1 to 3 pass.
+It failed without each of six mends: the note of a rename, passing that note on, the canonical constructor, the writer of replies, the writer of inputs, and ignoring a getter's field. It generates no beans, and sends no client's input or event.
