@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -18,6 +20,8 @@ import java.time.ZonedDateTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -276,9 +280,53 @@ class CarriedValuesTest {
           .usingRecursiveComparison()
           .isEqualTo(own);
     }
-    assertThat(Courier.carry(way, Map.of("iban", "DE89"), Transfer.class)).isPresent();
-    assertThatThrownBy(() -> Courier.carry(way, Map.of("note", "rent"), Transfer.class))
-        .hasMessage("iban is required");
+    assertThat(Courier.carry(way, Map.of("iban", "DE89", "reference", "a"), Transfer.class))
+        .isPresent();
+    assertThat(Courier.carry(way, Map.of("note", "rent"), Transfer.class)).isEmpty();
+    assertThat(ValueJson.readCarried("{}".getBytes(UTF_8), Transfer.class).iban)
+        .as("one that an earlier release took")
+        .isNull();
+  }
+
+  public record Euros(@JsonValue long cents) {
+    @JsonKey
+    String euros() {
+      return Long.toString(cents / 100);
+    }
+
+    @JsonCreator
+    static Euros of(String euros) {
+      return new Euros(Long.parseLong(euros) * 100);
+    }
+  }
+
+  @Test
+  void aKeyMayHaveASpellingOfItsOwn() {
+    record Counts(Map<Euros, Integer> of) {}
+    assertArrives(Way.TIMER, new Counts(Map.of(new Euros(2500), 1)));
+  }
+
+  @Test
+  void aTimeKeepsItsZoneBesideItsOwnText() {
+    record Booking(ZonedDateTime due, Map<String, Object> details) {}
+    var got =
+        Courier.carry(Way.REPLY, new Booking(IN_BERLIN, Map.of("first", IN_BERLIN)), Booking.class);
+    assertThat(((Booking) got.orElseThrow()).due.getZone()).isEqualTo(IN_BERLIN.getZone());
+  }
+
+  @Test
+  void anInputThatWouldLoseItsComparatorFailsTheSender() {
+    record Bids(SortedSet<Integer> best) {}
+    var bids = new TreeSet<>(List.of(1, 2));
+    assertArrives(Way.MESSAGE, new Bids(bids));
+    assertThat(Courier.carry(Way.MESSAGE, new Bids(bids.reversed()), Bids.class)).isEmpty();
+  }
+
+  @Test
+  void aClientMayGiveNullForANullableArray() {
+    record Files(Map<String, byte @Nullable []> files) {}
+    assertThat(ValueJson.readInput("{\"files\":{\"a\":null}}".getBytes(UTF_8), Files.class).files)
+        .containsKey("a");
   }
 
   static class Reversal extends Transfer {}

@@ -179,9 +179,12 @@ public final class Codecs {
       return writeWhole(value);
     } else if (!ApplicationTypes.of(value.getClass()).contains(target)) {
       byte[] whole = writeWhole(value);
-      return PLAIN.get(value.getClass()).isPresent()
-          ? whole
-          : ForeignInput.fit(whole, value, target);
+      byte[] json =
+          PLAIN.get(value.getClass()).isPresent() ? whole : ForeignInput.fit(whole, value, target);
+      if (!ApplicationTypes.of(target).isEmpty() && !prepare(target)) {
+        ValueJson.requireFieldsOf(target, json, value);
+      }
+      return json;
     }
     byte[] json = writeOwnInput(value);
     if (target != value.getClass()) {

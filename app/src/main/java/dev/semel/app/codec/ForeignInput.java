@@ -1,12 +1,15 @@
 package dev.semel.app.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.semel.app.json.ValueJson;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -62,18 +65,22 @@ final class ForeignInput {
     if (!found.find()) {
       return json;
     }
-    // A client gets a zone ID only in text.
-    String plain =
-        new String(attempt(() -> ValueJson.write(value)).orElse(new byte[0]), ISO_8859_1);
-    Set<String> texts =
-        ZONED_TIME
-            .matcher(plain.replace(MARK, "["))
-            .results()
-            .map(MatchResult::group)
-            .collect(toSet());
+    // A client gets a zone ID only in text. One that is also a time's counts as that.
+    Map<String, Long> texts = zonedTimesIn(() -> ValueJson.write(value));
+    texts
+        .entrySet()
+        .retainAll(zonedTimesIn(() -> ValueJson.writeCarried(requireNonNull(value))).entrySet());
     return found
-        .replaceAll(it -> texts.contains(it.group().replace(MARK, "[")) ? ifText : ifTime)
+        .replaceAll(it -> texts.containsKey(it.group().replace(MARK, "[")) ? ifText : ifTime)
         .getBytes(ISO_8859_1);
+  }
+
+  private static Map<String, Long> zonedTimesIn(Supplier<byte[]> writing) {
+    String json = new String(attempt(writing).orElse(new byte[0]), ISO_8859_1);
+    return ZONED_TIME
+        .matcher(json.replace(MARK, "["))
+        .results()
+        .collect(groupingBy(MatchResult::group, HashMap::new, counting()));
   }
 
   private static <T> Optional<T> attempt(Supplier<T> binding) {

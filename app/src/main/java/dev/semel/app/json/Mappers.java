@@ -71,8 +71,8 @@ final class Mappers {
         common(source, annotations).addModule(OwnJackson.module(source != JsonSource.RECORD));
     if (source == JsonSource.RECORD) {
       builder.addModule(moduleOf(new StoredNames()));
-    } else if (source.requiresFields()) {
-      builder.addModule(moduleOf(new MissingObjects(source.isOwn())));
+    } else if (source.requiresFields() && !source.isOwn()) {
+      builder.addModule(moduleOf(new MissingObjects()));
     }
     if (source == JsonSource.CARRIED || source == JsonSource.REPLY) {
       builder.addModule(moduleOf(new QuotedAmounts()));
@@ -95,7 +95,7 @@ final class Mappers {
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail));
     }
     if (source.refusesUndeclared() || source == JsonSource.REPLY) {
-      builder.addModule(moduleOf(new NamelessParts()));
+      builder.addModule(moduleOf(new NamelessParts(Aliases::of)));
     }
     if (!source.isPickedFrom()) {
       builder.addModule(moduleOf(new Aliases(source)));

@@ -14,12 +14,15 @@ import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamelessParts extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  private final transient Function<BeanPropertyDefinition, Collection<String>> aliases;
+
+  NamelessParts(Function<BeanPropertyDefinition, Collection<String>> aliases) {
+    this.aliases = aliases;
+  }
 
   static boolean isOne(Annotated member) {
     JsonUnwrapped unwrapped = member.getAnnotation(JsonUnwrapped.class);
@@ -63,7 +72,7 @@ final class NamelessParts extends BeanDeserializerModifier {
           Set<String> declared = new HashSet<>();
           for (var property : description.findProperties()) {
             declared.add(property.getName());
-            declared.addAll(Aliases.of(property));
+            declared.addAll(aliases.apply(property));
           }
           declared.remove(component.getName());
           return new Wrapped(standard, new Flattening(component.getName(), declared));

@@ -42,8 +42,9 @@ final class QuotedAmounts extends BeanDeserializerModifier {
   @Override
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
-    AnnotatedMember written = config.introspect(type).findJsonValueAccessor();
-    return written == null
+    BeanDescription description = config.introspect(type);
+    AnnotatedMember written = description.findJsonValueAccessor();
+    return written == null || description.findJsonKeyAccessor() != null
         ? standard
         : Wrapped.keys(standard, (key, text, context) -> checked(key, text, written, context));
   }

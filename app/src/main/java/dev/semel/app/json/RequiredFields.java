@@ -96,7 +96,8 @@ public final class RequiredFields extends ValueAnnotations {
     if (element == null) {
       return false;
     } else if (source == JsonSource.INPUT) {
-      return hasNullable(element) && (elementOf(element) == null || hasNullableElements(element));
+      return hasNullable(element)
+          && (!(element instanceof AnnotatedParameterizedType) || hasNullableElements(element));
     }
     return hasNullable(element)
         || element.getType() == Object.class

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,10 @@ final class SameValue {
       throws IllegalAccessException {
     if (value == null || copy == null) {
       return isFormatted || (value == null && copy == null) ? null : place;
+    } else if ((copy instanceof SortedSet || copy instanceof SortedMap)
+        && hasComparator(value)
+        && !hasComparator(copy)) {
+      return place;
     } else if (value instanceof Object[] array && copy instanceof Object[] other) {
       return compare(place, Arrays.asList(array), Arrays.asList(other));
     } else if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> other) {
@@ -96,6 +102,11 @@ final class SameValue {
       }
     }
     return null;
+  }
+
+  private static boolean hasComparator(Object value) {
+    return (value instanceof SortedSet<?> set && set.comparator() != null)
+        || (value instanceof SortedMap<?, ?> map && map.comparator() != null);
   }
 
   private static boolean isChangedOnPurpose(Field field) {

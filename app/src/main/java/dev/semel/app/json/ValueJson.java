@@ -147,6 +147,31 @@ public final class ValueJson {
         });
   }
 
+  /**
+   * The same if a command would run with null for a bean's field that the JSON lacks. Its reader
+   * cannot refuse that, since a bean's own JSON may lack fields.
+   */
+  public static void requireFieldsOf(Class<?> target, byte[] json, Object value) {
+    requireNoFault(
+        value,
+        () -> {
+          String fault = faultIn(() -> readEvent(json, target));
+          return fault.endsWith(" is required")
+                  && faultIn(() -> readCarried(json, target)).isEmpty()
+              ? fault
+              : null;
+        });
+  }
+
+  private static String faultIn(Supplier<?> reading) {
+    try {
+      var _ = reading.get();
+      return "";
+    } catch (MalformedInput | IllegalStateException unread) {
+      return String.valueOf(unread.getMessage());
+    }
+  }
+
   private static void requireNoFault(Object value, Supplier<@Nullable String> check) {
     String fault;
     try {
