@@ -23,12 +23,12 @@ export class ExactNumber {
     return this.digits;
   }
 
-  /** One this large may have been put as a `number`, and `+` would join its text to another's. */
-  [Symbol.toPrimitive](hint: string): string {
+  /** One this large may have been sent as a `number`, and `+` would join its text to another's. */
+  [Symbol.toPrimitive](hint: string): string | number {
     if (hint === "default" && Math.abs(Number(this.digits)) >= LEAST_WITH_EXPONENT) {
       throw new TypeError(`${this.digits} is an ExactNumber; pass it through Number() or String()`);
     }
-    return this.digits;
+    return hint === "number" ? Number(this.digits) : this.digits;
   }
 }
 
@@ -65,18 +65,18 @@ function write(root: unknown, mayConvert: boolean): string {
       hasMarks = true;
       return MARK + value.toString();
     }
-    const loss = lossOf(mayConvert ? (converted ?? value) : value, Array.isArray(this));
+    const loss = lossOf(mayConvert ? (converted ?? value) : value, Array.isArray(this), mayConvert);
     if (loss !== undefined) throw new TypeError(`${field === "" ? "the value" : `the field ${field}`} ${loss}`);
     return converted;
   });
   return hasMarks ? text.replace(MARKED, "$1") : text;
 }
 
-function lossOf(value: unknown, inArray: boolean): string | undefined {
+function lossOf(value: unknown, inArray: boolean, mayConvert: boolean): string | undefined {
   switch (typeof value) {
     case "number":
       if (!Number.isFinite(value)) return `is ${value}, which JSON cannot hold`;
-      return Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < LEAST_WITH_EXPONENT
+      return Math.abs(value) > Number.MAX_SAFE_INTEGER && !(mayConvert && Math.abs(value) >= LEAST_WITH_EXPONENT)
         ? "is beyond 2^53, and may have been rounded; use a bigint"
         : undefined;
     case "object": {

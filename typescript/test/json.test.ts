@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ExactNumber, parseJson, writeJson } from "../src/index.js";
+import { writeRecord } from "../src/json.js";
 
 test("numbers that a double would round keep their digits", () => {
   const text =
@@ -21,7 +22,9 @@ test("a number from 1e21 up is written exactly, and never added to as text", () 
     const read = parseJson(writeJson(large));
     assert.equal(Number(read), large);
     assert.throws(() => (read as number) + 5000, /is an ExactNumber/);
+    assert.throws(() => writeRecord(large), /beyond/);
   }
+  assert.ok((parseJson("9e21") as number) < (parseJson("1e22") as number));
 });
 
 test("text stays text beside a large number", () => {
