@@ -67,8 +67,7 @@ public final class RemoteApplication implements Worker {
               Objects.hash(outcome.context(), Arrays.hashCode(outcome.body(byte[].class)));
         };
     client.post(
-        run.name,
-        inputHash + " " + run.key,
+        SlowRuns.Run.of(run.name, run.key, inputHash),
         ValueJson.writePlain(run),
         line -> then.accept(line == null ? unavailable : replyIn(line)));
   }

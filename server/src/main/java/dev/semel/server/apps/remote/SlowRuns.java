@@ -1,6 +1,7 @@
 package dev.semel.server.apps.remote;
 
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -13,14 +14,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * together.
  */
 final class SlowRuns {
-  private static final int MOST_REMEMBERED = 1024;
+  private static final int MOST_REMEMBERED = 2048;
   private static final int MOST_TRIALS_AT_ONCE = 8;
   private static final int LONGEST_REST_TIMEOUTS = 16;
+
+  /** Hashes of a run, of its handler on its key, and of its handler. A clash merely costs speed. */
+  record Run(int self, int key, int handler) {
+    static Run of(String handler, String key, int inputHash) {
+      return new Run(
+          Objects.hash(handler, key, inputHash), Objects.hash(handler, key), handler.hashCode());
+    }
+  }
 
   /** {@code strikes} counts the trials that timed out at a worker which was known to be free. */
   private record Rest(int strikes, long untilNanos) {}
 
-  /** By hash, the handlers and the runs that have timed out and had no answer since. */
+  /** By hash, the handlers, keys and runs that have timed out and had no answer since. */
   private final SequencedMap<Integer, Rest> timedOut = new LinkedHashMap<>();
 
   private final long timeoutNanos;
@@ -53,13 +62,17 @@ final class SlowRuns {
     return rest == null ? 0 : rest.strikes;
   }
 
-  boolean isResting(int run, int handler, long nowNanos) {
-    Rest rest = timedOut.get(run);
-    if (rest == null) {
-      return false;
-    }
-    boolean seemsSlow = rest.strikes > 1 || strikesOf(handler) > 0;
-    return nowNanos - rest.untilNanos < 0
+  /**
+   * Whether it must be sent as a trial, since it or another of its handler and key has timed out.
+   */
+  boolean isSuspect(Run run) {
+    return hasTimedOut(run.self) || hasTimedOut(run.key);
+  }
+
+  boolean isResting(Run run, long nowNanos) {
+    Rest own = timedOut.get(run.self);
+    boolean seemsSlow = strikesOf(run.self) > 1 || (isSuspect(run) && strikesOf(run.handler) > 0);
+    return (own != null && nowNanos - own.untilNanos < 0)
         || (seemsSlow && nowNanos - commonRestUntilNanos.get() < 0);
   }
 
@@ -97,23 +110,25 @@ final class SlowRuns {
     }
   }
 
-  void onAnswered(int run, int handler) {
-    timedOut.remove(run);
-    timedOut.remove(handler);
+  void onAnswered(Run run) {
+    timedOut.remove(run.self);
+    timedOut.remove(run.key);
+    timedOut.remove(run.handler);
   }
 
   /** A first strike earns no rest of its own, since another node's run may have caused it. */
-  void onTimedOut(int run, int handler, boolean isStrike, long nowNanos) {
+  void onTimedOut(Run run, boolean isStrike, long nowNanos) {
     closedNanos = permits > 0 ? nowNanos : closedNanos;
     permits = 0;
-    int strikes = strikesOf(run) + (isStrike ? 1 : 0);
+    int strikes = strikesOf(run.self) + (isStrike ? 1 : 0);
     long restNanos =
         strikes < 2
             ? 0
             : (long) Math.min(Math.pow(2, strikes) * timeoutNanos, (double) longestRestNanos);
     Rest rest = new Rest(strikes, nowNanos + restNanos);
-    timedOut.putLast(run, rest);
-    timedOut.putLast(handler, new Rest(Math.max(strikes, strikesOf(handler)), nowNanos));
+    timedOut.putLast(run.self, rest);
+    timedOut.putLast(run.key, rest);
+    timedOut.putLast(run.handler, new Rest(Math.max(strikes, strikesOf(run.handler)), nowNanos));
     while (timedOut.size() > MOST_REMEMBERED) {
       timedOut.pollFirstEntry();
     }

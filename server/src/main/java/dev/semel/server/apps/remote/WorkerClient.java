@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,20 +55,7 @@ final class WorkerClient {
   static final byte[] TOO_LARGE = {'\n'};
 
   private record Line(
-      String handler,
-      String subject,
-      byte[] json,
-      long sinceNanos,
-      Consumer<byte @Nullable []> then) {
-    // A client chooses these names, so only their hashes are kept. A clash merely costs speed.
-    int handlerHash() {
-      return handler.hashCode();
-    }
-
-    int runHash() {
-      return Objects.hash(handler, subject);
-    }
-  }
+      SlowRuns.Run run, byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {}
 
   private final AtomicLong commonRestUntilNanos = new AtomicLong(System.nanoTime());
   private final RemoteSettings settings;
@@ -98,13 +84,9 @@ final class WorkerClient {
     }
   }
 
-  /**
-   * Later, {@code then} gets the answer on some loop, or null if there is none.
-   *
-   * @param subject tells the run from the handler's others, and is the same when it is repeated
-   */
-  void post(String handler, String subject, byte[] json, Consumer<byte @Nullable []> then) {
-    Line line = new Line(handler, subject, json, System.nanoTime(), then);
+  /** Later, {@code then} gets the answer on some loop, or null if there is none. */
+  void post(SlowRuns.Run run, byte[] json, Consumer<byte @Nullable []> then) {
+    Line line = new Line(run, json, System.nanoTime(), then);
     for (OnLoop each : loops) {
       if (each.loop.inEventLoop()) {
         each.add(line);
@@ -166,17 +148,17 @@ final class WorkerClient {
         return;
       }
       heldBytes += line.json.length;
-      if (!slow.hasTimedOut(line.runHash())) {
-        (slow.hasTimedOut(line.handlerHash()) ? ofSlowHandlers : usual).add(line);
+      if (!slow.isSuspect(line.run)) {
+        (slow.hasTimedOut(line.run.handler()) ? ofSlowHandlers : usual).add(line);
       } else if (isResting(line)) {
         loop.execute(() -> end(line, null));
       } else {
-        (slow.strikesOf(line.runHash()) == 0 ? firstTrials : laterTrials).add(line);
+        (slow.strikesOf(line.run.self()) == 0 ? firstTrials : laterTrials).add(line);
       }
     }
 
     private boolean isResting(Line line) {
-      return slow.isResting(line.runHash(), line.handlerHash(), System.nanoTime());
+      return slow.isResting(line.run, System.nanoTime());
     }
 
     /** Whatever has ended may have made room for a trial. */
@@ -195,7 +177,7 @@ final class WorkerClient {
     private void end(Line line, byte @Nullable [] answer) {
       heldBytes -= line.json.length;
       if (answer != null) {
-        slow.onAnswered(line.runHash(), line.handlerHash());
+        slow.onAnswered(line.run);
       }
       line.then.accept(answer);
     }
@@ -343,7 +325,7 @@ final class WorkerClient {
         lane.onEnded(nowNanos - sentNanos);
         if (!inTime) {
           boolean isStrike = lane.isOfTrials() && wasWorkerFree;
-          lines.forEach(it -> slow.onTimedOut(it.runHash(), it.handlerHash(), isStrike, nowNanos));
+          lines.forEach(it -> slow.onTimedOut(it.run, isStrike, nowNanos));
           probeSoon();
         } else if (lane.isOfTrials()) {
           slow.onTrialPassed();

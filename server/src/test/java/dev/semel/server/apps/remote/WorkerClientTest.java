@@ -198,8 +198,7 @@ class WorkerClientTest {
         () -> {
           for (int i = 0; i < count; i++) {
             client.post(
-                handler.apply(i),
-                key.apply(i),
+                SlowRuns.Run.of(handler.apply(i), key.apply(i), 0),
                 key.apply(i).getBytes(UTF_8),
                 answer -> {
                   if (answer != null) {
