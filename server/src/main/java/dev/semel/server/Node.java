@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
             applications,
             () -> ClusterFile.settingsIn(options.config()),
             next -> ArchiveSetup.storeJars(next, archive, maps.map(), supervisor.host()));
-    jars.start(options.file(), startedBlank, () -> DeploymentCalls.anyIsKnown(jarCalls, listed));
+    jars.start(options.file(), startedBlank, () -> DeploymentCalls.newestNumber(jarCalls, listed));
     deployments =
         new DeploymentKeeper(
             applications,

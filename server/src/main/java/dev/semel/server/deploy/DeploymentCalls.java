@@ -43,14 +43,16 @@ public final class DeploymentCalls {
         .thenApply(it -> StatusJson.read(it, Known.class));
   }
 
-  /** Whether any of these nodes answers that something has been deployed. It blocks. */
-  public static boolean anyIsKnown(OperatorClient calls, List<NodeEntry> nodes) {
+  /** The number of the latest deployment that any of these nodes knows, or 0. It blocks. */
+  public static long newestNumber(OperatorClient calls, List<NodeEntry> nodes) {
     return nodes.stream()
         .map(
-            node -> newest(calls, node).handle((it, _) -> it != null && it.deployment.number() > 0))
+            node -> newest(calls, node).handle((it, _) -> it == null ? 0L : it.deployment.number()))
         .toList()
         .stream()
-        .anyMatch(CompletableFuture::join);
+        .mapToLong(CompletableFuture::join)
+        .max()
+        .orElse(0);
   }
 
   static CompletableFuture<byte[]> download(

@@ -28,7 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,10 +86,10 @@ public final class NodeJars implements JarStore {
   /**
    * Loads the cluster file's jars, unless others are known to be deployed. The keeper loads those.
    *
-   * @param peersHaveJars asks the other nodes whether anything has been deployed
+   * @param peersDeployment asks the other nodes for the number of their latest deployment
    * @throws BadSetting naming the jar or the setting at fault
    */
-  public void start(ClusterFile file, boolean isBlank, BooleanSupplier peersHaveJars)
+  public void start(ClusterFile file, boolean isBlank, LongSupplier peersDeployment)
       throws IOException {
     if (isBlank) {
       files.forgetDeployment();
@@ -101,9 +101,8 @@ public final class NodeJars implements JarStore {
     try {
       start(file, last);
     } catch (IllegalArgumentException e) {
-      // A node with an empty disk may have the cluster's first jar, and the settings for its
-      // latest.
-      if (last.number() > 0 || !peersHaveJars.getAsBoolean()) {
+      // A node that has missed a deployment may have older jars, and the settings for the latest.
+      if (peersDeployment.getAsLong() <= last.number()) {
         throw new BadSetting(String.valueOf(e.getMessage()));
       }
       LOG.info("fetching the deployed jars in place of the cluster file's: {}", e.getMessage());
@@ -228,9 +227,12 @@ public final class NodeJars implements JarStore {
           for (String name : new TreeSet<>(table.keySet())) {
             if (!unread.contains(name)) {
               read.add(app + "." + name);
-            } else if (!knownSettings.contains(app + "." + name)) {
-              unknown.add(Applications.notASetting(app, name, apps.keySet()));
-              refuseIfItDisplaces(app + "." + name, unset, unknown.getLast());
+              continue;
+            }
+            String why = Applications.notASetting(app, name, apps.keySet());
+            refuseIfItDisplaces(app + "." + name, unset, why);
+            if (!knownSettings.contains(app + "." + name)) {
+              unknown.add(why);
             }
           }
         });
@@ -244,15 +246,15 @@ public final class NodeJars implements JarStore {
   }
 
   /**
-   * An unknown name may be for the next jar, so it may be added. But no setting may take its
-   * default in its place: neither one that was set until now, nor one with the same letters and
-   * digits.
+   * An unread name may be for another jar, so it may be there. But no setting may take its default
+   * in its place: neither one that was set until now, nor one with the same letters and digits.
    */
-  private void refuseIfItDisplaces(String unknown, Set<String> unset, String why) {
+  private void refuseIfItDisplaces(String unread, Set<String> unset, String why) {
     for (String setting : unset) {
       if (knownSettings.contains(setting)
-          || lettersOf(setting).equalsIgnoreCase(lettersOf(unknown))) {
-        throw new BadSetting(why + ", and settings." + setting + " is missing; set that one");
+          || lettersOf(setting).equalsIgnoreCase(lettersOf(unread))) {
+        throw new BadSetting(
+            why + ", and settings." + setting + " is missing; set that one, or remove the other");
       }
     }
   }

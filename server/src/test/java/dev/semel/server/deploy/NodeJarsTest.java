@@ -31,6 +31,7 @@ import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJarsTest {
   @TempDir private Path folder;
@@ -116,6 +117,34 @@ class NodeJarsTest {
     NodeJars withOtherJars = start("[]\nsettings.spiner.greeting = 'hi'", false);
     assertThatThrownBy(() -> withOtherJars.load(List.of(running), false))
         .hasMessageContaining("settings.spinner.greeting is missing");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restart-takes-a-new-misspelt-setting")
+  void soDoesOneThatIsSetForTheFirstTime() throws IOException {
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.greting = 'hi'", false))
+        .hasMessageContaining("greting");
+  }
+
+  @Test
+  void aNodeThatMissedADeploymentStartsWithItsSettings() throws IOException {
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']\nsettings.spinner.greeting = 'hi'", false)
+        .keep(applications.installed().deployment());
+    start("['Spinner.jar']\nsettings.spinner.welcome = 'hi'", true);
+    assertThat(applications.installed().apps()).isEmpty();
+  }
+
+  @Test
+  void aRollbackIsRefusedIfItsSettingHasBeenRenamed() throws IOException {
+    Jar earlier = JarFiles.describe(Jars.of(folder, Spinner.class));
+    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    new JarFiles(folder).keepSettingNames(List.of("spinner.greeting", "spinner.welcome"));
+    NodeJars jars = start("[]\nsettings.spinner.welcome = 'hi'", false);
+    assertThatThrownBy(() -> jars.load(List.of(earlier), true))
+        .hasMessageContaining("greeting is missing");
   }
 
   @Test
@@ -268,7 +297,7 @@ class NodeJarsTest {
     applications = new NodeApplications(List.of(), Map.of(), Set.of());
     NodeJars jars =
         new NodeJars(folder, loader, applications, () -> ClusterFile.settingsIn(config), _ -> {});
-    jars.start(ClusterFile.read(config), false, () -> peersHaveJars);
+    jars.start(ClusterFile.read(config), false, () -> peersHaveJars ? 2 : 0);
     return jars;
   }
 }
