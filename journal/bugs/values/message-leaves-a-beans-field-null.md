@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** Timers and messages skipped the check for beans, because a handler's own bean may hold nulls.
 
-**Fix.** A field fails if it is absent although the class would have written it, and is neither `@Nullable` nor given an initial value. A written null still passes.
+**Fix.** A sender of another class fails if a field of the command's bean would be null, and is not `@Nullable`.
 
-**Cost.** A timer whose bean has since gained such a field waits for a jar that fits it, as a record's does.
+**What failed.** The reader checked at first. That stranded timers which an earlier build had set, and refused beans that never write one of their fields.
 
 **Test.** The kit's `CarriedValuesTest.aBeanTakesItsOwnNullsAndNoMissingField`.

@@ -1,0 +1,13 @@
+# A restart only warns of a new setting that is misspelt
+
+Status: open.
+
+**Found by** a model, testing from outside.
+
+With `daily-limt` added for `daily-limit`, which had never been set, a restarted node went on with the default, and warned. Earlier builds refused that, until a cluster's second deployment.
+
+**Cause.** [The rule](restart-after-a-deploy-takes-a-misspelt-setting.md) protects only the settings that a node has had. One with an empty disk, or at its first start after the upgrade, knows none.
+
+**Two runs that look alike.** One operator adds `fee-us` for the next jar, and the node [must start](next-jars-setting-stops-a-restart.md). Another adds it by mistake for `fee-eu`. Their files and disks are the same. A distance between names was tried, and kept the first one's nodes down. `semel deploy` can tell, and refuses.
+
+**Test.** `NodeJarsTest.soDoesOneThatIsSetForTheFirstTime`. It is expected to fail.
