@@ -12,4 +12,4 @@ Status: fixed.
 
 **Rejected.** Storing a jar in parts needs a new format, which earlier releases could not restore.
 
-**Test.** `JarFilesTest.aJarThatWouldFillTheHeapIsNotReadForTheArchive`.
+**Test.** `RunningJarsTest.aJarThatWouldFillTheHeapIsNotReadForTheArchive`.

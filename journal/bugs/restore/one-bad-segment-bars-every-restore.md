@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** With `--incomplete`, a missing or damaged segment reads as the filler that a node would have stored. The rules for gaps and lost ends then apply, so a hole in the state is still refused, with a time that works. A bad checkpoint object, which barred every time too, reads as its predecessor.
 
+A second model then found that `semel backup status` went on exiting with 1 for the replaced history. It still shows that fault, but no longer counts it (`RestoreCommandTest.theArchivesChecksFollowTheLineOfHistories`).
+
 **Tests.** `BadSegmentsTest`, `FolderRestoreTest.anIncompleteRestoreGoesOnFromTheCheckpointBeforeADamagedOne`.

@@ -49,7 +49,7 @@ public final class BackupCommand {
       name = "status",
       description = {
         "Shows what each history in the archive can restore. It needs no running cluster.",
-        "Exits with 0 if all are complete, 3 if one that no restore has sealed is incomplete, and 1 if one cannot be restored."
+        "Exits with 0 if all are complete, 3 if one that no restore has sealed is incomplete, and 1 if one cannot be restored and no later one replaces it."
       })
   int status() throws IOException {
     ClusterFile file = config.read();

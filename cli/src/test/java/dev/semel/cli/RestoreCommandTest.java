@@ -363,6 +363,10 @@ class RestoreCommandTest extends ProcessTest {
     }
     semel(cluster, "backup", "verify").succeeded();
 
+    Path checkpoint = folder.resolve("archive/histories/" + first + "/groups/0/checkpoints/0/1");
+    Files.writeString(checkpoint, "rot", StandardOpenOption.APPEND);
+    assertThat(semel(cluster, "backup", "status").succeeded().out()).contains("is damaged");
+
     Path plan = folder.resolve("archive/restores/" + first + "/successor");
     Files.writeString(plan, "rot", StandardOpenOption.APPEND);
     assertThat(semel(cluster, "backup", "verify").exitedWith(1).err()).contains("successor");

@@ -270,7 +270,12 @@ public final class ArchivedHistory {
     }
   }
 
-  private String nameOfJar(String sha256) {
+  public boolean hasJar(String sha256) throws IOException {
+    return vault.has(folder + "/jars/" + nameOfJar(sha256));
+  }
+
+  /** The digest under which a jar with this SHA-256 is stored. */
+  public String nameOfJar(String sha256) {
     return vault.digest(sha256.getBytes(UTF_8));
   }
 

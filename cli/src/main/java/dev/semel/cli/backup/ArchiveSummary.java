@@ -10,6 +10,7 @@ import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
 import dev.semel.server.restore.HistoryLines;
 import dev.semel.server.restore.PlanDraft;
+import dev.semel.server.restore.Planner;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -85,7 +86,14 @@ public final class ArchiveSummary {
           it.verdict());
     }
     output.result(Map.of("histories", all), table.toString().strip());
-    if (all.stream().anyMatch(it -> it.fault() != null)) {
+    List<String> replaced = new ArrayList<>();
+    for (Summary each : all) {
+      if (!each.sealed() && each.latest() != null) {
+        replaced.addAll(Planner.ancestorsOf(each.history(), archive));
+      }
+    }
+    // Nothing can mend a history that has been replaced, and no restore to the end needs it.
+    if (all.stream().anyMatch(it -> it.fault() != null && !replaced.contains(it.history()))) {
       return 1;
     }
     return all.stream()

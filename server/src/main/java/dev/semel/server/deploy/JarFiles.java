@@ -74,7 +74,6 @@ public final class JarFiles {
   public Map<String, String> putInto(ArchivedHistory history) throws IOException {
     Map<String, String> digests = new TreeMap<>();
     for (Path jar : all()) {
-      checkArchivable(Files.size(jar));
       digests.put(String.valueOf(jar.getFileName()), history.putJar(Files.readAllBytes(jar)));
     }
     return digests;

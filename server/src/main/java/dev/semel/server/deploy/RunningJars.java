@@ -36,7 +36,11 @@ public record RunningJars(JarFiles files, List<Path> listed) {
     for (Jar jar : jars) {
       Path file = files.pathOf(jar.sha256());
       if (Files.exists(file)) {
-        digests.put(String.valueOf(file.getFileName()), history.putJar(Files.readAllBytes(file)));
+        if (!history.hasJar(jar.sha256())) {
+          JarFiles.checkArchivable(Files.size(file));
+          var _ = history.putJar(Files.readAllBytes(file));
+        }
+        digests.put(String.valueOf(file.getFileName()), history.nameOfJar(jar.sha256()));
       }
     }
     return digests;

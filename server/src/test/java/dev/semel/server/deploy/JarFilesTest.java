@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.format.Deployment.Jar;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,18 +30,6 @@ class JarFilesTest {
     freeBytes = 100 * MIB;
     assertThat(write(2, 0)).isFalse();
     assertThat(folder.resolve("jars")).isNotEmptyDirectory();
-  }
-
-  @Test
-  void aJarThatWouldFillTheHeapIsNotReadForTheArchive() throws IOException {
-    Path jar = Files.createDirectory(folder.resolve("jars")).resolve("large.jar");
-    try (RandomAccessFile sparse = new RandomAccessFile(jar.toFile(), "rw")) {
-      sparse.setLength(Runtime.getRuntime().maxMemory() / 4);
-    }
-
-    assertThatThrownBy(() -> new JarFiles(folder).putInto(null))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("needs a heap");
   }
 
   private boolean write(int jarMib, int offset) throws IOException {

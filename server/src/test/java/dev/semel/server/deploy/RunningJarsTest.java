@@ -1,6 +1,7 @@
 package dev.semel.server.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
@@ -10,6 +11,7 @@ import dev.semel.backup.store.Vault;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +52,20 @@ class RunningJarsTest {
     store.objects().firstEntry().getValue()[20] ^= 1;
 
     assertThat(lackingAfterARestore()).isEqualTo(deployed.jars());
+  }
+
+  @Test
+  void aJarThatWouldFillTheHeapIsNotReadForTheArchive() throws IOException {
+    JarFiles files = new JarFiles(folder);
+    Jar large = new Jar("large.jar", "0".repeat(64), Runtime.getRuntime().maxMemory() / 4);
+    try (RandomAccessFile sparse =
+        new RandomAccessFile(files.pathOf(large.sha256()).toFile(), "rw")) {
+      sparse.setLength(large.bytes());
+    }
+
+    assertThatThrownBy(() -> new RunningJars(files, List.of()).put(List.of(large), history))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("needs a heap");
   }
 
   private List<Jar> lackingAfterARestore() throws IOException {
