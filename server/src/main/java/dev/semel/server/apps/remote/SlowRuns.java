@@ -3,15 +3,15 @@ package dev.semel.server.apps.remote;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentMap;
 
 /**
  * Decides when one loop may send a worker a run that has timed out before, which is called a trial.
  *
  * <p>A worker may have one thread, and go on with runs that have timed out. So a trial is sent only
  * once the worker has got past the one before it. A run whose trials time out rests, for longer
- * each time. Once two trials in a row have blocked the worker, all of the node's slow runs rest
- * together.
+ * each time. Once two trials in a row have blocked the worker, the slow runs of the last one's
+ * handler rest together.
  */
 final class SlowRuns {
   private static final int MOST_REMEMBERED = 2048;
@@ -35,9 +35,10 @@ final class SlowRuns {
   private final long timeoutNanos;
   private final long longestRestNanos;
 
-  /** All of a node's loops share it. */
-  private final AtomicLong commonRestUntilNanos;
+  /** By handler, when its slow runs may be tried again. All of a node's loops share it. */
+  private final ConcurrentMap<Integer, Long> commonRests;
 
+  private int lastTrialsHandler;
   private boolean lastTrialBlocked;
   private long lastTrialNanos;
 
@@ -46,10 +47,10 @@ final class SlowRuns {
 
   private long closedNanos;
 
-  SlowRuns(long timeoutNanos, AtomicLong commonRestUntilNanos, long nowNanos) {
+  SlowRuns(long timeoutNanos, ConcurrentMap<Integer, Long> commonRests, long nowNanos) {
     this.timeoutNanos = timeoutNanos;
     longestRestNanos = LONGEST_REST_TIMEOUTS * timeoutNanos;
-    this.commonRestUntilNanos = commonRestUntilNanos;
+    this.commonRests = commonRests;
     lastTrialNanos = nowNanos;
   }
 
@@ -73,7 +74,7 @@ final class SlowRuns {
     Rest own = timedOut.get(run.self);
     boolean seemsSlow = strikesOf(run.self) > 1 || (isSuspect(run) && strikesOf(run.handler) > 0);
     return (own != null && nowNanos - own.untilNanos < 0)
-        || (seemsSlow && nowNanos - commonRestUntilNanos.get() < 0);
+        || (seemsSlow && nowNanos - commonRests.getOrDefault(run.handler, nowNanos) < 0);
   }
 
   boolean isWorkerFree() {
@@ -85,7 +86,8 @@ final class SlowRuns {
     return isWorkerFree() || nowNanos - closedNanos > longestRestNanos;
   }
 
-  void onTrialSent(long nowNanos) {
+  void onTrialSent(Run run, long nowNanos) {
+    lastTrialsHandler = run.handler;
     permits = Math.max(0, permits - 1);
     lastTrialNanos = nowNanos;
     closedNanos = nowNanos;
@@ -103,7 +105,8 @@ final class SlowRuns {
       if (closedNanos == lastTrialNanos) {
         boolean blocked = nowNanos - lastTrialNanos > timeoutNanos;
         if (blocked && lastTrialBlocked) {
-          commonRestUntilNanos.set(nowNanos + longestRestNanos);
+          commonRests.values().removeIf(until -> nowNanos - until > 0);
+          commonRests.put(lastTrialsHandler, nowNanos + longestRestNanos);
         }
         lastTrialBlocked = blocked;
       }

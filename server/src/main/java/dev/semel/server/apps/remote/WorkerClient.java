@@ -19,9 +19,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +58,7 @@ final class WorkerClient {
   private record Line(
       SlowRuns.Run run, byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {}
 
-  private final AtomicLong commonRestUntilNanos = new AtomicLong(System.nanoTime());
+  private final ConcurrentMap<Integer, Long> commonRests = new ConcurrentHashMap<>();
   private final RemoteSettings settings;
   private final Secrets secrets;
   private final List<OnLoop> loops;
@@ -131,8 +132,7 @@ final class WorkerClient {
     private final Lane firstTrials = new Lane(MOST_REQUESTS, 1);
     private final Lane laterTrials = new Lane(MOST_SLOW_REQUESTS, 1);
     private final long timeoutNanos = settings.timeout().toNanos();
-    private final SlowRuns slow =
-        new SlowRuns(timeoutNanos, commonRestUntilNanos, System.nanoTime());
+    private final SlowRuns slow = new SlowRuns(timeoutNanos, commonRests, System.nanoTime());
 
     private long heldBytes;
     private boolean isProbing;
@@ -314,7 +314,7 @@ final class WorkerClient {
         }
         lane.requests++;
         if (lane.isOfTrials()) {
-          slow.onTrialSent(sentNanos);
+          slow.onTrialSent(lines.getFirst().run, sentNanos);
           probeSoon();
         }
         request(headers, body.toByteArray(), this);

@@ -2,7 +2,7 @@ package dev.semel.server.apps.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,13 +12,13 @@ class SlowRunsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSlowHandlersRunsRestTogetherOnlyIfTheyBlockTheWorker(boolean blocks) {
-    SlowRuns slow = new SlowRuns(TIMEOUT, new AtomicLong(), 0);
+    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
     slow.onTimedOut(SlowRuns.Run.of("report", "ada", 8), false, 0);
-    slow.onTimedOut(SlowRuns.Run.of("take", "ada", 9), false, 0);
+    slow.onTimedOut(SlowRuns.Run.of("take", "ada", 9), true, 0);
     slow.onHeard(1, 2);
     for (int run = 1; run <= 2; run++) {
       long sent = 2 * TIMEOUT * run;
-      slow.onTrialSent(sent);
+      slow.onTrialSent(SlowRuns.Run.of("report", "ada", run), sent);
       assertThat(slow.mayTry(sent + 1)).isFalse();
       if (!blocks) {
         slow.onHeard(sent + 1, sent + 2);
