@@ -12,4 +12,6 @@ Status: fixed.
 
 A second model then found that `semel backup status` went on exiting with 1 for the replaced history. It still shows that fault, but no longer counts it (`RestoreCommandTest.theArchivesChecksFollowTheLineOfHistories`).
 
+It also found that a take-over [names no time for a hole](bad-middle-segment-names-no-time.md).
+
 **Tests.** `BadSegmentsTest`, `FolderRestoreTest.anIncompleteRestoreGoesOnFromTheCheckpointBeforeADamagedOne`.

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of a history with two groups, whose entries and times each test chooses. */
 class FolderRestoreTest {
@@ -156,6 +157,16 @@ class FolderRestoreTest {
         .hasMessageContaining("lacks entry 2 of group 1");
     checkpoint(1, 20);
     reader.checkNotedLosses(List.of(reader.end(0), reader.end(1)));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: bad-middle-segment-names-no-time")
+  void aTakeOverThatMeetsAHoleNamesATimeThatWorks() throws IOException {
+    decide(1, 10);
+    archive(1, decide(1, 20));
+
+    assertThatThrownBy(() -> restore(planner(true, null, Trust.INCOMPLETE)))
+        .hasMessageContaining("--at can restore a time up to");
   }
 
   @Test

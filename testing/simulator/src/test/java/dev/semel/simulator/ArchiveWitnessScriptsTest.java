@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes remember of a loss, a seal or a detachment that they cannot read from the archive. */
 class ArchiveWitnessScriptsTest {
@@ -72,6 +73,20 @@ class ArchiveWitnessScriptsTest {
         .filteredOn(it -> !it.equals(primary))
         .map(this::ungatedOpsOf)
         .allMatch(ops -> ops.containsKey(0));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: bad-segment-stops-live-calls")
+  void restartedNodesGetPastADamagedLastSegment() throws IOException {
+    var stream = history.stream(semel.primary(0).node());
+    String last = stream.nameOf(stream.last());
+    semel.cluster.machines().forEach(Machine::kill);
+    archive.direct().vault().delete(last);
+    archive.direct().vault().put(last, new byte[0]);
+    restartAll();
+    serve(45);
+
+    archiveAChange();
   }
 
   @Test
