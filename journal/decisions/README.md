@@ -61,6 +61,7 @@
 | Page | Status |
 |---|---|
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
+| [A chosen key is judged as of its effect's emission](effects/keys-as-of-emission.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [A preset knows its operations](effects/presets-know-operations.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
