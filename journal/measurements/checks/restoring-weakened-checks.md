@@ -1,5 +1,7 @@
 # Restoring weakened checks, and following old leads
 
+Status: latest.
+
 A model went through checks that had been eased, and planted a mistake for some.
 
 | Check | Change | Result |
