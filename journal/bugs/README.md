@@ -7,17 +7,16 @@
 | Page | Status |
 |---|---|
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
-| [A setting for the next jar can stop a restart](applications/next-jars-setting-stops-a-restart.md) | open |
-| [After a deployment, a restart takes a misspelt setting](applications/restart-after-a-deploy-takes-a-misspelt-setting.md) | open |
+| [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
-| [Twenty slow messages starve a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | open |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
 | [A command that read many records halted its primary](applications/command-holds-all-that-it-reads.md) | fixed |
 | [A command with a random record name never committed](applications/fresh-record-name-never-commits.md) | fixed |
+| [A distant worker got one run in each request](applications/distant-worker-gets-one-run-a-request.md) | fixed |
 | [A fill changed text that was not UTF-8](applications/fill-changes-text-that-is-not-utf-8.md) | fixed |
 | [A filled call was dropped during a rolling restart](applications/fill-is-dropped-during-a-rolling-restart.md) | fixed |
 | [A full table of messages never drained](applications/full-message-table-never-drains.md) | fixed |
@@ -31,6 +30,7 @@
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
+| [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
 | [A purged key's timer raised a false alarm](applications/purge-with-a-timer-raises-a-false-alarm.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
@@ -38,7 +38,10 @@
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
+| [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
+| [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
+| [A setting for the next jar could stop a restart](applications/next-jars-setting-stops-a-restart.md) | fixed |
 | [A setting of the next jar kept nodes down](applications/new-setting-keeps-nodes-down.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
 | [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
@@ -46,9 +49,11 @@
 | [A wait for a subclass of ReentrantLock halted its node](applications/wait-for-a-subclassed-lock-halts.md) | fixed |
 | [A webhook's deleted secret stayed accepted](applications/deleted-webhook-secret-stays-accepted.md) | fixed |
 | [A whole write after a scan got 413](applications/whole-write-after-a-scan-gets-413.md) | fixed |
+| [A worker's emoji counted threefold, and its oversized answer passed for an outage](applications/workers-sizes-are-misjudged.md) | fixed |
 | [A worker's query of a busy key got 413](applications/worker-query-of-a-busy-key-gets-413.md) | fixed |
 | [A worker's restart reordered a key's timers](applications/worker-restart-reorders-timers.md) | fixed |
 | [A wrong clock refused webhooks](applications/wrong-clock-refuses-webhooks.md) | fixed |
+| [After a deployment, a restart took a misspelt setting](applications/restart-after-a-deploy-takes-a-misspelt-setting.md) | fixed |
 | [After a purge, a list had the name of an expired record](applications/purge-lists-an-expired-name.md) | fixed |
 | [After a purge, a repeated event was called taken](applications/repeated-event-is-called-taken.md) | fixed |
 | [An application got a secret's reference as text](applications/application-gets-a-secrets-reference-as-text.md) | fixed |
@@ -56,15 +61,19 @@
 | [An endless deadline hung the TypeScript client](applications/typescript-endless-deadline-hangs.md) | fixed |
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
+| [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
+| [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
+| [One slow message shut its command's other runs out of its key](applications/slow-message-locks-out-its-key.md) | fixed |
 | [One slow message starved a worker with one thread](applications/one-slow-message-starves-a-typescript-worker.md) | fixed |
 | [Other keys' outage held a sound key's timers](applications/other-keys-outage-holds-a-sound-keys-timers.md) | fixed |
 | [Outcome handlers that purged blocked each other](applications/purging-outcomes-block-each-other.md) | fixed |
 | [Paging through many names never ended](applications/paging-through-names-never-ends.md) | fixed |
+| [Purging the senders of stuck messages filled the disk](applications/purge-of-stuck-messages-fills-the-disk-and-halts.md) | fixed |
 | [Slow messages locked out a sound worker](applications/slow-messages-lock-out-a-sound-worker.md) | fixed |
 | [Some stuck messages were never tried again](applications/stuck-message-is-never-retried.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
@@ -75,6 +84,7 @@
 | [The timer of an upgraded chain lost its record](applications/upgraded-chains-timer-loses-its-record.md) | fixed |
 | [The tutorial forgot a delivery after a cancel](applications/tutorial-forgets-a-delivery-after-a-cancel.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
+| [Twenty slow messages starved a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | fixed |
 | [Two events shared one ID](applications/two-events-share-one-id.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
 | [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | obsolete |
@@ -135,13 +145,10 @@
 
 | Page | Status |
 |---|---|
-| [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | open |
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
-| [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
-| [A paid key is withdrawn after a rename](effects/paid-key-is-withdrawn-after-a-rename.md) | open |
-| [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
+| [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | fixed |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
 | [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
 | [A backlog keeps a small receiver flooded](effects/backlog-keeps-a-receiver-flooded.md) | fixed |
@@ -150,10 +157,12 @@
 | [A burst of compressed answers deposes its primary](effects/compressed-answers-stall-the-loop.md) | fixed |
 | [A burst of large answers deposes its primary](effects/large-answers-stall-the-loop.md) | fixed |
 | [A call that was cancelled before it was emitted acted after a fail-over](effects/call-cancelled-before-it-was-emitted-acts.md) | fixed |
+| [A call that was cancelled during its claim was sent after a fail-over](effects/cancelled-call-keeps-its-mark-during-a-claim.md) | fixed |
 | [A call that was held after a full restart was shown as not having acted](effects/held-call-shows-as-not-acted.md) | fixed |
 | [A call with a chosen key left after the archive's gate had shut](effects/claimed-call-passes-a-shut-gate.md) | fixed |
 | [A cancelled call acted after its twin had been refused](effects/cancelled-call-acts-after-its-twin-was-refused.md) | fixed |
 | [A cancelled call waited for nobody](effects/cancelled-call-waits-for-nobody.md) | fixed |
+| [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
@@ -168,14 +177,18 @@
 | [A gateway's own reply passes for the provider's verdict](effects/gateway-passes-for-the-provider.md) | fixed |
 | [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
 | [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
+| [A key that was claimed in the old form acted twice](effects/old-claim-makes-a-key-young.md) | fixed |
+| [A keyed call's refusal was believed after every member had restarted](effects/refusal-is-believed-after-a-full-restart.md) | fixed |
 | [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
 | [A late answer about a key halted the primary](effects/late-key-answer-halts-the-primary.md) | fixed |
+| [A late claim took a key that had been given back](effects/late-claim-takes-a-freed-key.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
+| [A paid key is withdrawn after a rename](effects/paid-key-is-withdrawn-after-a-rename.md) | fixed |
 | [A paid key was withdrawn after a new token](effects/paid-key-is-withdrawn-after-a-new-token.md) | fixed |
 | [A pause did not hold when a destination went back to an earlier kind](effects/kind-changed-again-ends-a-pause.md) | fixed |
 | [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
@@ -187,6 +200,7 @@
 | [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
 | [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |
 | [A receiver that is slow and then hangs delays a new view](effects/slow-receiver-delays-a-new-view.md) | fixed |
+| [A repeat that was cancelled before it was sent still acted](effects/cancelled-repeat-is-sent.md) | fixed |
 | [A reply that was not HTTP was quoted, with its secret](effects/bad-reply-is-quoted.md) | fixed |
 | [A reserved call acted long after its deadline](effects/reserved-call-acts-long-after-its-deadline.md) | fixed |
 | [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
@@ -204,6 +218,7 @@
 | [A shared key was retried past its lifetime](effects/shared-key-is-retried-past-its-lifetime.md) | fixed |
 | [A shared key was sent to another account](effects/shared-key-is-sent-to-another-account.md) | fixed |
 | [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
+| [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
@@ -215,6 +230,7 @@
 | [An effect was withdrawn though its shared key had been paid](effects/shared-key-is-withdrawn-though-paid.md) | fixed |
 | [An effect with a shared key was shown as not having acted](effects/shared-key-shows-as-not-acted.md) | fixed |
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
+| [An outage turned a clash into a success](effects/outage-turns-a-clash-into-success.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
 | [An overdue call left just after its primary's clock was set back](effects/overdue-call-leaves-after-a-clock-jump.md) | fixed |
 | [An unknown effect hid behind the backlog](effects/unknown-effect-hides-behind-backlog.md) | fixed |
@@ -224,6 +240,7 @@
 | [An upgrade paused a destination that had been resumed](effects/upgrade-brings-back-a-pause.md) | fixed |
 | [Answers that waited for effects filled the heap](effects/waiting-answers-fill-the-heap.md) | fixed |
 | [Answers to calls in flight exhausted the heap](effects/answers-fill-the-heap.md) | fixed |
+| [At-most-once calls went on with a refused OAuth token](effects/refused-token-leaves-more-calls-unknown.md) | fixed |
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
 | [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
@@ -254,6 +271,7 @@
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
 | [Tracing rewrote a call's own header](effects/tracing-rewrites-a-calls-own-header.md) | fixed |
 | [Two clashes with one key read as successes](effects/two-clashes-with-one-key-read-as-success.md) | fixed |
+| [Two equal DELETEs with one chosen key were never sent](effects/equal-deletes-are-never-sent.md) | fixed |
 | [Two overdue calls with one key acted](effects/two-overdue-calls-with-one-key-act.md) | fixed |
 | [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
 | [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | fixed |
@@ -287,7 +305,6 @@
 | Page | Status |
 |---|---|
 | [A client that started beside another cluster's node could follow that cluster](network/client-starts-with-a-stranger.md) | open |
-| [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | open |
 | [A 401, 425 or 429 from a gateway that had passed the call on](network/turned-away-after-forwarding.md) | fixed |
 | [A TLS reply that was cut short was kept as whole](network/cut-tls-reply-is-kept-as-whole.md) | fixed |
 | [A body over the limit emptied a balancer](network/large-body-empties-the-balancer.md) | fixed |
@@ -297,6 +314,7 @@
 | [A crowd of TLS clients never got in](network/tls-crowd-never-gets-in.md) | fixed |
 | [A fail-over brought back a wait that an operator had ended](network/retry-leaves-a-logged-wait.md) | fixed |
 | [A forwarding node dropped a wait when the primary changed](network/forwarder-drops-a-wait.md) | fixed |
+| [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | fixed |
 | [A gzip body whose checksum failed passed as whole](network/bad-gzip-passes-as-whole.md) | fixed |
 | [A hand-over ended a wait with 202 before its timeout](network/hand-over-ends-waits-early.md) | fixed |
 | [A node with no majority took over a second to refuse](network/slow-refusal.md) | fixed |
@@ -395,17 +413,18 @@
 
 | Page | Status |
 |---|---|
-| [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | open |
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
-| [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | open |
-| [A take-over refuses a lost message only after the seal](restore/lost-message-is-refused-after-the-seal.md) | open |
-| [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | open |
-| [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | open |
-| [Disks from different moments lose or repeat a message's run](restore/snapshots-of-different-moments.md) | open |
+| [A damaged last segment stops the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | open |
+| [A take-over that meets a hole names no time that works](restore/bad-middle-segment-names-no-time.md) | open |
+| [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
+| [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
+| [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
 | [A bucket's replica at another port counted as the original](restore/bucket-copy-at-another-port-passes-for-complete.md) | fixed |
 | [A call that a lost history had repeated was said never to have acted](restore/lost-repeat-reads-as-never-acted.md) | fixed |
+| [A call that ended inside a gap was in no finding](restore/findings-miss-a-call-that-ended-in-a-gap.md) | fixed |
 | [A cancellation that a restore dropped still withdrew a follow-on](restore/dropped-cancellation-still-withdraws-a-follow-on.md) | fixed |
+| [A cancelled call waits for a holder of its key that a restore dropped](restore/cancelled-call-waits-for-a-dropped-holder.md) | fixed |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
 | [A chosen key took a dropped call's answer](restore/chosen-key-takes-a-dropped-calls-answer.md) | fixed |
@@ -415,8 +434,10 @@
 | [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
 | [A crash of all nodes left a gap in the archive](restore/crash-leaves-a-gap.md) | fixed |
 | [A delete that arrived late removed a confirmed segment](restore/late-delete-leaves-a-hole-in-the-archive.md) | fixed |
+| [A deployment that the archive refused stopped all effects](restore/refused-deploy-stops-all-effects.md) | fixed |
 | [A destination that was added in the lost time changed a retry's key](restore/added-destination-changes-a-retrys-key.md) | fixed |
 | [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
+| [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | fixed |
 | [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
@@ -454,20 +475,30 @@
 | [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
 | [A take-over of a copy stopped the live cluster](restore/take-over-of-a-copy-stops-the-live-cluster.md) | fixed |
+| [A take-over overlooked an added node](restore/take-over-overlooks-an-added-node.md) | fixed |
+| [A take-over refuses a lost message only after the seal](restore/lost-message-is-refused-after-the-seal.md) | fixed |
+| [A take-over sealed the old cluster, and then refused a damaged jar](restore/take-over-seals-and-then-refuses-a-damaged-jar.md) | fixed |
 | [A take-over shut a sound cluster out, and then refused](restore/take-over-before-a-gap-seals-and-then-refuses.md) | fixed |
+| [A take-over with only the node token lost acknowledged commands](restore/take-over-on-the-nodes-does-not-drain.md) | fixed |
 | [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
 | [A withdrawn call could not be repeated after a restore of too early a time](restore/withdrawn-later-cannot-be-repeated-after-a-wrong-time.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
+| [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | fixed |
+| [An archive with a known hole showed as complete](restore/known-hole-shows-as-complete.md) | fixed |
+| [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
 | [Commands after a gap ran again after a restore to an earlier time](restore/ledger-ends-at-a-gap.md) | fixed |
+| [Disks from different moments repeat a message's run](restore/snapshots-of-different-moments.md) | fixed |
+| [Findings listed one action twice if two effects shared its key](restore/findings-list-a-shared-key-twice.md) | fixed |
 | [Held effects shut out the retries that their release waited for](restore/held-twins-shut-out-the-retries.md) | fixed |
 | [New certificates silenced the old nodes](restore/new-certificates-silence-the-witnesses.md) | fixed |
 | [Nodes answered each other's notes of a loss without end](restore/notes-of-a-loss-never-end.md) | fixed |
 | [Nodes on a replica in another bucket split the archive](restore/nodes-on-a-replica-bucket-split-the-archive.md) | fixed |
 | [On nearly full disks a restore never ended, and no node could be added](restore/full-disks-block-restore-and-add.md) | fixed |
+| [One bad segment barred every restore](restore/one-bad-segment-bars-every-restore.md) | fixed |
 | [One fast clock made a later restore drop commands from before its time](restore/restore-after-a-fast-clock-drops-earlier-commands.md) | fixed |
 | [One fast clock pruned the archive's whole past](restore/one-fast-clock-empties-the-retention.md) | fixed |
 | [One slow reply of an old node refused a take-over](restore/short-pause-refuses-a-take-over.md) | fixed |
@@ -476,6 +507,7 @@
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
 | [Restores that ran at once failed on a bucket's 409](restore/restores-at-once-fail-on-a-409.md) | fixed |
 | [Restoring again with `--incomplete` sent the calls of retried commands](restore/restoring-again-with-incomplete-repeats-retries.md) | fixed |
+| [The check of a jar's size missed nodes, and struck imports](restore/large-jar-still-halts-a-node.md) | fixed |
 | [The findings listed a charge that no service had got](restore/findings-list-a-charge-that-was-never-made.md) | fixed |
 | [The loss of a checkpoint's list of parts went unmended](restore/lost-checkpoint-object-goes-unnoticed.md) | fixed |
 | [The manual did not say that an older archive's retries are held despite `stable-names`](restore/stable-names-ignored-for-an-old-archive.md) | fixed |
@@ -544,6 +576,7 @@
 | [A record's old value stayed on disk for ever](storage/replaced-row-stays-on-disk.md) | fixed |
 | [A replica that had moved away left its rows in shared files](storage/moved-replica-escapes-erasure.md) | fixed |
 | [A second view lifted the read limit](storage/second-view-lifts-the-read-limit.md) | fixed |
+| [A snapshot carried a purged value without its erasure](storage/snapshot-drops-an-erasure.md) | fixed |
 | [A snapshot left no room to compact](storage/snapshot-leaves-no-room-to-compact.md) | fixed |
 | [A stuck effect keeps all the records of its key](storage/stuck-effect-keeps-a-busy-key.md) | fixed |
 | [An idle key's hold stops its group's expiry on a full disk](storage/idle-held-key-stops-expiry-on-a-full-disk.md) | fixed |
@@ -571,7 +604,6 @@
 | Page | Status |
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
-| [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | open |
 | [A cold node's first command failed tests on a slow host](testing/cold-command-fails-the-harness.md) | fixed |
 | [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
@@ -579,22 +611,23 @@
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
 | [Larkfield could cancel an order without a refund](testing/progress-expires-before-its-order.md) | fixed |
 | [Random seeds allowed a node to halt at a failed read](testing/seeds-allowed-a-halt-at-a-read.md) | fixed |
+| [Tests of real nodes failed now and then on a busy machine](testing/harness-tests-fail-on-a-busy-machine.md) | fixed |
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
+| [Two checks took Semel's word for an excuse](testing/checks-take-semels-word.md) | fixed |
+| [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | fixed |
 | [`check-receiver` failed a correct receiver](testing/checker-fails-a-released-effect.md) | fixed |
 
 ## Values
 
 | Page | Status |
 |---|---|
-| [A class that knows neither name drops a rename's note](values/rename-note-is-lost-by-a-carrier.md) | open |
-| [A rename that was not recorded can undo a zero](values/rename-without-the-map-undoes-a-zero.md) | open |
-| [A reply's amount can be read by the wrong constructor](values/own-input-arrives-a-hundredfold.md) | open |
-| [A reply's time that is read as text ends in its zone ID](values/tidy-message-is-stuck-and-zone-leaks.md) | open |
+| [A class that reorders its other fields can undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
+| [A class that knows neither name dropped a rename's note](values/rename-note-is-lost-by-a-carrier.md) | fixed |
 | [A client's `metadata.order` set the field `order`](values/clients-metadata-sets-a-declared-field.md) | fixed |
 | [A command could not read an object of its own input class](values/own-input-class-strands-timer-and-message.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
@@ -613,8 +646,10 @@
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
+| [A message that lacked a field of its command's bean ran with null](values/message-leaves-a-beans-field-null.md) | fixed |
 | [A message turned false into true](values/message-turns-false-into-true.md) | fixed |
 | [A message's 1 or "true" ran as a boolean](values/messages-number-runs-as-a-boolean.md) | fixed |
+| [A message's sorted set lost its comparator](values/message-loses-its-comparator.md) | fixed |
 | [A missing amount read as zero](values/missing-amount-reads-as-zero.md) | fixed |
 | [A narrower array or key rewrote a code](values/narrower-array-or-key-rewrites-a-code.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
@@ -628,17 +663,22 @@
 | [A plain field hid a lost comparator](values/comparator-is-lost-in-a-plain-field.md) | fixed |
 | [A removed field freezes a list's elements](values/removed-field-freezes-a-list.md) | fixed |
 | [A removed field slowed a large put](values/removed-field-slows-a-large-put.md) | fixed |
+| [A rename that was not recorded could undo a zero](values/rename-without-the-map-undoes-a-zero.md) | fixed |
+| [A reply's amount could be read by the wrong constructor](values/own-input-arrives-a-hundredfold.md) | fixed |
+| [A reply's time that was read as text ended in its zone ID](values/tidy-message-is-stuck-and-zone-leaks.md) | fixed |
 | [A rollback and a rename undid a zero](values/rollback-and-rename-undo-a-zero.md) | fixed |
 | [A sealed reply stranded its outcome](values/sealed-reply-strands-its-outcome.md) | fixed |
 | [A second constructor changed a stored amount](values/second-constructor-changes-a-stored-amount.md) | fixed |
 | [A sorted record read back in another order](values/sorted-record-reads-back-in-another-order.md) | fixed |
 | [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
+| [A subclass arrived as its superclass](values/input-of-a-subtype-is-not-checked.md) | fixed |
 | [A time lost its date](values/input-time-loses-its-date.md) | fixed |
 | [A timer lost its time zone](values/timer-loses-its-time-zone.md) | fixed |
 | [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
 | [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
 | [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
 | [An enum's creator overwrote a newer constant](values/enum-fallback-overwrites-a-newer-constant.md) | fixed |
+| [An event with a nested null was refused](values/event-with-a-nested-null-is-refused.md) | fixed |
 | [An event without an amount was taken](values/event-without-an-amount-is-taken.md) | fixed |
 | [An ignored component dropped a stored field](values/ignored-component-drops-a-stored-field.md) | fixed |
 | [An input could repeat a field in another case](values/input-repeats-a-field-in-another-case.md) | fixed |
@@ -660,6 +700,7 @@
 | [The first rules for carried values went too far](values/one-set-of-rules-went-too-far.md) | fixed |
 | [The test kit read a missing amount as zero](values/sandbox-reads-a-missing-amount-as-zero.md) | fixed |
 | [Times changed under @JsonFormat](values/time-changes-under-a-format.md) | fixed |
+| [TypeScript refused every number from 1e21 up](values/typescript-refuses-a-large-double.md) | fixed |
 | [`@JsonRootName` was ignored](values/root-name-ignored.md) | fixed |
 | [A `java.sql.Time` under a format with no pattern failed its `put`](values/sql-time-under-a-shape-fails-the-put.md) | obsolete |
 | [A collection's own fields were lost](values/collection-subclass-loses-its-fields.md) | obsolete |

@@ -19,8 +19,11 @@
 | [Checking the tests that level 5 changed](checks/checking-the-tests-of-level-5.md) | latest |
 | [Checking the tests that level 7 changed](checks/checking-the-tests-of-level-7.md) | latest |
 | [Checking true outcomes under faults](checks/checking-true-outcomes.md) | latest |
+| [Leads from the tests of backlogs and large inputs](checks/leads-of-the-stress-tests.md) | latest |
 | [Restores and upgrades under load](checks/restores-and-upgrades-under-load.md) | latest |
+| [Restoring weakened checks, and following old leads](checks/restoring-weakened-checks.md) | latest |
 | [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
+| [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
 | [A second check from outside](checks/second-outside-check.md) | superseded |

@@ -1,5 +1,7 @@
 # Trying the leads on values and routes
 
+Status: latest.
+
 Models that tested from outside had left these untried, or seen them once. Each was run once on one real node, with a jar and a TypeScript worker, unless a test is named.
 
 | Lead | Result |
