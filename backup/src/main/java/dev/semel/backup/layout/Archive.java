@@ -60,7 +60,9 @@ public record Archive(Vault vault, boolean skipsBadObjects) {
   public void putToken(String history, int node, long token) throws IOException {
     String folder = tokensOf(history, node);
     for (String earlier : vault.list(folder)) {
-      if (!earlier.equals(Long.toHexString(token))) {
+      // A token that was copied with the archive would give the copy the original's origins.
+      if (!earlier.equals(Long.toHexString(token))
+          || !origins().covers(originsInToken(history, node, token))) {
         vault.delete(folder + "/" + earlier);
       }
     }

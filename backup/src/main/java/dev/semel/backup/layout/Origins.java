@@ -33,6 +33,11 @@ public record Origins(Vault vault, String identity) {
     return Stream.concat(Stream.of(present()), listedIn(folder())).distinct().toList();
   }
 
+  /** Whether this is the storage that had these origins. That usually takes one request. */
+  public boolean covers(List<Long> earlier) throws IOException {
+    return earlier.contains(present()) || all().containsAll(earlier);
+  }
+
   /** Lists the present origin, so that it is still known once it has changed. */
   public void record() throws IOException {
     vault.makeLastingSign();

@@ -38,14 +38,16 @@ record LossCheck(Archive archive, ArchivedHistory history) {
   }
 
   /**
-   * Throws unless the segment that was just stored has its predecessors. A check before the write
-   * would miss storage that is put back between the two.
+   * Throws unless the segment that was just stored has its predecessors, and is in no copy. A check
+   * before the write would miss storage that is put back between the two.
    *
    * @param starts where its groups' entries go on from
    */
   void confirm(KnownArchive known, List<Reached> starts) throws IOException {
     List<Reached> foreign = foreign(known, starts);
-    if (hasLost(known, foreign) || isOutdated(known, foreign)) {
+    if (hasLost(known, foreign)
+        || isOutdated(known, foreign)
+        || !archive.origins().covers(known.origins)) {
       throw new IOException("it no longer holds what this node had seen in it");
     }
   }

@@ -74,6 +74,27 @@ class ArchiveGateScriptsTest {
   }
 
   @Test
+  void aCopyThatIsPutUnderRunningNodesLetsNothingLeaveEvenAtFirst() {
+    var _ = archive.copyFor(semel.cluster.machines().stream().map(Machine::node).toList(), false);
+
+    assertThat(isOpen()).isFalse();
+  }
+
+  @Test
+  void aRestartedNodeDoesNotTakeACopyForTheOriginalOnACopiedToken() {
+    var _ = archive.copyFor(semel.cluster.machines().stream().map(Machine::node).toList(), false);
+    for (Machine machine : semel.cluster.machines()) {
+      serve(5);
+      machine.kill();
+      machine.start();
+    }
+    serve(5);
+
+    assertThat(isOpen()).isFalse();
+    assertThat(states()).containsExactly(State.ELSEWHERE);
+  }
+
+  @Test
   void nodesThatMoveToOtherPortsOfTheSameStorageOneByOneGoOn() {
     for (Machine machine : semel.cluster.machines()) {
       machine.kill();

@@ -1,0 +1,18 @@
+# A copy that replaced the archive under running nodes let calls leave
+
+Status: fixed.
+
+**Found by.** The simulator's `Disasters`, in two of its first 23 runs. A model traced it.
+
+**How it showed.** The storage was swapped for a copy while the nodes ran. Calls went on, and the original still counted as complete without them. Only a fenced receiver stopped the release of its restore.
+
+**Causes.** There were two.
+
+1. A node compared the origin only every 2 s. Until then, segments in the copy counted as archived.
+2. The copy held the running nodes' tokens, which list the original's origins. A restarted node read one, and listed those origins in the copy, which then passed for the original for good.
+
+**Fix.** `LossCheck.confirm` compares the origin after each write. That costs one `stat` or HEAD a segment, which calls wait for and commands do not. A node replaces its token if that lists an origin which the storage lacks.
+
+**Wrong guess.** The first cause seemed to be all, but the trace had calls after every node had restarted.
+
+**Tests.** `ArchiveGateScriptsTest.aCopyThatIsPutUnderRunningNodesLetsNothingLeaveEvenAtFirst` and `aRestartedNodeDoesNotTakeACopyForTheOriginalOnACopiedToken`.
