@@ -116,6 +116,22 @@ class FullRestartTest {
   }
 
   @Test
+  void aRefusedCallThatAwaitsTheReleaseIsNotSentAgainOnceItsKeyIsForgotten() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    int snapshot = orderInAnOutage();
+    pay.instead = _ -> FakeServices.response(402, "{}", "idempotent-replayed", "false");
+    group.restartAll(snapshot);
+    group.runSeconds(40);
+
+    group.runSeconds(100);
+    group.release();
+    group.runSeconds(40);
+
+    assertThat(pay.sent).hasSize(2);
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  @Test
   void aReceiverThatKnowsALaterEffectHoldsEveryDestination() {
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     int snapshot = orderInAnOutage();

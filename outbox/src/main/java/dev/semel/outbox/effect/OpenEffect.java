@@ -180,6 +180,11 @@ public final class OpenEffect {
     unprovenRefusals++;
   }
 
+  /** Whether the service may have decided it, so that only the same key may be sent again. */
+  public boolean mayBeDecided() {
+    return isInDoubt() || unprovenRefusals > 0;
+  }
+
   public int unprovenRefusals() {
     return unprovenRefusals;
   }
@@ -228,6 +233,7 @@ public final class OpenEffect {
     expect(Stage.PARKED);
     doubt = Doubt.NONE;
     firstRefusalMillis = 0;
+    unprovenRefusals = 0;
     repeatedInThisView = true;
   }
 

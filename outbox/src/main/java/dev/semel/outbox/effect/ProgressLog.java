@@ -109,7 +109,7 @@ public final class ProgressLog {
   }
 
   private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
-    if (effect.isInDoubt() && effect.row().progress() instanceof EffectProgress.Marked mark) {
+    if (effect.mayBeDecided() && effect.row().progress() instanceof EffectProgress.Marked mark) {
       boolean rejected = effect.doubt() == Doubt.REJECTED;
       return mark.withAttempts(rejected, effect.firstRefusalMillis(), dueMillis);
     }

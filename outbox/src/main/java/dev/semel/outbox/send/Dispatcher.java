@@ -331,10 +331,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void send(OpenEffect effect) {
     // What is known of a chosen key may be stale, so without doubt of its own it is claimed first.
-    String hazard = effect.choosesKey && !effect.isInDoubt() ? null : protocol.hazard(effect);
+    String hazard = effect.choosesKey && !effect.mayBeDecided() ? null : protocol.hazard(effect);
     if (hazard != null || !scheduler.mayStart(effect)) {
       permits.release(effect.heldPermit());
-      if (hazard != null && effect.isInDoubt()) {
+      if (hazard != null && effect.mayBeDecided()) {
         scheduler.makeUnknown(effect, hazard);
       } else {
         progress.betweenAttempts(effect, 0);
