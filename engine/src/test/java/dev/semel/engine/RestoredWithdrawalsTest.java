@@ -42,6 +42,22 @@ class RestoredWithdrawalsTest extends RestoreFixture {
     assertThat(group.openEffects()).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aReturnToAWithdrawalListsTheRepeatOfAnotherHistory(DestinationKind kind) {
+    start(kind);
+    long open = emitAndPurge();
+    TestRestore first = archive();
+    archive().at(open).run();
+    resume();
+    repeatTheUnknown();
+
+    List<Finding> findings = first.followedBy(log()).run();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(findings).hasSize(1);
+  }
+
   @Test
   void aCallThatWasRepeatedUnderANewIdIsNotRepeatedSoAgain() {
     start(DestinationKind.FENCED);

@@ -154,7 +154,8 @@ public final class GroupRestore {
       HistoryStart start = new HistoryStart(cut, rows, metadata, store);
       CarriedRows carried =
           new CarriedRows(rows, metadata.clockMillis(), start::store, cut.idempotencyRetention());
-      afterCut = new AfterCut(start, new RestoreLedger(cut, metadata, carried, findings), carried);
+      afterCut =
+          new AfterCut(start, new RestoreLedger(cut, rows, metadata, carried, findings), carried);
     }
     return afterCut;
   }

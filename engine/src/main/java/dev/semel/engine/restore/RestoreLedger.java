@@ -108,6 +108,8 @@ final class RestoreLedger {
   }
 
   private final Cut cut;
+  private final Rows restoredRows;
+  private final GroupMetadata restored;
   private final CarriedRows carried;
   private final long lastKeptCommandId;
   private final Consumer<Finding> findings;
@@ -125,9 +127,16 @@ final class RestoreLedger {
   private long history;
   private long lastSharedCommandId;
 
-  RestoreLedger(Cut cut, GroupMetadata restored, CarriedRows carried, Consumer<Finding> findings) {
+  RestoreLedger(
+      Cut cut,
+      Rows restoredRows,
+      GroupMetadata restored,
+      CarriedRows carried,
+      Consumer<Finding> findings) {
     this.carried = carried;
     this.cut = cut;
+    this.restoredRows = restoredRows;
+    this.restored = restored;
     this.findings = findings;
     history = cut.history();
     lastKeptCommandId = restored.lastCommandId();
@@ -272,7 +281,22 @@ final class RestoreLedger {
       if (shared && history == cut.history()) {
         followOns.add(call);
       }
+    } else if (call.kind == null
+        && row.repeats() > 0
+        && isSendable(call.progress)
+        && hasEndedInRestoredState(call.id)) {
+      call.emitted = row;
+      call.kind = Finding.Kind.DROPPED;
     }
+  }
+
+  /** A history that began before that end may have had it repeated under the same ID. */
+  private boolean hasEndedInRestoredState(EffectId id) {
+    if (!knows(restored, cut.history(), id)) {
+      return false;
+    }
+    EffectRow row = new PageCursor(restoredRows, id.destination()).find(id.sequence());
+    return row == null || row.progress() instanceof EffectProgress.Answered;
   }
 
   /** Reports the effects that had not ended for good by the end of the last history. */
@@ -355,12 +379,16 @@ final class RestoreLedger {
 
   /** Whether a history that began so has this effect, open or closed, and so never emits a copy. */
   private static boolean inherits(@Nullable GroupMetadata start, EffectId id) {
-    if (start == null || id.destination() > start.destinations().size()) {
+    // A restore has written its history into every record.
+    return start != null && knows(start, -1, id);
+  }
+
+  private static boolean knows(GroupMetadata state, long ownHistory, EffectId id) {
+    if (id.destination() > state.destinations().size()) {
       return false;
     }
-    AppliedDestination known = start.destinations().get(id.destination() - 1);
-    // A restore has written its history into every record.
-    return known.record().history(-1) == id.cluster()
+    AppliedDestination known = state.destinations().get(id.destination() - 1);
+    return known.record().history(ownHistory) == id.cluster()
         && id.sequence() <= known.sequences().issued();
   }
 
