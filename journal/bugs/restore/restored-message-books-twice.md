@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** The same [rule of inheritance](../../decisions/restore/proving-a-call-safe.md).
 
-**Test.** Seed 517240931421 in `RepeatedRestoreSeedsTest`, and the tests of that page.
+**Test.** Those of that page.

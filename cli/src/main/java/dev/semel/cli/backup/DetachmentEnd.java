@@ -1,10 +1,6 @@
 package dev.semel.cli.backup;
 
-import dev.semel.backup.layout.ArchivedCheckpoint;
-import dev.semel.backup.layout.ArchivedHistory;
-import dev.semel.backup.layout.Mark;
-import dev.semel.backup.layout.Shortfall;
-import dev.semel.backup.layout.StreamEnd;
+import dev.semel.backup.layout.HeldOps;
 import dev.semel.format.Attachment;
 import dev.semel.format.FeatureLevel;
 import dev.semel.server.admin.ClusterStatus;
@@ -12,18 +8,17 @@ import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the archive from which ops on a cluster file's {@link DetachmentLine} no longer counts
- * against it. They lie beyond all that the archive held, which may be a log that was abandoned.
+ * against it.
  */
 public final class DetachmentEnd {
   private final ClusterFile file;
   private final String cluster;
-  private final long[] heldOps;
   private final boolean allLogNames;
+  private @Nullable HeldOps held;
   private @Nullable IOException failure;
 
   /** Make it before the groups are attached, so that entries are sure to follow what it reads. */
@@ -31,14 +26,13 @@ public final class DetachmentEnd {
     ClusterMap map = status.map();
     this.file = file;
     cluster = map.cluster();
-    heldOps = new long[map.groups()];
     allLogNames =
         status.answers().values().stream()
             .mapToInt(it -> it.condition().featureLevel())
             .allMatch(level -> level == 0 || level >= FeatureLevel.RECORDED_DOUBTS);
     try {
       if (!name().isEmpty()) {
-        readHeldOps(ConfiguredArchive.open(file).history(cluster));
+        held = HeldOps.read(ConfiguredArchive.open(file).history(cluster), map.groups());
       }
     } catch (IOException e) {
       failure = e; // The groups are attached all the same.
@@ -57,35 +51,17 @@ public final class DetachmentEnd {
       throw new IOException(
           "the groups are attached, but the archive counts as incomplete until you run this again with every node upgraded");
     }
-    List<Long> ops =
-        IntStream.range(0, heldOps.length)
-            .mapToObj(group -> Math.max(attachedOps.get(group), heldOps[group] + 1))
-            .toList();
     try {
       if (failure != null) {
         throw failure;
-      } else if (!name().isEmpty()) {
-        ConfiguredArchive.open(file)
-            .history(cluster)
-            .note(name(), new Shortfall("it had not caught up after a detachment", ops));
+      } else if (held != null) {
+        held.endDetachment(name(), attachedOps);
       }
     } catch (IOException e) {
       throw new IOException(
           "the groups are attached, but the archive counts as incomplete until this command has reached it too; run it again where it can: "
               + e.getMessage(),
           e);
-    }
-  }
-
-  private void readHeldOps(ArchivedHistory history) throws IOException {
-    for (int group = 0; group < heldOps.length; group++) {
-      ArchivedCheckpoint latest = history.checkpoints(group).series().latest();
-      heldOps[group] = latest == null ? 0 : latest.op();
-    }
-    for (StreamEnd end : history.streamEnds().values()) {
-      for (Mark mark : end.marks()) {
-        heldOps[mark.group()] = Math.max(heldOps[mark.group()], mark.commit());
-      }
     }
   }
 }

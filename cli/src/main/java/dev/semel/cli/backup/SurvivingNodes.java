@@ -2,7 +2,6 @@ package dev.semel.cli.backup;
 
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.host.status.ArchiveStatus;
-import dev.semel.host.status.ArchiveStatus.State;
 import dev.semel.http.HttpResponse;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.NodeStatus;
@@ -30,7 +29,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -69,10 +67,9 @@ public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Plan
       return askEach(
               witnesses,
               it ->
-                  evidence(
-                      it.status,
-                      read(admin.client(), it.node, target, ArchiveStatus.class, true)
-                          .orElse(it.status.archive())))
+                  read(admin.client(), it.node, target, ArchiveStatus.class, true)
+                      .orElse(it.status.archive())
+                      .evidence(it.status.node(), it.status.groupCount()))
           .flatMap(it -> it)
           .toList();
     }
@@ -164,28 +161,5 @@ public record SurvivingNodes(ClusterFile file, boolean mustHear) implements Plan
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  private static Stream<Shortfall> evidence(NodeStatus status, ArchiveStatus archive) {
-    String says = "node " + status.node() + " of the old cluster says that ";
-    if (Stream.of(State.DETACHED, State.UNGATED, State.ATTACHING)
-        .anyMatch(archive.groups()::containsKey)) {
-      return Stream.of(new Shortfall(says + "its effects do not wait for it", List.of()));
-    }
-    List<Shortfall> all = new ArrayList<>();
-    if (!archive.ungatedOps().isEmpty()) {
-      // A replica may be stale, so an archive that goes beyond its log knows better.
-      all.add(
-          new Shortfall(
-              says + "its effects did not wait for it",
-              IntStream.range(0, status.groupCount())
-                  .mapToObj(group -> archive.ungatedOps().get(group))
-                  .map(op -> op == null ? -1 : op + 1)
-                  .toList()));
-    }
-    if (!archive.archivedOps().isEmpty()) {
-      all.add(new Shortfall(says + "it has archived more", archive.archivedOps()));
-    }
-    return all.stream();
   }
 }

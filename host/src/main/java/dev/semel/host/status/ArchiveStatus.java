@@ -1,10 +1,13 @@
 package dev.semel.host.status;
 
+import dev.semel.backup.layout.Shortfall;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +106,29 @@ public record ArchiveStatus(
         uploadedObjects,
         archivedOps,
         ungated);
+  }
+
+  /** What this status of an old node tells a restore against the archive. */
+  public Stream<Shortfall> evidence(int node, int groupCount) {
+    String says = "node " + node + " of the old cluster says that ";
+    if (Stream.of(State.DETACHED, State.UNGATED, State.ATTACHING).anyMatch(groups::containsKey)) {
+      return Stream.of(new Shortfall(says + "its effects do not wait for it", List.of()));
+    }
+    List<Shortfall> all = new ArrayList<>();
+    if (!ungatedOps.isEmpty()) {
+      // A replica may be stale, so an archive that goes beyond its log knows better.
+      all.add(
+          new Shortfall(
+              says + "its effects did not wait for it",
+              IntStream.range(0, groupCount)
+                  .mapToObj(group -> ungatedOps.get(group))
+                  .map(op -> op == null ? -1 : op + 1)
+                  .toList()));
+    }
+    if (!archivedOps.isEmpty()) {
+      all.add(new Shortfall(says + "it has archived more", archivedOps));
+    }
+    return all.stream();
   }
 
   /** Each is a clause about the node. */

@@ -231,7 +231,12 @@ public record ClusterStatus(
 
   /** The destinations of which some group's report passes a test. */
   public List<String> destinationsWhere(Predicate<DestinationReport> test) {
-    return primaries().stream()
+    return destinationsWhere(primaries(), test);
+  }
+
+  static List<String> destinationsWhere(
+      List<PrimaryReport> primaries, Predicate<DestinationReport> test) {
+    return primaries.stream()
         .flatMap(it -> it.destinations().stream())
         .filter(test)
         .map(DestinationReport::name)

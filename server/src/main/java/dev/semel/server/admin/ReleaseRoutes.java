@@ -3,13 +3,10 @@ package dev.semel.server.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.client.routing.ApiNames;
-import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.destination.Hold;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
-import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.api.Access;
 import dev.semel.server.api.Api;
@@ -47,24 +44,6 @@ public final class ReleaseRoutes {
   public record Released(
       SortedSet<Integer> groups, Map<Integer, String> failures, List<String> stillStopped) {}
 
-  private record Release(
-      @Nullable String destination,
-      boolean addressesChecked,
-      boolean retriesOver,
-      boolean withoutReceivers) {
-    Release(@Nullable String destination, Map<String, String> parameters) {
-      this(
-          destination,
-          RouteRequest.flag(parameters, ADDRESSES_CHECKED),
-          RouteRequest.flag(parameters, RETRIES_OVER),
-          RouteRequest.flag(parameters, WITHOUT_RECEIVERS));
-    }
-
-    boolean covers(DestinationReport report) {
-      return destination == null || destination.equals(report.name());
-    }
-  }
-
   private final Api api;
   private final ClusterSurvey survey;
 
@@ -91,7 +70,7 @@ public final class ReleaseRoutes {
     Map<String, String> parameters =
         request.parametersAmong(
             List.of("destination", "groups", ADDRESSES_CHECKED, RETRIES_OVER, WITHOUT_RECEIVERS));
-    Release release = new Release(parameters.get("destination"), parameters);
+    ReleaseOrder release = orderOf(parameters.get("destination"), parameters);
     List<Integer> groups = api.groups(parameters.get("groups"));
     survey
         .settled()
@@ -105,8 +84,8 @@ public final class ReleaseRoutes {
 
   private void inGroup(RouteRequest request, @Nullable String destination, Responder out) {
     int group = api.group(request.variable(0));
-    Release release =
-        new Release(
+    ReleaseOrder release =
+        orderOf(
             destination,
             request.parametersAmong(List.of(ADDRESSES_CHECKED, RETRIES_OVER, WITHOUT_RECEIVERS)));
     CompletableFuture<HttpResponse> answer =
@@ -121,14 +100,23 @@ public final class ReleaseRoutes {
     answer.whenComplete(Problem.answering(out));
   }
 
+  private static ReleaseOrder orderOf(
+      @Nullable String destination, Map<String, String> parameters) {
+    return new ReleaseOrder(
+        destination,
+        RouteRequest.flag(parameters, ADDRESSES_CHECKED),
+        RouteRequest.flag(parameters, RETRIES_OVER),
+        RouteRequest.flag(parameters, WITHOUT_RECEIVERS));
+  }
+
   /** A group whose primary was not seen is left alone, since its holds have not been checked. */
   private CompletableFuture<Map<Integer, HttpResponse>> checkAndSend(
-      Release release,
+      ReleaseOrder release,
       List<Integer> groups,
       ClusterStatus status,
       RouteRequest request,
       Responder out) {
-    check(release, status);
+    release.check(status.primaries(), status.serving());
     List<ClusterStatus.Group> seen = status.groups();
     Map<Integer, HttpResponse> answers = new ConcurrentSkipListMap<>();
     List<CompletableFuture<?>> sent = new ArrayList<>();
@@ -144,56 +132,9 @@ public final class ReleaseRoutes {
         .thenApply(_ -> answers);
   }
 
-  private static void check(Release release, ClusterStatus status) {
-    List<String> unchecked =
-        status.destinationsWhere(
-            it ->
-                release.covers(it)
-                    && String.valueOf(it.hold()).startsWith(Hold.ADDRESS_UNCHECKED)
-                    && it.kind() == DestinationKind.IDEMPOTENCY_KEY);
-    if (!unchecked.isEmpty() && !release.addressesChecked) {
-      throw Problem.CONFLICT.raise(
-          "the archive was incomplete, and a key protects an effect only at one address. Give "
-              + unchecked
-              + " the url and account that the old cluster used last, and then add --addresses-checked (over HTTP, addresses-checked=true)");
-    }
-    if (!release.retriesOver
-        && !status
-            .destinationsWhere(
-                it -> release.covers(it) && String.valueOf(it.hold()).startsWith(Hold.INCOMPLETE))
-            .isEmpty()) {
-      throw Problem.CONFLICT.raise(
-          "the archive was incomplete, and after a release the retry of a lost command counts as new and can act again. Wait until clients and webhooks' senders have finished their retries, and then add --retries-over (over HTTP, retries-over=true)");
-    }
-    List<String> ahead =
-        status.destinationsWhere(
-            it ->
-                Hold.RECEIVER_CONFIRMS.equals(it.hold())
-                    && String.valueOf(it.alarm()).contains("--incomplete"));
-    if (!ahead.isEmpty()) {
-      throw Problem.CONFLICT.raise(
-          "the receivers "
-              + ahead
-              + " have taken effects that the archive lacked, so other calls could act twice; stop this cluster, and restore again with --incomplete");
-    }
-    boolean allSeen = status.serving();
-    List<String> silent =
-        status.destinationsWhere(
-            it ->
-                Hold.RECEIVER_CONFIRMS.equals(it.hold())
-                    && !it.undeclared()
-                    && (it.fencedView() < 0 || !allSeen));
-    if (!silent.isEmpty() && !release.withoutReceivers) {
-      throw Problem.NOT_READY.raise(
-          "the receivers "
-              + silent
-              + " have not told every group whether the archive was complete; try again when they and all groups are up, or add --without-receivers (over HTTP, without-receivers=true)");
-    }
-  }
-
   private CompletableFuture<HttpResponse> send(
-      Release release, int group, RouteRequest request, Responder out) {
-    String name = release.destination;
+      ReleaseOrder release, int group, RouteRequest request, Responder out) {
+    String name = release.destination();
     String target =
         "/v1/groups/"
             + group
@@ -209,7 +150,7 @@ public final class ReleaseRoutes {
   }
 
   private static HttpResponse summary(
-      Release release, ClusterStatus status, Map<Integer, HttpResponse> answers) {
+      ReleaseOrder release, ClusterStatus status, Map<Integer, HttpResponse> answers) {
     if (answers.values().stream().allMatch(it -> it.status() / 100 == 4)) {
       return answers.values().iterator().next();
     }

@@ -90,7 +90,7 @@ public final class FolderRestore {
                 afresh,
                 System::currentTimeMillis,
                 random,
-                new TakeOverTrial(archive, folder, node, progress));
+                new FolderTrial(archive, folder, node, progress));
         Folders.replace(marker, new byte[0]);
         folder.deleteCurrent();
         claimant =

@@ -45,9 +45,12 @@ public final class Planner {
   }
 
   /** Throws whatever restoring every node by a plan would, and leaves the archive as it is. */
-  interface Trial {
+  public interface Trial {
     void run(RestorePlan plan) throws IOException;
   }
+
+  /** A busy cluster may upload a checkpoint during every trial. */
+  private static final int MOST_TRIALS = 3;
 
   private final Archive archive;
   private final String url;
@@ -82,7 +85,7 @@ public final class Planner {
   }
 
   /** The same, but a take-over seals nothing until its plan has passed a trial. */
-  RestorePlan planFor(
+  public RestorePlan planFor(
       int node, boolean afresh, LongSupplier wallMillis, RandomGenerator random, Trial trial)
       throws IOException {
     while (true) {
@@ -111,6 +114,8 @@ public final class Planner {
       Map<Integer, String> addresses =
           manifest == null ? Map.of() : survivors.withAdded(parent, manifest.description().nodes());
       List<Shortfall> heard = survivors.ask(parent, addresses);
+      int groups = manifest == null ? 0 : manifest.description().groups();
+      long checkpoints = checkpointsOf(last, groups);
       RestorePlan plan =
           new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
       if (request.takeOver()) {
@@ -123,6 +128,18 @@ public final class Planner {
                 || archive.isAt(manifest.description().place(), url);
         if (isTheirs) {
           survivors.drain(parent, addresses);
+          // A new checkpoint may bridge a gap, which the trial has not met and a ledger must cross.
+          for (int trials = 1;
+              trials < MOST_TRIALS
+                  && plan.hasLedger()
+                  && checkpointsOf(last, groups) != checkpoints;
+              trials++) {
+            checkpoints = checkpointsOf(last, groups);
+            trial.run(
+                new PlanDraft(archive, url, request)
+                    .plan(line, heard, wallMillis.getAsLong(), random));
+            survivors.drain(parent, addresses);
+          }
         }
         // The trial takes time, in which a witness may learn more, or die.
         heard =
@@ -167,6 +184,14 @@ public final class Planner {
   /** Whether a plan was made for the same request. */
   boolean isFor(RestorePlan plan) {
     return plan.request().equals(request);
+  }
+
+  private static long checkpointsOf(ArchivedHistory history, int groups) throws IOException {
+    long count = 0;
+    for (int group = 0; group < groups; group++) {
+      count += history.checkpoints(group).series().last();
+    }
+    return count;
   }
 
   private boolean awaits(RestorePlan plan, int node) throws IOException {

@@ -436,8 +436,10 @@ public final class StoreBuilder {
           number, isSealed ? result.messageGaps() : stillEndingAsPlanned(result.messageGaps()));
       GroupMetadata metadata = metadata();
       int last = Members.epochOf(Math.max(highestView, result.highestView()));
-      Members members =
-          new Members((Math.ceilDiv(last, EPOCH_STEP) + 1) * EPOCH_STEP, founders.slots());
+      // A history that archived nothing may have fenced receivers. Each rose by at most two steps.
+      int steps =
+          Math.max(Math.ceilDiv(last, EPOCH_STEP) + 1, 2 * plan.map().ancestors().size() - 1);
+      Members members = new Members(steps * EPOCH_STEP, founders.slots());
       store.write(
           number,
           new Checkpoint(metadata.op(), members.foundingView(), members),

@@ -6,44 +6,38 @@ import dev.semel.backup.layout.CheckpointShelf;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.read.IoTasks;
 import dev.semel.rows.Rows;
-import dev.semel.server.data.DataFolder;
-import dev.semel.storage.DamagedDisk;
-import dev.semel.storage.Folders;
 import dev.semel.storage.StateStore;
-import dev.semel.storage.blocks.BlockStore;
-import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Tries a take-over's plan for all nodes, while the old cluster is still unharmed. */
-record TakeOverTrial(Archive archive, DataFolder folder, int node, Consumer<String> progress)
+public record TakeOverTrial(
+    Archive archive, int node, EmptyStores stores, Executor workers, Executor readers)
     implements Planner.Trial {
+  /** Work on a store that is thrown away afterwards. */
+  public interface StoreWork<T> {
+    T on(StateStore store) throws IOException;
+  }
+
+  /** Lends one empty store at a time. */
+  public interface EmptyStores {
+    <T> T lend(RestorePlan plan, StoreWork<T> work) throws IOException;
+  }
+
   @Override
   public void run(RestorePlan plan) throws IOException {
-    progress.accept("Trying the restore before the old cluster is shut out");
-    Folders.replace(folder.unfinishedRestore(), new byte[0]);
-    try (ExecutorService workers = StoreBuilder.newWorkers();
-        ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
-      if (plan.hasLedger()
-          || inEmptyStore(plan, store -> mayLackMessages(plan, store.rows(0), workers, readers))) {
-        buildAll(plan, workers, readers);
-      }
-    } catch (IOException | RuntimeException refusal) {
-      progress.accept("The trial has failed, so this command has not shut the old cluster out");
-      throw refusal;
+    if (plan.hasLedger() || stores.lend(plan, store -> mayLackMessages(plan, store.rows(0)))) {
+      buildAll(plan);
     }
   }
 
   /** Only a group's state shows whether it can be cut. The disk has room for one node's groups. */
-  private void buildAll(RestorePlan plan, Executor workers, Executor readers) throws IOException {
+  private void buildAll(RestorePlan plan) throws IOException {
     int most = Math.max(1, StoreBuilder.groupsOf(node, plan).size());
     for (List<Integer> groups :
         IntStream.range(0, plan.groups().size())
@@ -51,7 +45,7 @@ record TakeOverTrial(Archive archive, DataFolder folder, int node, Consumer<Stri
             .gather(Gatherers.windowFixed(most))
             .toList()) {
       var _ =
-          inEmptyStore(
+          stores.lend(
               plan,
               store ->
                   new StoreBuilder(archive, plan, groups, true, store, workers, readers, _ -> {})
@@ -59,30 +53,11 @@ record TakeOverTrial(Archive archive, DataFolder folder, int node, Consumer<Stri
     }
   }
 
-  private interface StoreWork<T> {
-    T on(StateStore store) throws IOException;
-  }
-
-  private <T> T inEmptyStore(RestorePlan plan, StoreWork<T> work) throws IOException {
-    folder.deleteCurrent();
-    try {
-      folder.bindTo(plan.map().cluster());
-      try (StoreFolder store =
-          StoreFolder.open(folder.store(), BlockStore.Settings.DEFAULT, false)) {
-        return work.on(store.store());
-      }
-    } catch (DamagedDisk damage) {
-      throw new IOException(
-          "the disk under " + folder.store() + " is faulty: " + damage.getMessage(), damage);
-    }
-  }
-
   /**
    * A restore to the end follows a disaster, so it builds twice only if it may be refused. This
    * reads all that it needs, and returns whether a group has heard of entries that the plan lacks.
    */
-  private boolean mayLackMessages(RestorePlan plan, Rows empty, Executor workers, Executor readers)
-      throws IOException {
+  private boolean mayLackMessages(RestorePlan plan, Rows empty) throws IOException {
     List<HeardOps> heard = plan.groups().stream().map(_ -> new HeardOps(empty)).toList();
     // An incomplete archive may lack messages, and its entries may be too old to scan.
     boolean isChecked = plan.groups().stream().anyMatch(RestorePlan.Group::complete);

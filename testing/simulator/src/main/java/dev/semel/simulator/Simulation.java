@@ -169,7 +169,7 @@ public final class Simulation {
             new Expiry(world),
             new AnsweredOnce(world),
             new BarsHold(world),
-            new TimersFire(world, cluster.founders().getFirst().size()),
+            new TimersFire(world, cluster.founders().getFirst().size(), atWorker),
             clocks,
             new TrueVerdicts(world),
             new OneJar(world, logs),
@@ -198,11 +198,11 @@ public final class Simulation {
   }
 
   /**
-   * Runs a seed. Every fourth has a {@link RestoreRun} of orders or of messages as well, and every
-   * sixteenth a {@link PacingRun}, and as many a {@link PurgeRun} or {@link Disasters}. Every
-   * eighth has a {@link SharedKeysRun}. Another sixteenth has one of the runs of the package {@code
-   * scale}. Three in 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if
-   * there is one, gets a line for each thing that happens.
+   * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
+   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Every eighth has a
+   * {@link SharedKeysRun}. Another sixteenth has one of the runs of the package {@code scale}.
+   * Three in 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if there is
+   * one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -218,15 +218,17 @@ public final class Simulation {
         World purges = new World(seed, trace);
         new PurgeRun(purges).play();
         world.absorb(purges.digest());
-      } else if (seed % 16 == 3) {
-        new Disasters(restores).play();
-        world.absorb(restores.digest());
+
       } else if (seed % 32 == 14) {
-        new RestoreRun(restores, true, app -> new FakeWorker(restores, app)).play();
+        RestoreRun.ofMessages(restores, app -> new FakeWorker(restores, app)).play();
         world.absorb(restores.digest());
       }
       if (seed % 4 == 1) {
-        new RestoreRun(restores, seed % 8 == 5, app -> app).play();
+        if (seed % 8 == 5) {
+          RestoreRun.ofMessages(restores, app -> app).play();
+        } else {
+          new Disasters(restores).play();
+        }
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
       }

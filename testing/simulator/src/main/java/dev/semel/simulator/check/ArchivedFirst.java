@@ -22,7 +22,10 @@ import dev.semel.simulator.world.Violation;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -33,6 +36,9 @@ public final class ArchivedFirst implements Checker {
 
   /** For each group, the last committed op at which it was detached, or 0. */
   private final long[] detachedOps;
+
+  /** For each group, the committed entry that has made its effects wait again since then. */
+  private final Map<Integer, Entry> attachments = new HashMap<>();
 
   /** The groups that an operator has asked to detach. */
   private final BitSet asked = new BitSet();
@@ -55,13 +61,21 @@ public final class ArchivedFirst implements Checker {
         // One entry may hold a detachment and its undoing, which leaves only its op.
         if (!attachment.holdsEffects() && attachment.op() == entry.op() && asked.get(group)) {
           detachedOps[group] = Math.max(detachedOps[group], entry.op());
+        } else if (attachment.holdsEffects() && !isAttachedAgain(group)) {
+          attachments.put(group, entry);
         }
       }
       case Event.Sent(ObservedCall call) ->
-          check(call.id().group(), event, "a call", end -> explains(end, call));
+          check(
+              call.id().group(),
+              attached -> call.view() < attached.view(),
+              event,
+              "a call",
+              end -> explains(end, call));
       case Event.ClosedReported(DestinationChannel channel, List<Range> ranges) ->
           check(
               channel.group(),
+              attached -> channel.view() < attached.view(),
               event,
               "a report of closed effects",
               end ->
@@ -77,7 +91,12 @@ public final class ArchivedFirst implements Checker {
       case Event.Answered(Attempt attempt, GroupReply.Effects done, var _)
           when attempt.request() instanceof GroupRequest.EffectChange change
               && !(change instanceof GroupRequest.RetryEffect) ->
-          check(done.group(), event, "an operator's answer", end -> end.op() >= done.op());
+          check(
+              done.group(),
+              attached -> done.op() < attached.op(),
+              event,
+              "an operator's answer",
+              end -> end.op() >= done.op());
       case Event.Asked(Attempt attempt)
           when attempt.request()
                   instanceof GroupRequest.SetDetached(boolean detached, boolean inFile, var _)
@@ -108,13 +127,23 @@ public final class ArchivedFirst implements Checker {
         .flatMap(page -> page.effects().stream());
   }
 
-  private void check(int group, Event event, String what, Predicate<Point> isCovered) {
+  private boolean isAttachedAgain(int group) {
+    Entry attached = attachments.get(group);
+    return attached != null && attached.op() > detachedOps[group];
+  }
+
+  /** A detachment frees only what precedes the entry that ends it. */
+  private void check(
+      int group, Predicate<Entry> precedes, Event event, String what, Predicate<Point> isCovered) {
+    boolean isDetached =
+        detachedOps[group] > 0
+            && (!isAttachedAgain(group)
+                || precedes.test(Objects.requireNonNull(attachments.get(group))));
     String rule = what + " waits for the archive";
     try {
       GroupEnd end = new HistoryReader(history).end(group);
       boolean excused =
-          detachedOps[group] > 0
-              && (!end.complete() || (noted.get(group) && end.op() < detachedOps[group]));
+          isDetached && (!end.complete() || (noted.get(group) && end.op() < detachedOps[group]));
       if (!excused && !(end.complete() && isCovered.test(logs.of(group).get((int) end.op())))) {
         throw new Violation(
             rule,
@@ -124,7 +153,7 @@ public final class ArchivedFirst implements Checker {
                 + (end.complete() ? "" : ", incomplete"));
       }
     } catch (IOException unrestorable) {
-      if (detachedOps[group] == 0) {
+      if (!isDetached) {
         throw new Violation(rule, event + ", but " + unrestorable.getMessage());
       }
     }

@@ -10,6 +10,7 @@ import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,7 +39,17 @@ public final class TimersFire implements Checker {
   private final Set<String> barredKeys = new HashSet<>();
   private final Set<Integer> wrongClocks = new HashSet<>();
 
+  /** A worker's run is applied some time after it was made, and no later than these wall times. */
+  private final Map<Decision, Long> appliedByMillis = new HashMap<>();
+
+  private final boolean hasWorker;
+
   public TimersFire(World world, int members) {
+    this(world, members, false);
+  }
+
+  public TimersFire(World world, int members, boolean hasWorker) {
+    this.hasWorker = hasWorker;
     this.world = world;
     this.members = members;
   }
@@ -61,6 +72,9 @@ public final class TimersFire implements Checker {
       }
       Decision.TimerStep step = decision.timer();
       if (step != null) {
+        if (hasWorker) {
+          appliedByMillis.put(decision, Machine.WALL_ORIGIN_MILLIS + world.now() / World.MILLI);
+        }
         Name name = new Name(decision.key(), step.name());
         if ((step.schedules() ? pending.put(name, decision) : pending.remove(name)) != null) {
           world.reached(Rare.TIMER_REPLACED_OR_UNSCHEDULED);
@@ -103,6 +117,7 @@ public final class TimersFire implements Checker {
       if (other.key().equals(decision.key())
           && ORDER.compare(step, fired) < 0
           && keptItsTime
+          && appliedByMillis.getOrDefault(other, Long.MIN_VALUE) + 1 < fired.wallMillis()
           && !threw.contains(other)
           && !barredKeys.contains(other.key())) {
         throw new Violation(

@@ -1,5 +1,6 @@
 package dev.semel.simulator.check;
 
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.EmittedEffect;
@@ -40,6 +41,9 @@ public final class TrueWithdrawals implements Checker {
   private final Set<Integer> acted = new HashSet<>();
   private final Set<Integer> withdrawn = new HashSet<>();
 
+  /** The intents that an operator has had repeated after their cancellation. */
+  private final Set<Integer> overruled = new HashSet<>();
+
   /** Every open effect of such a receiver is in doubt. */
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
 
@@ -63,6 +67,9 @@ public final class TrueWithdrawals implements Checker {
               new View(learnt.entry().view(), world.now()),
               (last, next) -> next.number > last.number ? next : last);
       case Event.Committed(Decision decision) -> onCommitted(decision);
+      case Event.Deciding(int intent, GroupRequest.RepeatEffect _)
+          when cancelled.contains(intent) ->
+          overruled.add(intent);
       case Event.Sent(ObservedCall call) -> handedOver.add(call.intent());
       case Event.Begun(ObservedCall call) -> {
         onStarted(call);
@@ -107,6 +114,7 @@ public final class TrueWithdrawals implements Checker {
     boolean isKnownUnsent = !call.provider().isFenced() && unmarked.contains(call.intent());
     if (cancelled.contains(call.intent())
         && !sent.contains(call.intent())
+        && !overruled.contains(call.intent())
         && !restored.contains(call.provider())
         && (isOwn || isKnownUnsent)) {
       throw new Violation("no call starts after its cancellation", call.toString());

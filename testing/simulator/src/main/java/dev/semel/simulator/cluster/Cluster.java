@@ -48,6 +48,9 @@ public final class Cluster {
 
   static final long IDENTITY = 0x5e3e1;
 
+  /** The name of a cluster that no restore has made. */
+  public static final String FIRST_HISTORY = HexFormat.of().toHexDigits(IDENTITY, 12);
+
   final World world;
   final History history;
   final ClusterShape shape;
@@ -122,7 +125,7 @@ public final class Cluster {
             .toList();
     return new ClusterMap(
         ClusterMap.FORMAT,
-        hex.toHexDigits(IDENTITY, 12),
+        FIRST_HISTORY,
         1,
         ids.stream().map(id -> entryOf(id, "")).toList(),
         placement,
@@ -140,7 +143,7 @@ public final class Cluster {
   /** Gives this archive to every process that starts from now on, and returns the history in it. */
   public ArchivedHistory archiveTo(FakeArchive next) {
     archive = next;
-    return next.direct().history(HexFormat.of().toHexDigits(IDENTITY, 12));
+    return next.direct().history(FIRST_HISTORY);
   }
 
   @Nullable FakeArchive archive() {

@@ -4,112 +4,72 @@ import dev.semel.engine.restore.Finding;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.server.restore.RestorePlan;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
-import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * No action is done twice or forgotten, and no outcome is false, whichever histories there were.
+ * Each action, named by the workload's own number, acted at most once, and the account that the
+ * operator has of it is true by the services' records. That account is the last history's outcomes
+ * and the restores' findings. Only {@link Losses} excuses anything.
  */
 final class AcrossHistories implements Checker {
-  private record Sender(long history, int group) {}
-
-  private final Set<Sender> senders = new HashSet<>();
+  private final Losses losses;
   private final Map<Integer, Event.Acted> actions = new HashMap<>();
-  private final Set<Integer> exported = new HashSet<>();
-  private final Set<EffectId> dropped = new HashSet<>();
   private final Set<Integer> failedAfterActing = new HashSet<>();
 
-  /** The effect that the latest restore lists as succeeded, for each intent. */
-  private final Map<Integer, EffectId> listedSuccesses = new HashMap<>();
+  /** The effects that some restore has listed as done, or as perhaps done. */
+  private final Set<EffectId> listed = new HashSet<>();
 
-  private final Set<EffectId> inventions = new LinkedHashSet<>();
-  private final Set<EffectId> sentUnarchived = new HashSet<>();
-  private boolean archiving = true;
+  /** Their intents. A call inside a gap is listed with none. */
+  private final Set<Integer> listedIntents = new HashSet<>();
 
-  /**
-   * The calls whose entries the archive has lost when it was put back, so that no restore can list
-   * them.
-   */
-  private final Set<EffectId> lost = new HashSet<>();
-
-  void onArchivePutBack() {
-    lost.addAll(sentUnarchived);
-    archiving = true;
-  }
-
-  void setArchiving(boolean keepsAll) {
-    archiving = keepsAll;
+  AcrossHistories(Losses losses) {
+    this.losses = losses;
   }
 
   @Override
   public void observe(Event event) {
-    if (event instanceof Event.Sent(ObservedCall sent)) {
-      senders.add(new Sender(sent.id().cluster(), sent.id().group()));
-
-      if (!archiving) {
-        sentUnarchived.add(sent.id());
-      }
-    } else if (event instanceof Event.Acted acted) {
-      ObservedCall call = acted.call();
-      Event.Acted earlier = actions.put(call.intent(), acted);
-      if (earlier != null) {
+    if (event instanceof Event.Acted acted) {
+      Event.Acted earlier = actions.put(acted.call().intent(), acted);
+      if (earlier != null && !losses.isUnprotected(acted.call().intent())) {
         throw new Violation("no action twice across histories", earlier + ", and then " + acted);
       }
     }
   }
 
-  /** Where effects wait, only a group that was lost before its first call may be incomplete. */
-  void checkCompleteness(RestorePlan plan) {
-    for (int number = 0; number < plan.groups().size(); number++) {
-      RestorePlan.Group group = plan.groups().get(number);
-      if (!group.complete() && hasCalledInEachHistory(number, group)) {
-        throw new Violation("an archive that effects wait for is complete", group.toString());
+  /** Takes all that the nodes of one restore have listed. */
+  void onRestored(List<Finding> findings) {
+    Map<Integer, EffectId> successes = new HashMap<>();
+    for (Finding finding : findings) {
+      if (finding.kind() == Finding.Kind.IN_A_GAP) {
+        listed.add(finding.id());
+        continue;
       }
-    }
-  }
-
-  private boolean hasCalledInEachHistory(int number, RestorePlan.Group group) {
-    return Stream.concat(Stream.of(group.source()), group.later().stream())
-        .map(log -> new Sender(HexFormat.fromHexDigitsToLong(log.history()), number))
-        .allMatch(senders::contains);
-  }
-
-  void onRestore() {
-    listedSuccesses.clear();
-  }
-
-  void onFinding(Finding finding) {
-    if (finding.fate() instanceof EffectProgress.Answered(ServiceAnswer answer)
-        && answer.succeeded()) {
       int intent = EmittedEffect.numberIn(finding.row().intent().path());
-      EffectId first = listedSuccesses.computeIfAbsent(intent, _ -> finding.id());
-      if (!actions.containsKey(intent) || !first.equals(finding.id())) {
-        inventions.add(finding.id());
+      if (finding.fate() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
+        if (!answer.succeeded()) {
+          continue;
+        }
+        EffectId first = successes.computeIfAbsent(intent, _ -> finding.id());
+        if ((successOf(intent) == null || !first.equals(finding.id()))
+            && !losses.isUnprotected(intent)) {
+          throw new Violation(
+              "a restore lists a success once, and only if it acted",
+              "intent " + intent + " as " + finding.id());
+        }
       }
+      listed.add(finding.id());
+      listedIntents.add(intent);
     }
-    if (finding.kind() != Finding.Kind.IN_A_GAP) {
-      exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
-    }
-    if (finding.kind() != Finding.Kind.UNPROVED_OUTCOME
-        && finding.kind() != Finding.Kind.WITHDRAWN_LATER) {
-      onDropped(finding.id());
-    }
-  }
-
-  void onDropped(EffectId id) {
-    dropped.add(id);
   }
 
   void onFailureHeard(int intent) {
@@ -118,52 +78,43 @@ final class AcrossHistories implements Checker {
     }
   }
 
-  /**
-   * A restore may return to a history that had withdrawn a call before another history made it. No
-   * handler runs again then, so the restore can only list that action.
-   */
-  private boolean isOfAnotherBranch(ObservedCall call) {
-    return (dropped.contains(call.id()) || lost.contains(call.id()))
-        && !failedAfterActing.contains(call.intent());
-  }
-
   /** Compares what the last history says of each order with what the services did. */
   void compare(List<Order> orders) {
-    if (!inventions.isEmpty()) {
-      throw new Violation(
-          "a restore lists a success once, and only if it acted", inventions.toString());
-    }
     for (Order order : orders) {
       for (int step = 0; step < order.calls.size(); step++) {
         int intent = order.calls.get(step).number();
-        Event.Acted acted = actions.get(intent);
-        String what =
-            "order "
-                + order.number
-                + " is "
-                + order.state
-                + " "
-                + order.outcomes
-                + ", and its call "
-                + step
-                + " did "
-                + acted;
-        // An incomplete archive may hold a command and lack its later calls, so it cannot list
-        // them.
-        if (order.state == Order.State.DROPPED
-            && acted != null
-            && !sentUnarchived.contains(acted.call().id())
-            && !exported.contains(intent)) {
-          throw new Violation("a dropped command's actions are listed", what);
-        } else if (order.state == Order.State.SETTLED
-            && order.outcomes != null
-            && (order.outcomes.charAt(step) == 'Y') != (acted != null && acted.succeeded())
-            && !(order.outcomes.charAt(step) == 'N'
-                && acted != null
-                && isOfAnotherBranch(acted.call()))) {
-          throw new Violation("true outcomes across histories", what);
+        String rule = losses.isUnprotected(intent) ? null : brokenRule(order, step);
+        if (rule != null) {
+          throw new Violation(
+              rule,
+              "order %d is %s %s, and its call %d did %s"
+                  .formatted(order.number, order.state, order.outcomes, step, actions.get(intent)));
         }
       }
     }
+  }
+
+  private @Nullable String brokenRule(Order order, int step) {
+    int intent = order.calls.get(step).number();
+    EffectId success = successOf(intent);
+    boolean isAccounted =
+        success == null || listed.contains(success) || losses.isUnrecorded(success);
+    if (order.state != Order.State.SETTLED) {
+      return isAccounted || listedIntents.contains(intent)
+          ? null
+          : "the actions of a dropped or lost command are listed";
+    }
+    // A restore may return to a history that had heard a failure before another one made the call.
+    // No handler runs again then, so the restore can only list that action.
+    boolean isTrue =
+        Objects.requireNonNull(order.outcomes).charAt(step) == 'Y'
+            ? success != null
+            : success == null || (isAccounted && !failedAfterActing.contains(intent));
+    return isTrue ? null : "true outcomes across histories";
+  }
+
+  private @Nullable EffectId successOf(int intent) {
+    Event.Acted acted = actions.get(intent);
+    return acted != null && acted.succeeded() ? acted.call().id() : null;
   }
 }

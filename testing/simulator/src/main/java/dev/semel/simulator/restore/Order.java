@@ -19,6 +19,14 @@ final class Order {
     LOST
   }
 
+  /** Which of its calls to fenced receivers must never need an operator. */
+  enum Provable {
+    EVERY_CALL,
+    /** Only one that the command itself emits. */
+    FIRST_CALL,
+    NOTHING
+  }
+
   final int number;
   final List<EmittedEffect> calls;
   State state = State.SENDING;
@@ -32,8 +40,45 @@ final class Order {
 
   boolean wasCancelled;
 
+  Provable provable = Provable.EVERY_CALL;
+
+  /** The earliest time to which a restore has gone since it was first placed. */
+  long earliestCutMillis = Long.MAX_VALUE;
+
+  private boolean hasSeenRestore;
+
   Order(int number, List<EmittedEffect> calls) {
     this.number = number;
     this.calls = calls;
+  }
+
+  int groupAmong(int groups) {
+    return number % groups;
+  }
+
+  boolean isRetried() {
+    return mayBeLost && state == State.SENDING;
+  }
+
+  /** A second history may have its own copy of a call, so a later rewind can prove nothing. */
+  void onRestored(long cutMillis, boolean isIntact, boolean wasGated) {
+    earliestCutMillis = Math.min(earliestCutMillis, cutMillis);
+    mayBeLost |= !wasGated;
+    boolean isRewound = earliestCutMillis < Long.MAX_VALUE;
+    if (!isIntact || (isRewound && hasSeenRestore)) {
+      provable = Provable.NOTHING;
+    } else if (isRewound && provable == Provable.EVERY_CALL) {
+      provable = Provable.FIRST_CALL;
+    }
+    hasSeenRestore = true;
+  }
+
+  /** A rewind that drops a cancellation leaves its call to an operator. */
+  boolean mustBeProved(int intent) {
+    return switch (provable) {
+      case EVERY_CALL -> calls.stream().anyMatch(it -> it.number() == intent);
+      case FIRST_CALL -> OrderApp.isEmittedByCommand(this, intent) && !wasCancelled;
+      case NOTHING -> false;
+    };
   }
 }

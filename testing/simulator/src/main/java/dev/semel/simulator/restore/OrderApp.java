@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Each order makes its calls one after another, and waits on a timer before a third of them. They
@@ -27,6 +28,7 @@ import java.util.function.IntConsumer;
 record OrderApp(
     Catalogues catalogues,
     List<Order> orders,
+    ObjIntConsumer<Order> onEmitted,
     IntConsumer onFailureHeard,
     History history,
     int zeros)
@@ -98,6 +100,7 @@ record OrderApp(
       effect = effect.notAfter(transaction.now().plusMillis(call.number() % 4 * 300L));
     }
     transaction.emit((order.isNamed ? effect.named(CALL) : effect).then(OUTCOMES, ""));
+    onEmitted.accept(order, call.number());
     return step;
   }
 

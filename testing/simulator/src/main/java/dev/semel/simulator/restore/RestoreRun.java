@@ -1,17 +1,14 @@
 package dev.semel.simulator.restore;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.api.Application;
-import dev.semel.backup.store.BadArchive;
 import dev.semel.engine.Engine;
-import dev.semel.engine.restore.Finding;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
-import dev.semel.server.restore.Planner;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.restore.PlanDraft;
 import dev.semel.server.restore.RestorePlan;
 import dev.semel.server.restore.RestoreRequest;
 import dev.semel.server.restore.RestoreRequest.Trust;
-import dev.semel.server.restore.StoreBuilder;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
@@ -21,42 +18,59 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.restore.Order.State;
-import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
-import dev.semel.simulator.service.ServiceTrouble;
 import dev.semel.simulator.world.FakeArchive;
-import dev.semel.simulator.world.FakeNetwork;
-import dev.semel.simulator.world.FakeProcess;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
-import dev.semel.storage.DamagedDisk;
-import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes orders under faults, and restores the cluster up to three times: to the archive's end or to
- * an earlier time, with the old cluster destroyed or still running, and now and then as a drill.
+ * Takes orders under faults, in one cluster after another. It knows what the world has done to the
+ * archive, and fails a restore that refuses, doubts, drops or holds more than that calls for.
  */
 public final class RestoreRun {
-  private static final Duration RETENTION = Duration.ofHours(1);
+  static final Duration RETENTION = Duration.ofHours(1);
   private static final long POLL_NANOS = 250 * World.MILLI;
-  private static final int POLLS_TO_SETTLE = 720;
+  private static final int MOST_POLLS = 720;
 
   /** What an operator adds to {@code semel restore}. */
   record Options(@Nullable Long atMillis, @Nullable String history, Trust trust) {
     static final Options NONE = new Options(null, null, Trust.AS_FOUND);
+
+    Options asIncomplete() {
+      return new Options(atMillis, history, Trust.INCOMPLETE);
+    }
+
+    /** No command from before this time may be dropped. */
+    long cutMillis() {
+      return history != null ? 0 : Objects.requireNonNullElse(atMillis, Long.MAX_VALUE);
+    }
   }
+
+  /** What becomes of the old nodes that still run when a take-over begins. */
+  enum OldCluster {
+    DESTROYED,
+    /** They are asked, drained and shut out. */
+    REACHED,
+    /** They go on serving until they see the seal. */
+    OUT_OF_REACH
+  }
+
+  final FakeArchive archive;
+  final Losses losses = new Losses();
 
   private final World world;
   private final Prng prng;
@@ -64,8 +78,9 @@ public final class RestoreRun {
   private final History history;
   private final Catalogues catalogues = new Catalogues();
   private final FakeServices services;
-  private final FakeArchive archive;
-  private final AcrossHistories checker = new AcrossHistories();
+  private final Mishaps mishaps;
+  private final RestoreTool tool;
+  private final AcrossHistories checker = new AcrossHistories(losses);
   private final List<Order> orders = new ArrayList<>();
   private final boolean messages;
 
@@ -73,10 +88,9 @@ public final class RestoreRun {
   private final UnaryOperator<Application> hosting;
 
   private final Errands errands;
-  private final long startMillis;
-  private int takeOvers;
   private Cluster cluster;
   private Users users;
+  private Releases releases;
 
   /** The users of a cluster that has survived its take-over, who still send it orders. */
   private @Nullable Users stragglers;
@@ -87,162 +101,211 @@ public final class RestoreRun {
   /** Whether clients retry the commands that an incomplete archive may have lost. */
   private final boolean retries;
 
-  /** Whether {@link Disasters} drives it. */
-  private final boolean disasters;
+  private final List<RestorePlan> plans = new ArrayList<>();
 
-  private final List<String> histories = new ArrayList<>();
-  private final List<Long> callMillis = new ArrayList<>();
+  private final List<Long> eventMillis = new ArrayList<>();
   private final Map<Integer, Long> firstSentMillis = new HashMap<>();
 
-  /** Whether the archive has lost its end, and no restore has been told so yet. */
-  private boolean hidesLoss;
+  /** The cluster file's {@code detached} line. */
+  @Nullable String detachedLine;
 
-  private boolean hasLostEnd;
-  private long earliestCutMillis = Long.MAX_VALUE;
+  /** Whether the world has given no restore so far a reason to doubt the archive. */
+  private boolean isIntact = true;
 
-  private boolean exact = true;
-  private boolean complete = true;
+  /** Whether all of those also went to its end. */
+  private boolean isExact = true;
 
   /**
-   * With {@code messages}, the load is of {@link Errands} in place of orders, and the network has
-   * faults too.
+   * A run whose load is of {@link Errands} in place of orders, and whose network has faults too.
    */
-  public RestoreRun(World world, boolean messages, UnaryOperator<Application> hosting) {
-    this(world, messages, false, hosting);
+  public static RestoreRun ofMessages(World world, UnaryOperator<Application> hosting) {
+    return new RestoreRun(
+        world, true, hosting, new FakeArchive(world, world.prng().chance(0.8), RETENTION));
+  }
+
+  static RestoreRun ofOrders(World world, FakeArchive archive) {
+    return new RestoreRun(world, false, app -> app, archive);
   }
 
   private RestoreRun(
-      World world, boolean messages, boolean disasters, UnaryOperator<Application> hosting) {
-    this.disasters = disasters;
+      World world, boolean messages, UnaryOperator<Application> hosting, FakeArchive archive) {
     this.hosting = hosting;
     this.messages = messages;
     this.world = world;
+    this.archive = archive;
     prng = world.prng();
     shape =
         Stream.generate(() -> ClusterShape.draw(prng))
-            .filter(it -> !messages || it.groups() > 1)
+            // Half of the long runs have three nodes, which take far fewer steps.
+            .filter(it -> messages ? it.groups() > 1 : it.nodes() == 3 || prng.chance(0.1))
             .findFirst()
             .orElseThrow();
-    stableNames = shape.limits().window() % 2 == 0;
-    retries = disasters || shape.limits().window() % 3 != 0;
+    stableNames = prng.nextBoolean();
+    retries = prng.chance(0.8);
     history = new History(world);
+    history.add(losses);
     history.add(checker);
     errands = new Errands(world, history, catalogues, shape.groups(), this::newCall);
     services = new FakeServices(world, history, catalogues);
-    archive = new FakeArchive(world, disasters || prng.chance(0.8), RETENTION);
+    mishaps = new Mishaps(world, archive, services);
+    tool = new RestoreTool(world, archive, shape);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     cluster.archiveTo(archive);
-    checker.setArchiving(archive.effectsWait());
-    users = newUsers();
-    startMillis = nowMillis();
-    callMillis.add(startMillis);
+    if (!archive.effectsWait()) {
+      losses.openGate();
+    }
+    users = new Users(world, history, cluster, services.ledger(), orders, retries, isExact);
+    releases = new Releases(world, history, cluster, losses, Releases.Manner.CAREFUL, true);
+    eventMillis.add(tool.nowMillis());
     history.add(
         event -> {
           if (event instanceof Event.Sent(ObservedCall call)) {
-            callMillis.add(nowMillis());
-            firstSentMillis.putIfAbsent(call.intent(), nowMillis());
+            firstSentMillis.putIfAbsent(call.intent(), tool.nowMillis());
+          }
+          if (event instanceof Event.Sent || event instanceof Event.Acted) {
+            eventMillis.add(tool.nowMillis());
           }
         });
   }
 
-  static RestoreRun ofDisasters(World world) {
-    return new RestoreRun(world, false, true, app -> app);
+  /** Restores up to three times, to the end or to any time, and now and then as a drill. */
+  public void play() {
+    start();
+    load(prng.between(8, 40));
+    awaitArchive();
+    for (int left = prng.between(1, 3); left > 0; left--) {
+      if (prng.chance(0.2)) {
+        drill();
+      }
+      Long atMillis =
+          prng.nextBoolean() ? null : prng.nextLong(eventMillis.getFirst(), tool.nowMillis());
+      takeOver(
+          new Options(atMillis, null, Trust.AS_FOUND),
+          prng.oneOf(OldCluster.values()),
+          Releases.Manner.CAREFUL);
+      start();
+      load(left > 1 ? prng.between(8, 40) : prng.between(0, 20));
+    }
+    settle();
   }
 
-  private Users newUsers() {
-    Users.Past past =
-        hidesLoss
-            ? Users.Past.HIDDEN_LOSS
-            : exact
-                ? Users.Past.EXACT
-                : complete && takeOvers == 1 ? Users.Past.ONE_REWIND : Users.Past.DOUBTFUL;
-    return new Users(world, history, cluster, services.ledger(), orders, past, retries);
+  Cluster cluster() {
+    return cluster;
+  }
+
+  long nowMillis() {
+    return tool.nowMillis();
+  }
+
+  RestorePlan lastPlan() {
+    return plans.getLast();
+  }
+
+  /** The last is the present one. */
+  List<String> histories() {
+    return Stream.concat(
+            Stream.of(Cluster.FIRST_HISTORY), plans.stream().map(it -> it.map().cluster()))
+        .toList();
   }
 
   void start() {
     cluster.machines().forEach(Machine::start);
   }
 
-  /** A time just before or after some call left, when effects are emitted and answered. */
+  /** A time just before or after some call left or acted. Recent ones are likelier. */
   long anyEventMillis() {
-    return Math.min(nowMillis(), prng.pick(callMillis) + prng.between(-100, 100));
+    int back =
+        prng.nextBoolean()
+            ? prng.between(1, eventMillis.size())
+            : (int) prng.scaled(1, eventMillis.size());
+    return Math.min(
+        tool.nowMillis(), eventMillis.get(eventMillis.size() - back) + prng.between(-100, 100));
   }
 
-  @Nullable String anyHistory() {
-    return histories.isEmpty() ? null : prng.pick(histories);
-  }
-
-  public void play() {
-    start();
-    for (int left = prng.between(1, 3); left > 0; left--) {
-      load(prng.between(8, 40));
-      if (prng.chance(0.2)) {
-        drill();
-      }
-      if (archive.effectsWait() && orders.size() % 4 == 0) {
-        putArchiveBack();
-      }
-      takeOver(
-          new Options(
-              prng.chance(0.5) ? null : prng.nextLong(startMillis, nowMillis()),
-              null,
-              Trust.AS_FOUND));
-    }
-    load(prng.between(0, 20));
-    settle();
+  /** Waits for {@code semel backup status}, as the manual has an operator do. */
+  void awaitArchive() {
+    await(
+        "an attached archive becomes complete",
+        () -> {
+          try {
+            String why =
+                PlanDraft.verdictOn(
+                    histories().getLast(), archive.direct(), FakeArchive.URL, detachedLine);
+            return why == null || !archive.effectsWait() ? List.of() : List.of(why);
+          } catch (IOException unfinished) {
+            return List.of(unfinished);
+          }
+        });
   }
 
   void settle() {
-    for (int poll = 0; unfinished().findAny().isPresent(); poll++) {
-      if (poll == POLLS_TO_SETTLE) {
-        cluster.machines().forEach(it -> world.trace(() -> it + " " + Cluster.statusOf(it)));
-        throw new Violation(
-            "a restored cluster settles", "orders " + unfinished().map(it -> it.number).toList());
-      }
-      poll();
-    }
+    await(
+        "a restored cluster settles",
+        () ->
+            orders.stream()
+                .filter(it -> it.state == State.SENDING || it.state == State.READING)
+                .map(it -> it.number)
+                .toList());
     checker.compare(orders);
     for (Order order : orders) {
       long calledMillis =
-          firstSentMillis.getOrDefault(order.calls.getFirst().number(), Long.MAX_VALUE);
-      if (order.state == State.DROPPED && !order.mayBeLost && calledMillis < earliestCutMillis) {
+          firstSentMillis.getOrDefault(order.calls.getFirst().number(), tool.nowMillis());
+      if (order.state == State.DROPPED
+          && !order.mayBeLost
+          && calledMillis < order.earliestCutMillis) {
         throw new Violation(
             "an archived command before every cut is kept", "order " + order.number);
       }
     }
     if (messages) {
-      awaitErrands();
+      // Keys are read at different moments, so only readings that never come to fit prove a fault.
+      await("each message runs, and its sender hears the answer", () -> errands.outstanding(users));
     }
   }
 
-  /**
-   * The keys are read at different moments, so only readings that never come to fit prove a fault.
-   */
-  private void awaitErrands() {
+  /** Lets time pass, with no new order or fault, until nothing is left. */
+  void await(String rule, Supplier<List<?>> left) {
     int polls = 0;
-    for (List<String> left = errands.outstanding(users);
-        !left.isEmpty();
-        left = errands.outstanding(users)) {
-      poll();
-      if (++polls == POLLS_TO_SETTLE) {
-        throw new Violation("each message runs, and its sender hears the answer", left.toString());
+    for (List<?> now = left.get(); !now.isEmpty(); now = left.get()) {
+      if (polls++ == MOST_POLLS) {
+        cluster.machines().forEach(it -> world.trace(() -> it + " " + Cluster.statusOf(it)));
+        throw new Violation(rule, now.toString());
       }
+      poll();
     }
   }
 
-  private Stream<Order> unfinished() {
-    return orders.stream().filter(it -> it.state == State.SENDING || it.state == State.READING);
+  /** Clients retry all their orders. The disks may be from before a release. */
+  void onDisksPutBack() {
+    releases.onDisksPutBack();
+    if (!isIntact) {
+      orders.forEach(it -> it.provable = Order.Provable.NOTHING);
+    }
+    orders.stream().filter(it -> !it.mayBeLost).forEach(it -> it.state = State.SENDING);
+  }
+
+  void awaitCalm() {
+    while (!mishaps.areOver()) {
+      poll();
+    }
   }
 
   void load(int polls) {
     for (int poll = 0; poll < polls; poll++) {
+      mishaps.mayStrike(cluster, messages);
+      loadCalmly(1);
+    }
+  }
+
+  void loadCalmly(int polls) {
+    for (int poll = 0; poll < polls; poll++) {
       addOrders();
-      if (prng.chance(0.15)) {
-        world.after(prng.millis(100, 3_000), beginFault());
-      }
-      if (messages && prng.chance(0.3)) {
-        world.after(prng.millis(100, 3_000), beginFaultBetweenGroups());
-      }
+      poll();
+    }
+  }
+
+  void pollFor(long millis) {
+    for (long until = world.now() + millis * World.MILLI; world.now() < until; ) {
       poll();
     }
   }
@@ -253,58 +316,15 @@ public final class RestoreRun {
         errands.add();
         break;
       }
-      orders.add(
+      Order order =
           new Order(
-              orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList()));
-      orders.getLast().isNamed = disasters && prng.chance(0.3);
-    }
-  }
-
-  /** The running cluster is the only witness, so no other fault strikes until it has had time. */
-  private void putArchiveBack() {
-    pollFor(10_000);
-    Runnable putBack = archive.snapshot();
-    for (int left = prng.between(1, 8); left > 0; left--) {
-      addOrders();
-      poll();
-    }
-    world.trace(() -> "FAULT the archive's storage is put back");
-    putBack.run();
-    addOrders();
-    pollFor(10_000);
-    if (restore(false, Options.NONE, new History(world), services, _ -> {}) == null) {
-      throw new Violation("a running cluster mends its archive", "the restore is refused");
-    }
-  }
-
-  /** Does nothing, and returns false, if the archive cannot be restored yet. */
-  boolean loseClusterAndArchivesEnd() {
-    if (restore(false, Options.NONE, new History(world), services, _ -> {}) == null) {
-      return false;
-    }
-    Runnable putBack = archive.snapshot();
-    checker.setArchiving(false);
-    load(prng.between(2, 10));
-    world.trace(() -> "FAULT the cluster is lost, and the archive's storage is put back");
-    cluster.machines().forEach(Machine::destroy);
-    putBack.run();
-    checker.onArchivePutBack();
-    orders.forEach(order -> order.mayBeLost = true);
-    hidesLoss = true;
-    hasLostEnd = true;
-    return true;
-  }
-
-  void takeOverAsIncomplete() {
-    hidesLoss = false;
-    if (!takeOver(new Options(null, null, Trust.INCOMPLETE))) {
-      throw new Violation("an incomplete archive can be restored", "the restore is refused");
-    }
-  }
-
-  private void pollFor(long millis) {
-    for (long until = world.now() + millis * World.MILLI; world.now() < until; ) {
-      poll();
+              orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList());
+      order.isNamed = prng.chance(0.3);
+      if (!isExact) {
+        order.provable =
+            isIntact || releases.areDone() ? Order.Provable.FIRST_CALL : Order.Provable.NOTHING;
+      }
+      orders.add(order);
     }
   }
 
@@ -313,46 +333,6 @@ public final class RestoreRun {
         .intents()
         .add(
             number -> new EmittedEffect(number, orders.size(), prng.pick(shape.providers()), true));
-  }
-
-  /** Returns what ends the fault. */
-  private Runnable beginFault() {
-    Machine machine = prng.pick(cluster.machines());
-    if (prng.chance(0.3)) {
-      machine.cutPower();
-      return machine::start;
-    } else if (prng.chance(0.3)) {
-      return archive.suffer(
-          prng.oneOf(FakeArchive.Trouble.values()), node -> node <= machine.node());
-    }
-    CallFault fault =
-        prng.oneOf(CallFault.REFUSED_CONNECTION, CallFault.LOST_REPLY, CallFault.LOST_REQUEST);
-    ServiceTrouble trouble =
-        new ServiceTrouble(
-            prng.pick(shape.providers()), ServiceTrouble.ANY_NODE, fault, prng.oneOf(0.3, 1.0));
-    services.begin(trouble);
-    return () -> services.end(trouble);
-  }
-
-  /** Returns what ends the fault. */
-  private Runnable beginFaultBetweenGroups() {
-    Machine machine = prng.pick(cluster.machines());
-    if (prng.chance(0.2)) {
-      machine.setWallError(prng.between(-100, 100));
-      return () -> {};
-    }
-    FakeNetwork.Route route =
-        prng.nextBoolean()
-            ? (_, _, channel) -> channel >= 0
-            : (from, to, _) -> from == machine.node() || to == machine.node();
-    return cluster
-        .network()
-        .add(
-            new FakeNetwork.Hazard(
-                route,
-                prng.oneOf(FakeNetwork.Harm.values()),
-                prng.oneOf(0.1, 0.5, 1.0),
-                prng.millis(5, 2000)));
   }
 
   private void poll() {
@@ -364,19 +344,19 @@ public final class RestoreRun {
       stragglers.pollOrders();
     }
     if (prng.chance(0.3)) {
+      releases.attempt(orders.stream().filter(Order::isRetried).toList());
       users.operate();
-      if (hasLostEnd && !hidesLoss) {
-        users.clearAlarmsOfALoss();
-      }
     }
     // An uneven length lets a cluster be lost at any stage of its latest orders.
-    for (long until = world.now() + prng.nextLong(2 * POLL_NANOS); world.now() < until; ) {
+    long nanos = prng.nextLong(2 * POLL_NANOS);
+    world.after(nanos, () -> {}); // No node may be running.
+    for (long until = world.now() + nanos; world.now() < until; ) {
       world.step();
       history.throwIfViolated();
     }
   }
 
-  private void drill() {
+  void drill() {
     History own = new History(world);
     own.add(
         event -> {
@@ -384,130 +364,163 @@ public final class RestoreRun {
             throw new Violation("a drill calls nobody", event.toString());
           }
         });
-    Cluster drill =
-        restore(false, Options.NONE, own, new FakeServices(world, own, catalogues), _ -> {});
-    if (drill != null) {
-      world.reached(Rare.DRILL_RUN);
-      drill.machines().forEach(Machine::start);
-      Users testers =
-          new Users(world, own, drill, services.ledger(), List.of(), Users.Past.DOUBTFUL, false);
-      for (int poll = 0; poll < 12; poll++) {
-        testers.operate();
-        load(1);
-        own.throwIfViolated();
-      }
-      drill.machines().forEach(Machine::destroy);
+    FakeServices nobody = new FakeServices(world, own, catalogues);
+    RestoreTool.Result result =
+        tool.run(
+            requestOf(false, Options.NONE),
+            (_, _) -> List.of(),
+            map -> new Cluster(world, own, shape, this::newEngine, nobody, map));
+    if (!(result instanceof RestoreTool.Restored(Cluster drill, var _, var _))) {
+      throw new Violation("a drill to the archive's end is not refused", result.toString());
     }
-  }
-
-  /** Returns false if the restore is refused. */
-  boolean takeOver(Options options) {
-    // An operator tries the restore out first, and so learns if the archive lacks that time.
-    if (restore(false, options, new History(world), services, _ -> {}) == null) {
-      return false;
+    world.reached(Rare.DRILL_RUN);
+    drill.machines().forEach(Machine::start);
+    Users testers = new Users(world, own, drill, services.ledger(), List.of(), false, false);
+    for (int poll = 0; poll < 12; poll++) {
+      IntStream.range(0, shape.groups())
+          .forEach(group -> testers.ask(group, new GroupRequest.Release(null), _ -> {}));
+      testers.operate();
+      load(1);
+      own.throwIfViolated();
     }
-    boolean survives = archive.effectsWait() && !disasters && prng.nextBoolean();
-    if (!survives) {
-      cluster.machines().forEach(Machine::destroy);
-    }
-    users.supersede();
-    takeOvers++;
-    checker.onRestore();
-    stragglers = survives ? users : null;
-    if (options.history() != null || options.atMillis() != null) {
-      long millis = options.history() != null ? 0 : requireNonNull(options.atMillis());
-      earliestCutMillis = Math.min(earliestCutMillis, millis);
-    }
-    cluster = requireNonNull(restore(true, options, history, services, checker::onFinding));
-    cluster.archiveTo(archive);
-    start();
-    exact &= options.equals(Options.NONE);
-    errands.onRestored(complete);
-    orders.forEach(order -> order.mayBeLost |= !archive.effectsWait());
-    users = newUsers();
-    world.reached(survives ? Rare.RUNNING_CLUSTER_TAKEN_OVER : Rare.DESTROYED_CLUSTER_RESTORED);
-    return true;
+    drill.machines().forEach(Machine::destroy);
   }
 
   /**
-   * Does what {@code semel restore} does on each machine. A drill gives null if that is refused.
+   * Restores every node, and starts none. If that is refused, the operator does as the refusal
+   * says.
+   *
+   * @return the old cluster's calls that the storage lacks, unless the operator has said so
    */
-  private @Nullable Cluster restore(
-      boolean takeOver,
-      Options options,
-      History events,
-      FakeServices called,
-      Consumer<Finding> findings) {
-    RestoreRequest request =
-        new RestoreRequest(
-            cluster.nodes(),
-            takeOver,
-            options.history(),
-            options.atMillis(),
-            options.trust(),
-            archive.effectsWait(),
-            RETENTION.toSeconds(),
-            null);
-    Planner planner =
-        new Planner(
-            archive.direct(), "simulated", archive.direct().vault(), request, (_, _) -> List.of());
-    Cluster next = null;
+  List<ObservedCall> takeOver(Options wanted, OldCluster fate, Releases.Manner manner) {
+    // An archive that calls do not wait for shuts nobody out, so the operator must.
+    boolean survives =
+        fate == OldCluster.REACHED || (fate == OldCluster.OUT_OF_REACH && losses.isGated());
+    List<Machine> old = cluster.machines();
+    if (!survives) {
+      old.forEach(Machine::destroy);
+    }
+    world.trace(
+        () ->
+            "OPERATOR takes over with "
+                + wanted
+                + " from a cluster that is "
+                + fate
+                + ", and is "
+                + manner);
+    isIntact &= losses.isGated();
+    RestoreTool.Restored restored =
+        restore(
+            wanted,
+            new OldNodes(
+                fate == OldCluster.REACHED ? old : List.of(), shape.groups(), () -> pollFor(100)));
+    if (losses.isGated()) {
+      world.after(10 * World.SECOND, () -> old.forEach(Machine::destroy));
+    } else {
+      old.forEach(Machine::destroy);
+    }
+    world.reached(survives ? Rare.RUNNING_CLUSTER_TAKEN_OVER : Rare.DESTROYED_CLUSTER_RESTORED);
+    users.supersede();
+    stragglers = survives ? users : null;
     try {
-      for (int node = 1; node <= shape.nodes(); node++) {
-        RestorePlan plan = planner.planFor(node, node == 1, nowMillis(), prng);
-        next =
-            next != null
-                ? next
-                : new Cluster(world, events, shape, this::newEngine, called, plan.map());
-        FakeProcess process = new FakeProcess(world, cause -> history.fail(Violation.of(cause)));
-        try (StateStore store =
-            next.machine(node).data().store().open(process, shape.store(), (_, _, _, _) -> {})) {
-          new StoreBuilder(
-                  archive.direct(), plan, node, store, Runnable::run, Runnable::run, findings)
-              .build();
-        } finally {
-          process.end();
-        }
-        planner.claim(plan, node, new byte[0]);
-        if (takeOver && node == 1) {
-          histories.add(plan.parent());
-          world.trace(
-              () ->
-                  "RESTORE as " + plan.map().cluster() + " with " + options + ": " + plan.groups());
-        }
-        if (takeOver && plan.whyIncomplete() != null) {
-          if (archive.effectsWait() && !hasLostEnd) {
-            checker.checkCompleteness(plan);
-          }
-          exact = false;
-          complete = false;
-        }
-      }
-      return next;
-    } catch (BadArchive | IllegalArgumentException refusal) {
-      world.trace(() -> "the restore is refused: " + refusal);
-      if (takeOver) {
-        throw Violation.of(refusal);
-      }
-      return null;
-    } catch (IOException | DamagedDisk failure) {
+      List<ObservedCall> lost =
+          losses.onEnded(archive.direct().history(histories().getLast()), shape.groups());
+      goOnWith(restored, manner);
+      return restored.plan().request().trust() == Trust.INCOMPLETE ? List.of() : lost;
+    } catch (IOException failure) {
       throw Violation.of(failure);
     }
+  }
+
+  private RestoreTool.Restored restore(Options options, OldNodes reached) {
+    return switch (tool.run(requestOf(true, options), reached, this::newCluster)) {
+      case RestoreTool.Restored restored -> restored;
+      case RestoreTool.Refused(String why) -> {
+        boolean isToEnd = options.cutMillis() == Long.MAX_VALUE;
+        if (why.contains("--incomplete")
+            && options.trust() != Trust.INCOMPLETE
+            && !(isToEnd && isIntact)) {
+          yield restore(options.asIncomplete(), reached);
+        } else if (isToEnd
+            || !(why.contains("the times that can be restored")
+                || why.contains("--at can restore a time")
+                || archive.hasPruned())) {
+          throw new Violation(
+              "a restore is refused only for what the archive lacks", options + ": " + why);
+        }
+        yield restore(new Options(null, null, options.trust()), reached);
+      }
+    };
+  }
+
+  private void goOnWith(RestoreTool.Restored restored, Releases.Manner manner) {
+    RestorePlan plan = restored.plan();
+    Options options =
+        new Options(plan.request().atMillis(), plan.request().history(), plan.request().trust());
+    world.trace(
+        () -> "RESTORE as " + plan.map().cluster() + " with " + options + ": " + plan.groups());
+    restored
+        .findings()
+        .forEach(
+            it ->
+                world.trace(
+                    () ->
+                        "listed: "
+                            + it.kind()
+                            + " "
+                            + it.id()
+                            + " "
+                            + it.row().intent().path()
+                            + " "
+                            + it.fate()));
+    isIntact &= options.trust() == Trust.AS_FOUND;
+    isExact &= isIntact && options.equals(Options.NONE);
+    if (isIntact && plan.whyIncomplete() != null) {
+      throw new Violation("an archive that effects wait for is complete", plan.whyIncomplete());
+    }
+    checker.onRestored(restored.findings());
+    errands.onRestored(isIntact);
+    orders.forEach(order -> order.onRestored(options.cutMillis(), isIntact, losses.isGated()));
+    if (archive.effectsWait()) {
+      losses.closeGate();
+    }
+    plans.add(plan);
+    cluster = restored.cluster();
+    cluster.archiveTo(archive);
+    users = new Users(world, history, cluster, services.ledger(), orders, retries, isExact);
+    releases = new Releases(world, history, cluster, losses, manner, isIntact);
+  }
+
+  private RestoreRequest requestOf(boolean takeOver, Options options) {
+    return new RestoreRequest(
+        cluster.nodes(),
+        takeOver,
+        options.history(),
+        options.atMillis(),
+        options.trust(),
+        archive.effectsWait(),
+        RETENTION.toSeconds(),
+        detachedLine);
+  }
+
+  Cluster newCluster(ClusterMap map) {
+    return new Cluster(world, history, shape, this::newEngine, services, map);
   }
 
   private Engine newEngine() {
     return new Engine(
         List.of(
             new OrderApp(
-                catalogues, orders, checker::onFailureHeard, history, stableNames ? 0 : takeOvers),
+                catalogues,
+                orders,
+                (order, intent) -> losses.onEmitted(order.groupAmong(shape.groups()), intent),
+                checker::onFailureHeard,
+                history,
+                stableNames ? 0 : plans.size()),
             hosting.apply(errands.app),
             new MapAuthority()),
         Map.of(),
         services.configure(shape.destinations()),
         shape.limits().withIdempotencyRetention(RETENTION).withStableNames(stableNames));
-  }
-
-  private long nowMillis() {
-    return cluster.machine(1).wallMillis();
   }
 }

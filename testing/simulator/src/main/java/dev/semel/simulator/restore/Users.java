@@ -21,24 +21,14 @@ import java.util.function.Consumer;
 
 /** The clients and the operator of one history. They act on no answer once it has a successor. */
 final class Users {
-  /** What the restores so far have been, which bounds what may wait for the operator. */
-  enum Past {
-    /** Each was to the end of a complete archive. */
-    EXACT,
-    /** There was one, to an earlier time of a complete archive. */
-    ONE_REWIND,
-    DOUBTFUL,
-    /** The archive has lost its end unnoticed. The operator releases only the fenced receivers. */
-    HIDDEN_LOSS
-  }
-
   private final World world;
   private final History history;
   private final Cluster cluster;
   private final ProviderLedger ledger;
   private final List<Order> orders;
 
-  private final Past past;
+  /** Whether every restore so far was to the end of an archive that lacked no call. */
+  private final boolean isExact;
 
   private boolean superseded;
 
@@ -48,14 +38,15 @@ final class Users {
       Cluster cluster,
       ProviderLedger ledger,
       List<Order> orders,
-      Past past,
-      boolean retries) {
+      boolean retries,
+      boolean isExact) {
     this.world = world;
     this.history = history;
     this.cluster = cluster;
     this.ledger = ledger;
     this.orders = orders;
-    this.past = past;
+    this.isExact = isExact;
+
     orders.forEach(
         order -> order.state = order.mayBeLost && !retries ? State.READING : State.SENDING);
   }
@@ -68,7 +59,7 @@ final class Users {
   void pollOrders() {
     for (Order order : orders) {
       String key = Integer.toString(order.number);
-      int group = order.number % cluster.shape().groups();
+      int group = order.groupAmong(cluster.shape().groups());
       if (order.state == State.SENDING) {
         byte[] body = key.getBytes(UTF_8);
         ask(
@@ -91,15 +82,9 @@ final class Users {
     }
   }
 
-  /**
-   * Releases the timers, and every destination once the retries are over, and settles unknown
-   * effects from the services' records.
-   */
+  /** Resumes the timers, and settles unknown effects from the services' records. */
   void operate() {
     for (int each = 0; each < cluster.shape().groups(); each++) {
-      if (orders.stream().noneMatch(Users::isRetry)) {
-        release(each);
-      }
       ask(each, new GroupRequest.SetTimersPaused(false), _ -> {});
       ask(
           each,
@@ -114,51 +99,14 @@ final class Users {
     }
   }
 
-  /** Once a restore has been told of a loss, the alarm that showed that loss is of no more use. */
-  void clearAlarmsOfALoss() {
-    for (int each = 0; each < cluster.shape().groups(); each++) {
-      ask(
-          each,
-          new GroupRequest.ListEffects(null, false, null, 1000),
-          reply -> {
-            if (reply instanceof GroupReply.Effects listed) {
-              listed.effects().stream()
-                  .filter(
-                      it ->
-                          it.detail()
-                              .contains("halted: the receiver says that an open effect is closed"))
-                  .forEach(
-                      it ->
-                          ask(
-                              it.id().group(),
-                              new GroupRequest.ClearAlarm(
-                                  it.destination(), it.detail().split("halted: ", 2)[1]),
-                              _ -> {}));
-            }
-          });
-    }
-  }
-
-  private void release(int group) {
-    if (past != Past.HIDDEN_LOSS) {
-      ask(group, new GroupRequest.Release(null), _ -> {});
-      return;
-    }
-    cluster.shape().providers().stream()
-        .filter(Provider::isFenced)
-        .forEach(it -> ask(group, new GroupRequest.Release(it.destination()), _ -> {}));
-  }
-
-  private static boolean isRetry(Order order) {
-    return order.mayBeLost && order.state == State.SENDING;
-  }
-
   private void onPlaced(Order order, GroupReply reply) {
     if (reply instanceof GroupReply.Done done && order.state == State.SENDING) {
       order.state = done.status() == 200 ? State.READING : State.DROPPED;
       if (order.state == State.DROPPED) {
         world.reached(Rare.DROPPED_COMMAND_REFUSED);
-        require(past != Past.EXACT, "order " + order.number + " got " + done.status());
+        require(
+            order.earliestCutMillis < Long.MAX_VALUE,
+            "order " + order.number + " got " + done.status());
       }
     }
   }
@@ -176,11 +124,7 @@ final class Users {
 
   private void settle(EffectReport effect) {
     int intent = EmittedEffect.numberIn(effect.path());
-    boolean isProvable =
-        past == Past.EXACT
-            || (past == Past.ONE_REWIND
-                && !effect.detail().contains("it never acted")
-                && orders.stream().anyMatch(it -> OrderApp.isEmittedByCommand(it, intent)));
+    boolean isProvable = isExact || orders.stream().anyMatch(it -> it.mustBeProved(intent));
     require(!isProvable || !Provider.named(effect.destination()).isFenced(), effect.toString());
     ProviderLedger.Finding found = ledger.lookUp(intent);
     boolean done = found == ProviderLedger.Finding.DONE;

@@ -7,6 +7,7 @@ import dev.semel.backup.store.MemoryStore;
 import dev.semel.backup.store.ObjectStore;
 import dev.semel.backup.store.Vault;
 import dev.semel.host.port.ArchivePorts;
+import dev.semel.server.restore.Planner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The archive's store, which can be slow, down, full, or lose its answers. */
 public final class FakeArchive {
+  public static final String URL = "simulated";
+
   private static final ArchiveKey KEY = new ArchiveKey("the key of every simulated archive");
 
   /** One way in which the store misbehaves. */
@@ -63,6 +66,11 @@ public final class FakeArchive {
   /** The names that nodes have asked to delete. A copy of such a request may yet arrive. */
   public List<String> deleted() {
     return deleted;
+  }
+
+  /** Whether anything is old enough to have expired. */
+  public boolean hasPruned() {
+    return world.now() > retention.toNanos();
   }
 
   public boolean effectsWait() {
@@ -110,15 +118,15 @@ public final class FakeArchive {
 
   /** A task runs at one instant, after the store's latency. */
   public ArchivePorts portsFor(int node, Executor pool) {
+    Archive reached = new Archive(new Vault(new Connection(node), KEY));
     return new ArchivePorts(
-        new Archive(new Vault(new Connection(node), KEY)),
-        "simulated",
+        reached,
+        URL,
         effectsWait,
         retention,
         checkpointBytes,
-        (_, groups) ->
-            new Description(direct().placeAt("simulated"), groups, Map.of(), Map.of(), Map.of()),
-        _ -> List.of(),
+        (_, groups) -> new Description(direct().placeAt(URL), groups, Map.of(), Map.of(), Map.of()),
+        history -> Planner.ancestorsOf(history, reached),
         task ->
             world.after(
                 suffers(node, Trouble.SLOW)
