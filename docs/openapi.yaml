@@ -996,6 +996,7 @@ components:
           maxItems: 64
           description: Names of effects. Each is withdrawn if it has certainly not acted, and otherwise goes on.
           items: { type: string }
+        purge: { type: boolean, description: Erases all that the key had before this command. }
     TransactTimer:
       type: object
       description: A transact that runs later. Give either after or at.

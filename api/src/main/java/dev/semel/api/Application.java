@@ -12,6 +12,9 @@ public interface Application {
   /** The {@code {app}} of request paths. It also scopes stored records, so it never changes. */
   String name();
 
-  /** Declares every handler. Called once, as the node starts. */
+  /**
+   * Declares every handler. Called as the node starts and again at each deployment, so it should
+   * start no threads.
+   */
   void register(Registry registry, Settings settings);
 }

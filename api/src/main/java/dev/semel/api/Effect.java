@@ -128,8 +128,8 @@ public record Effect(
 
   /**
    * The same call to an {@code idempotency-key} destination, under a key that names its action,
-   * such as {@code "refund-" + order.id()}. The provider then acts once, even if two different
-   * commands emit the call.
+   * such as {@code "refund-" + order.id()}. Within the destination's {@code key-lifetime}, the
+   * provider then acts once, even if two different commands emit the call.
    *
    * <p>Equal calls with one key share their outcome. A different call with that key, to the same
    * host and from any application key, is not sent, and waits for an operator.

@@ -279,7 +279,7 @@ public final class Engine {
             messages.operations(),
             runner,
             new TimerOperations(group.group(), ports, log, pending, timers),
-            new KeyRecords(ports, log, clock, pending),
+            new KeyRecords(ports, log, clock, pending, purges),
             new Feed(group, primaryLog, rows, ports, counters, log, clock));
     outbox.tick();
     return new GroupEngine.Parts(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
+import dev.semel.format.AppKey;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
@@ -83,6 +84,27 @@ class PurgeTest {
     assertThat(
             group.rows.rows.subMap(SystemTable.PURGES.key().toArray(), SystemTable.PURGES.endKey()))
         .isEmpty();
+  }
+
+  @Test
+  void anOperatorSeesNoPurgedRecordBeforeTheSweep() {
+    group.newView();
+    app.run(PurgeTest::fill);
+    app.run(
+        tx -> {
+          tx.purge();
+          List.of("r9", "r1", "other", "r5", "r7").forEach(name -> tx.put(name, "kept"));
+        });
+    var request = new GroupRequest.ListRecords(AppKey.of("shop", "ann"), "r", "r1", 2);
+
+    for (Runnable step : List.<Runnable>of(() -> {}, group::newView, this::sweep, this::sweep)) {
+      step.run();
+      var list = (GroupReply.RecordList) group.ask(request);
+      assertThat(list.records())
+          .extracting(it -> AppKey.nameOf(it.rowKey()))
+          .containsExactly("r5", "r7");
+      assertThat(list.more()).isTrue();
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.semel.engine.operator;
 
+import dev.semel.engine.purge.Purge;
+import dev.semel.engine.purge.Purges;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
@@ -12,21 +14,25 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Waiter;
 import dev.semel.rows.Change;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Shows one key's records to an operator, as they all were at one op. */
 public record KeyRecords(
-    PrimaryPorts ports, DecisionLog log, GroupClock clock, PendingState pending) {
+    PrimaryPorts ports, DecisionLog log, GroupClock clock, PendingState pending, Purges purges) {
   /** A page ends with the record that brings it to this size. */
   private static final int PAGE_BYTES = 512 << 10;
 
   void list(GroupRequest.ListRecords request, Consumer<GroupReply> then) {
     Runnable again = () -> list(request, then);
+    Purge purge = purges.of(request.key());
     RowListings.Listed listed =
-        pending
-            .listings()
-            .records(request.key(), request.prefix(), request.after(), request.limit() + 1);
+        purge != null && !purge.isSwept()
+            ? keptBy(purge, request)
+            : pending
+                .listings()
+                .records(request.key(), request.prefix(), request.after(), request.limit() + 1);
     if (!listed.isComplete()) {
       pending.whenLoaded(listed.sources().getLast(), List.of(), again, then);
       return;
@@ -52,5 +58,25 @@ public record KeyRecords(
     log.await(
         Waiter.ofRead(
             new GroupReply.RecordList(records, rows.size() < listed.keys().size()), then));
+  }
+
+  /** Until its sweep, a purged key has only the records that the purging run wrote. */
+  private RowListings.Listed keptBy(Purge purge, GroupRequest.ListRecords request) {
+    String after = request.after();
+    byte[] from = after == null ? new byte[0] : request.key().record(after);
+    List<RowRef> rows =
+        purge.keptNames().stream()
+            .filter(name -> name.startsWith(request.prefix()))
+            .map(request.key()::record)
+            .filter(key -> Arrays.compareUnsigned(key, from) > 0)
+            .sorted(Arrays::compareUnsigned)
+            .map(pending::find)
+            .toList();
+    return new RowListings.Listed(
+        rows.stream()
+            .filter(row -> !row.isLoaded() || pending.read(row) != null)
+            .map(row -> row.key)
+            .toList(),
+        List.of());
   }
 }
