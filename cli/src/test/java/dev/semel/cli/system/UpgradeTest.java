@@ -133,6 +133,13 @@ class UpgradeTest {
     status = 422;
     startAndResume();
 
+    // Every member has restarted, so a lost history may have made this call.
+    until(
+        () ->
+            keys.containsKey(UNSENT) && effect(UNSENT).path("detail").asText().contains("release"));
+    assertThat(outcome(UNSENT)).isEqualTo("pending");
+    assertThat(send(HttpRequest.post("/v1/release", new Headers(), new byte[0])).status())
+        .isEqualTo(200);
     until(() -> outcome(UNSENT).equals("refused"));
     for (List<String> paths : List.of(CARDS_IN_DOUBT, MESSAGES_IN_DOUBT)) {
       for (String path : paths) {
