@@ -167,6 +167,7 @@
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
 | [A compressed OAuth token was never read](effects/compressed-token-is-never-read.md) | fixed |
+| [A declined call was decided again at another address](effects/unproven-refusal-loses-its-mark.md) | fixed |
 | [A declined change of a Stripe subscription read as paid](effects/stripe-declined-upgrade-reads-as-paid.md) | fixed |
 | [A drain that left large effects open killed every replica](effects/drain-kills-every-replica.md) | fixed |
 | [A duplicate of another call passes for a success](effects/duplicate-of-another-call-passes-for-success.md) | fixed |
@@ -415,6 +416,7 @@
 |---|---|
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
 | [A damaged last segment stops the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | open |
+| [A take-over shut the old cluster out, and then refused a gap that its drain had added](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A take-over that meets a hole names no time that works](restore/bad-middle-segment-names-no-time.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
@@ -432,6 +434,7 @@
 | [A cluster that was called shut out went on acknowledging](restore/shut-out-cluster-goes-on-acknowledging.md) | fixed |
 | [A command that runs again draws its old keys](restore/command-that-runs-again-draws-its-old-keys.md) | fixed |
 | [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
+| [A copy that replaced the archive under running nodes let calls leave](restore/copy-under-running-nodes-lets-calls-leave.md) | fixed |
 | [A crash of all nodes left a gap in the archive](restore/crash-leaves-a-gap.md) | fixed |
 | [A delete that arrived late removed a confirmed segment](restore/late-delete-leaves-a-hole-in-the-archive.md) | fixed |
 | [A deployment that the archive refused stopped all effects](restore/refused-deploy-stops-all-effects.md) | fixed |
@@ -485,6 +488,7 @@
 | [A withdrawn call could not be repeated after a restore of too early a time](restore/withdrawn-later-cannot-be-repeated-after-a-wrong-time.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
+| [An abandoned restore fenced out the next one](restore/abandoned-restore-fences-out-the-next.md) | fixed |
 | [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | fixed |
 | [An archive with a known hole showed as complete](restore/known-hole-shows-as-complete.md) | fixed |
 | [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | fixed |
@@ -509,6 +513,7 @@
 | [Restoring again with `--incomplete` sent the calls of retried commands](restore/restoring-again-with-incomplete-repeats-retries.md) | fixed |
 | [The check of a jar's size missed nodes, and struck imports](restore/large-jar-still-halts-a-node.md) | fixed |
 | [The findings listed a charge that no service had got](restore/findings-list-a-charge-that-was-never-made.md) | fixed |
+| [The findings missed a call that another history had repeated under the same ID](restore/findings-miss-a-repeat-under-the-same-id.md) | fixed |
 | [The loss of a checkpoint's list of parts went unmended](restore/lost-checkpoint-object-goes-unnoticed.md) | fixed |
 | [The manual did not say that an older archive's retries are held despite `stable-names`](restore/stable-names-ignored-for-an-old-archive.md) | fixed |
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
@@ -594,6 +599,7 @@
 | [The request that found a damaged store was never answered](storage/request-that-finds-damage-hangs.md) | fixed |
 | [`semel inspect` called a store damaged that was only unfinished](storage/inspect-calls-a-new-store-damaged.md) | fixed |
 | [`semel inspect` failed on a read-only backup](storage/inspect-cannot-read-a-read-only-backup.md) | fixed |
+| [`semel key show` listed a purged key's records](storage/key-show-lists-purged-records.md) | fixed |
 | [A key that was idle every few seconds kept half its expired records](storage/often-idle-key-keeps-its-records.md) | obsolete |
 | [A key that was never idle held up its group's expiry for longer and longer](storage/busy-key-stops-its-groups-expiry.md) | obsolete |
 | [An outage halted nodes that extended large records](storage/extending-large-records-halts-nodes.md) | obsolete |
@@ -614,8 +620,10 @@
 | [Tests of real nodes failed now and then on a busy machine](testing/harness-tests-fail-on-a-busy-machine.md) | fixed |
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
+| [The simulator believed the restore that it was checking](testing/simulator-believes-the-restore.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
+| [Two checks forbade what the manual allows](testing/checks-forbid-what-the-manual-allows.md) | fixed |
 | [Two checks took Semel's word for an excuse](testing/checks-take-semels-word.md) | fixed |
 | [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | fixed |
 | [`check-receiver` failed a correct receiver](testing/checker-fails-a-released-effect.md) | fixed |
