@@ -22,6 +22,9 @@ public record EffectRow(
     long nonce,
     int repeats,
     Fields<EffectField> fields) {
+  /** About what the objects of one open effect take, apart from its texts and bodies. */
+  private static final int OPEN_OVERHEAD_BYTES = 384;
+
   public EffectRow(long commandId, AppKey appKey, Intent intent, EffectProgress progress) {
     this(commandId, appKey, intent, progress, Nonce.NONE, 0, Fields.none());
   }
@@ -147,5 +150,18 @@ public record EffectRow(
         + intent.shapeBytes()
         + fields.encodedBytes()
         + (progress instanceof EffectProgress.Answered done ? done.answer().body().length : 0);
+  }
+
+  /** About how much memory an open effect with this row takes. */
+  public int openBytes() {
+    return OPEN_OVERHEAD_BYTES
+        + intent.body().length
+        + intent.path().length()
+        + intent.shapeBytes()
+        + intent.idempotencyKey().length()
+        + intent.context().length()
+        + (progress instanceof EffectProgress.Answered answered
+            ? answered.answer().body().length
+            : 0);
   }
 }

@@ -2,9 +2,6 @@ package dev.semel.outbox.effect;
 
 import dev.semel.base.Invariant;
 import dev.semel.format.CommandId;
-import dev.semel.format.effect.EffectProgress;
-import dev.semel.format.effect.EffectRow;
-import dev.semel.format.effect.Intent;
 import dev.semel.outbox.limit.MemoryShare;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -17,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * open and close at about the same time, so this saves the cache miss of a hash lookup for each.
  */
 public final class EffectTable {
-  /** About what the objects of one effect take, apart from its texts and bodies. */
-  private static final int OVERHEAD_BYTES = 384;
 
   private static final int PAGE_SIZE = 64;
 
@@ -149,19 +144,5 @@ public final class EffectTable {
 
   private static int placeOf(long sequence) {
     return (int) (sequence % PAGE_SIZE);
-  }
-
-  /** About how much memory an effect with this row takes. */
-  public static int bytesOf(EffectRow row) {
-    Intent intent = row.intent();
-    return OVERHEAD_BYTES
-        + intent.body().length
-        + intent.path().length()
-        + intent.shapeBytes()
-        + intent.idempotencyKey().length()
-        + intent.context().length()
-        + (row.progress() instanceof EffectProgress.Answered answered
-            ? answered.answer().body().length
-            : 0);
   }
 }

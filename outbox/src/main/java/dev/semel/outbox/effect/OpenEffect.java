@@ -307,7 +307,7 @@ public final class OpenEffect {
   /** Measures it again, and returns how much it has grown. */
   int remeasure() {
     int before = bytes;
-    bytes = EffectTable.bytesOf(row);
+    bytes = row.openBytes();
     return bytes - before;
   }
 

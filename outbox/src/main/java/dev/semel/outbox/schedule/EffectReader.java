@@ -9,7 +9,6 @@ import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
-import dev.semel.outbox.effect.EffectTable;
 import dev.semel.rows.Rows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -82,7 +81,7 @@ public final class EffectReader {
         EffectRow effect = row == null ? null : selection.select(sequences[i], row);
         if (effect != null) {
           found.effects.add(new StoredEffect(sequences[i], effect));
-          bytesLeft -= EffectTable.bytesOf(effect);
+          bytesLeft -= effect.openBytes();
         } else if (row == null) {
           found.closed.add(sequences[i]);
         }
@@ -118,9 +117,9 @@ public final class EffectReader {
           EffectRow effect = current == null ? null : selection.select(sequence, current);
           if (effect != null) {
             effects.add(new StoredEffect(sequence, effect));
-            bytesLeft -= EffectTable.bytesOf(effect);
+            bytesLeft -= effect.openBytes();
           } else if (current != null) {
-            passedLeft -= EffectTable.bytesOf(current);
+            passedLeft -= current.openBytes();
           }
           if (bytesLeft <= 0 || passedLeft <= 0 || effects.size() == limit) {
             return new Scanned(effects, new Range(range.first(), sequence));
