@@ -43,6 +43,9 @@ final class SharingCheck {
   /** The nodes that have found this one's token. */
   private final Set<Integer> readers = ConcurrentHashMap.newKeySet();
 
+  /** Those of the storage in which the token was first put. */
+  private volatile List<Long> firstOrigins = List.of();
+
   private boolean checking;
   private int rounds;
 
@@ -107,7 +110,11 @@ final class SharingCheck {
   private void adoptOrigins(int node, long itsToken) {
     adopted.put(node, itsToken);
     tasks.run(
-        () -> archive.origins().adopt(archive.originsInToken(history, node, itsToken)),
+        // The peer may have found this node's token in storage that a copy has replaced since.
+        () ->
+            archive.origins().covers(firstOrigins)
+                ? archive.origins().adopt(archive.originsInToken(history, node, itsToken))
+                : List.<Long>of(),
         onOrigins,
         _ -> adopted.remove(node));
   }
@@ -129,6 +136,9 @@ final class SharingCheck {
   private Map<Integer, Long> exchange(Map<Integer, Long> sought) throws IOException {
     Map<Integer, Long> present = new TreeMap<>();
     if (archive.id() != 0) {
+      if (firstOrigins.isEmpty()) {
+        firstOrigins = List.of(archive.origins().present());
+      }
       archive.putToken(history, self, token);
       for (Map.Entry<Integer, Long> each : sought.entrySet()) {
         if (archive.hasToken(history, each.getKey(), each.getValue())) {

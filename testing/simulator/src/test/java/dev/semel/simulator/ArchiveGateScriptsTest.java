@@ -80,6 +80,25 @@ class ArchiveGateScriptsTest {
     assertThat(isOpen()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 60})
+  void aCopyThatArrivesWhileNodesExchangeTokensIsNotAdopted(int millis) {
+    List<String> earlier = List.copyOf(archive.deleted());
+    restartAll();
+    semel.await(
+        "each has a new token",
+        () ->
+            archive.deleted().stream()
+                    .filter(it -> it.startsWith("tokens/") && !earlier.contains(it))
+                    .count()
+                == 3);
+    semel.run(millis * SECOND / 1000);
+    var _ = archive.copyFor(semel.cluster.machines().stream().map(Machine::node).toList(), false);
+    serve(8);
+
+    assertThat(isOpen()).isFalse();
+  }
+
   @Test
   void aRestartedNodeDoesNotTakeACopyForTheOriginalOnACopiedToken() {
     var _ = archive.copyFor(semel.cluster.machines().stream().map(Machine::node).toList(), false);

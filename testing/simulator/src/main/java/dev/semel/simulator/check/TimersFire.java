@@ -121,7 +121,9 @@ public final class TimersFire implements Checker {
           && !threw.contains(other)
           && !barredKeys.contains(other.key())) {
         throw new Violation(
-            "a key's timers fire in order", "%s of %s overtook %s, set at %d ns by %s".formatted(fired, decision, step, other.nanos(), other));
+            "a key's timers fire in order",
+            "%s of %s overtook %s, set at %d ns by %s"
+                .formatted(fired, decision, step, other.nanos(), other));
       }
     }
   }
