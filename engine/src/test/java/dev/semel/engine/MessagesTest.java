@@ -527,6 +527,44 @@ class MessagesTest {
   }
 
   @Test
+  @ExpectedToFail("Known issue: eight-restarts-hold-a-message")
+  void aMessageThatStaysOpenThroughEightSoundRestartsRuns() {
+    sendThroughRestarts(8);
+  }
+
+  @Test
+  void aMessageThatStaysOpenThroughSevenSoundRestartsRuns() {
+    sendThroughRestarts(7);
+  }
+
+  private void sendThroughRestarts(int restarts) {
+    runAMessageAfterASnapshot();
+    deaf.add(1);
+    send("add", 1);
+    for (int i = 0; i < restarts; i++) {
+      groups.get(0).restartAll(groups.get(0).commit);
+    }
+    travelling.clear();
+    deaf.clear();
+    run(2000);
+
+    assertThat(read(1, "sum")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restart-during-an-upgrade-holds-messages")
+  void aPrimaryOfLevel7ThatLeadsAfterASoundRestartShowsNoLoss() {
+    Epochs restarted = new Epochs(10_000, List.of(new Epoch(5, 20_000)));
+    Contact contact =
+        Contact.unheard(false)
+            .after(6, restarted, 10_000)
+            .after(7, Epochs.NONE, 10_000)
+            .after(8, restarted, 10_000);
+
+    assertThat(contact.epochHasGap()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("Known issue: older-target-loses-a-messages-run")
   void aClosedMessageKeepsItsRunIfItsTargetRestartsFromOlderDisks() {
     int snapshot = groups.get(1).commit;
