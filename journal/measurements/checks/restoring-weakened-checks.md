@@ -15,7 +15,7 @@ A model went through checks that had been eased, and planted a mistake for some.
 | `SlowDiskTest` | A second case has a receiver that takes 4 s. | Passes |
 | `ExpiryOrderTest`, `RehearsalTest`, `LoadScriptsTest` | None. The first exempts only records that a chain keeps, the second counts its orders exactly, and the third has its old workload again. | Only read |
 | `DrainingTest` | Four quotas are each overrun by five kinds of work. | All 20 drain. Cancellations ended too fast to fill their table. |
-| `ErasureTest` | None yet. It has no messages, refusals, steady calls or faults, and unpacks only one layer, so it misses a packed body in a packed block. | A trial with all of those erased every marker but the path and body of an at-most-once call whose stub answers 422. That answer was never found on disk, so the call may still have been open. Untraced. |
+| `ErasureTest` | It has messages, refusals, an unknown call, steady calls and a killed backup, and unpacks two layers. | A call whose stub answered 422 seemed to leak. The answer was a JSON string, which is no refusal, so the call was unknown and still open. Its bytes go once it is resolved. |
 
 | Lead | Result |
 |---|---|

@@ -5,18 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.semel.backup.store.Vault;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.config.FreePorts;
+import dev.semel.server.map.StatusJson;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -25,8 +31,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Searches every byte of the data folders and the archive, knowing none of their formats. */
@@ -37,29 +49,66 @@ class ErasureTest extends ProcessTest {
       """
       {"put": {"a": "KEY-secret-small", "b": "KEY-secret-large PADDING"},
        "schedule": {"t": {"after": "1d", "transact": {"put": {"c": "KEY-secret-timer"}}}},
-       "effects": [{"destination": "down", "body": "KEY-secret-calls PADDING"}]}
+       "effects": [
+         {"destination": "down", "path": "/KEY-secret-paths", "body": "KEY-secret-calls PADDING",
+          "then": [{"destination": "down", "body": "KEY-secret-chain"}]},
+         {"destination": "echo", "path": "/refuse/KEY-secret-route", "body": ["KEY-secret-asked"]},
+         {"destination": "echo", "path": "/refuse/KEY-secret-doubt", "body": "KEY-secret-doubt"},
+         {"key": "cat", "transact": {"expectedVersion": 7, "put": {"d": "KEY-secret-input"}}}]}
       """;
+
+  private static final String CALL = "{\"effects\": [{\"destination\": \"echo\", \"body\": 1}]}";
+
+  private final HttpServer echo =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
+
+  ErasureTest() throws IOException {}
+
+  @AfterEach
+  void stopCalls() {
+    load.shutdownNow();
+    echo.stop(0);
+  }
+
+  /** A 422 is a refusal if it echoes a list, and leaves its call unknown if it echoes a string. */
+  private static void answer(HttpExchange call) throws IOException {
+    try (call) {
+      byte[] body =
+          new String(call.getRequestBody().readAllBytes(), UTF_8)
+              .replace("asked", "given")
+              .getBytes(UTF_8);
+      call.getResponseHeaders().add("content-type", "application/json");
+      call.sendResponseHeaders(
+          call.getRequestURI().getPath().startsWith("/refuse") ? 422 : 200, body.length);
+      call.getResponseBody().write(body);
+    }
+  }
 
   @Test
   void aPurgedKeysBytesLeaveEveryDiskAndTheArchive() throws Exception {
+    echo.createContext("/", ErasureTest::answer);
+    echo.start();
     Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
     cluster.configure(
         """
         groups = 1
         loops = 1
         erasure-delay = "1s"
-        settings.outbox.destinations = "down"
+        settings.outbox.destinations = "down,echo"
+        destinations.echo = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d" }
         destinations.down = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d" }
         backup = { url = "archive", key = "${file:backup.key}", retention = "2s" }
         """
-            .formatted(FreePorts.next()),
+            .formatted(echo.getAddress().getPort(), FreePorts.next()),
         3);
-    cluster.startAll();
+    int backup = cluster.startAll().groups().getFirst().primary() % 3 + 1;
     try (SemelClient client =
         SemelClient.builder(cluster.urls()).deadline(LocalCluster.PATIENCE).build()) {
       for (String key : List.of("ann", "bob")) {
         client.send(command("outbox", key, "transact", TRANSACT)).join();
         client.send(command("notes", key, "keep", "\"KEY-secret-\"")).join();
+        client.send(command("notes", key, "offer", "\"KEY-secret-notes\"")).join();
       }
       eventually(
           () ->
@@ -71,18 +120,52 @@ class ErasureTest extends ProcessTest {
                       "permanent ann-secret-large",
                       "permanent ann-secret-timer",
                       "permanent ann-secret-calls",
+                      "archive ann-secret-paths",
+                      "archive ann-secret-chain",
+                      "archive ann-secret-route",
+                      "archive ann-secret-doubt",
+                      "archive ann-secret-input",
+                      "archive ann-secret-notes",
+                      "archive ann-secret-sorry",
                       "archive ann-secret-large",
                       "archive ann-secret-years"));
 
+      eventually(() -> assertThat(unknownCallsOfAnn()).hasSize(1));
+
+      cluster.node(backup).kill();
+      AtomicInteger calls = new AtomicInteger();
+      var steadyCalls =
+          load.scheduleWithFixedDelay(
+              () ->
+                  client
+                      .send(command("outbox", "busy" + calls.incrementAndGet(), "transact", CALL))
+                      .join(),
+              0,
+              100,
+              TimeUnit.MILLISECONDS);
       client.send(command("outbox", "ann", "transact", "{\"purge\": true}")).join();
       client.send(command("notes", "ann", "keep", "\"ann-secret-later\"")).join();
       client.send(command("notes", "ann", "purge", "{}")).join();
+      cluster.node(backup).restart();
+      eventually(
+          () ->
+              assertThat(findings())
+                  .filteredOn(found -> found.contains("ann-"))
+                  .isNotEmpty()
+                  .allMatch(found -> found.endsWith("doubt")));
+
+      String open = unknownCallsOfAnn().getFirst();
+      eventually(
+          () ->
+              Run.on(cluster, "effects", "resolve", open, "--refused", "--expect=unknown")
+                  .succeeded());
       eventually(
           () ->
               assertThat(findings())
                   .noneMatch(found -> found.contains("ann-"))
                   .contains("blocks bob-secret-years", "archive bob-secret-years"));
 
+      assertThat(steadyCalls.state()).isEqualTo(Future.State.RUNNING);
       assertThat(client.send(Call.query("notes", "bob", "note")).join().body())
           .asString()
           .contains("bob-secret-years");
@@ -96,7 +179,16 @@ class ErasureTest extends ProcessTest {
     return Call.command(app, key, name, "once" + body.hashCode(), body.getBytes(UTF_8));
   }
 
-  /** Each secret, after the name of a folder that has it. */
+  private List<String> unknownCallsOfAnn() {
+    String list = Run.on(cluster, "effects", "list", "--stuck", "--json").succeeded().out();
+    return StatusJson.read(list.getBytes(UTF_8), JsonNode.class).findParents("state").stream()
+        .filter(it -> it.get("state").asText().equals("unknown"))
+        .filter(it -> it.toString().contains("ann-secret"))
+        .map(it -> it.get("id").asText())
+        .toList();
+  }
+
+  /** Each secret, after the name of a folder that has it. A store packs packed bodies again. */
   private Set<String> findings() {
     Set<String> found = new TreeSet<>();
     contents()
@@ -105,7 +197,7 @@ class ErasureTest extends ProcessTest {
               String place =
                   file.startsWith("archive") ? "archive" : file.getParent().getFileName() + "";
               SECRET
-                  .matcher(allText(bytes))
+                  .matcher(allText(allText(bytes).toString().getBytes(ISO_8859_1)))
                   .results()
                   .forEach(it -> found.add(place + " " + it.group()));
             });

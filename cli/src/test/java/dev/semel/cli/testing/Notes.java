@@ -1,6 +1,8 @@
 package dev.semel.cli.testing;
 
 import dev.semel.api.Application;
+import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import java.time.Duration;
@@ -30,6 +32,21 @@ public final class Notes implements Application {
         (tx, input) -> {
           tx.purge();
           return input;
+        });
+    registry.command(
+        "offer",
+        String.class,
+        Set.of(),
+        (tx, text) -> {
+          tx.emit(Effect.send("notes", "cat", "decline", text));
+          return 0;
+        });
+    registry.command(
+        "decline",
+        String.class,
+        Set.of(),
+        (_, text) -> {
+          throw Refusal.conflict(text.replace("notes", "sorry"));
         });
     registry.query("note", (records, _) -> records.get("note", String.class).orElseThrow());
   }
