@@ -8,6 +8,8 @@ Status: fixed.
 
 **Cause.** To mark a message as an orphan, a purge writes its whole row again. That was paced as outcomes are, so the copies took the reserve that the compaction of the old rows needs.
 
-**Fix.** Marks wait while commands have no room. The purge's own row stands for them meanwhile, so no orphan's handler runs. The marks of calls still use the outcomes' room: in one such run the disk fell to 31 MiB, and recovered.
+**Fix.** While commands have no room, a pass skips the marks of calls and of open messages, and its purges get another pass once there is room. The purge's own row stands for the marks meanwhile, so no orphan's handler runs. [Cancelling the calls](cancelling-a-backlog-uses-the-disks-reserve.md) is another bug.
 
-**Test.** `OrphansTest.aPurgeCopiesNoMessageIntoTheDisksReserveAndItsHandlerStillNeverRuns`.
+**What failed.** The first fix made the whole pass wait. The mark of a refused message blanks it, so a purge no longer freed a disk that refusals had filled, as a model that tested from outside found. Exempting refusals would not have been enough, since one waiting mark held the rest of its pass and every later pass.
+
+**Test.** `OrphansTest.aPurgeCopiesNoMessageIntoTheDisksReserveAndItsHandlerStillNeverRuns`, `aPurgeMarksNoCallInTheDisksReserveAndItsHandlerStillNeverRuns` and `purgesBlankRefusalsOnAFullDiskThoughOtherMarksMustWait`.

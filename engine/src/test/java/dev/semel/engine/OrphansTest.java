@@ -13,6 +13,7 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.RecentEffects;
@@ -267,6 +268,85 @@ class OrphansTest {
     group.diskRoom = DiskRoom.AMPLE;
     lone.runSeconds(5);
     assertThat(rowsOf(SystemTable.PURGES)).isZero();
+  }
+
+  @Test
+  void purgesBlankRefusalsOnAFullDiskThoughOtherMarksMustWait() {
+    lone.app.destinations = Set.of();
+    group.newView();
+    isMended = true;
+    List<String> keys = List.of("ann", "cat");
+    Effect refused = lone.message("bob", this::refuseOnceMended);
+    keys.forEach(key -> lone.run(key, tx -> tx.emit(refused)));
+    lone.runSeconds(2);
+    lone.hearsItself = false;
+    Effect open = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "old");
+    lone.run("ann", tx -> tx.emit(open));
+    assertThat(stored()).anyMatch(it -> it.contains(MARKER));
+    group.shortOfRoom = true;
+    group.diskRoom = new DiskRoom(0, 400 << 20, 400 << 20);
+    for (String key : keys) {
+      assertThat(lone.run(key, Transaction::purge)).isInstanceOf(GroupReply.Done.class);
+      lone.runSeconds(5);
+    }
+    assertThat(stored()).noneMatch(it -> it.contains(MARKER));
+    assertThat(rowsOf(SystemTable.PURGES)).isOne();
+
+    group.diskRoom = DiskRoom.AMPLE;
+    lone.runSeconds(5);
+    assertThat(rowsOf(SystemTable.PURGES)).isZero();
+    lone.hearsItself = true;
+    lone.runSeconds(30);
+    assertThat(lone.messages().waiting()).isZero();
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void aPurgeMarksNoCallInTheDisksReserveAndItsHandlerStillNeverRuns() {
+    pay.delayMillis = _ -> 8000;
+    purgeACallOnAFullDisk(false);
+    assertThat(storedCalls()).hasSize(1).noneMatch(EffectRow::isOrphan);
+
+    pay.delayMillis = _ -> 0;
+    lone.runSeconds(30);
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(heard).isEmpty();
+    group.diskRoom = DiskRoom.AMPLE;
+    lone.runSeconds(5);
+    assertThat(rowsOf(SystemTable.PURGES)).isZero();
+  }
+
+  @Test
+  void aPurgeStillWithdrawsTheBacklogThatFillsTheDisk() {
+    purgeACallOnAFullDisk(true);
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(pay.actions).isEmpty();
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: cancelling-a-backlog-uses-the-disks-reserve")
+  void aPurgeDoesNotCopyACallIntoTheDisksReserveToCancelIt() {
+    pay.delayMillis = _ -> 8000;
+    purgeACallOnAFullDisk(false);
+    assertThat(storedCalls()).noneMatch(EffectRow::isCancelled);
+  }
+
+  private void purgeACallOnAFullDisk(boolean isPaused) {
+    group.newView();
+    group.ask(new GroupRequest.SetPaused("pay", isPaused));
+    lone.run("ann", tx -> tx.emit(Effect.call("pay", "/a", 1).then(Scripted.OUTCOME, "old")));
+    lone.runSeconds(1);
+    group.diskRoom = new DiskRoom(0, 400 << 20, 400 << 20);
+    assertThat(lone.run("ann", Transaction::purge)).isInstanceOf(GroupReply.Done.class);
+    lone.runSeconds(5);
+  }
+
+  private List<EffectRow> storedCalls() {
+    return RecentEffects.withPagesSplit(List.copyOf(group.rows.rows.values())).stream()
+        .filter(row -> RowKey.isPage(row.key()))
+        .map(row -> new EffectPage(row).row(0))
+        .toList();
   }
 
   @Test

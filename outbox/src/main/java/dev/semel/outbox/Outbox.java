@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -150,11 +151,23 @@ public final class Outbox {
     return cancellations;
   }
 
-  /** Starts to cancel the calls that a test picks, and to mark them as orphans. */
-  public EffectPass orphanAll(Predicate<EffectRow> isPurged, Runnable onRead) {
+  /**
+   * Starts to cancel the calls that a test picks, and to mark them as orphans. That copies a call,
+   * so it is skipped unless {@code mayCopy} allows it.
+   */
+  public EffectPass orphanAll(
+      Predicate<EffectRow> isPurged, BooleanSupplier mayCopy, Runnable onRead) {
+    EffectPass.Action mark =
+        (destination, sequence, then) -> {
+          if (mayCopy.getAsBoolean()) {
+            orphan(destination, sequence, then);
+          } else {
+            then.run();
+          }
+        };
     return cancellations
         .passes()
-        .start((_, _, row) -> !row.isOrphan() && isPurged.test(row), this::orphan, onRead);
+        .start((_, _, row) -> !row.isOrphan() && isPurged.test(row), mark, onRead);
   }
 
   private void orphan(int destination, long sequence, Runnable then) {

@@ -30,6 +30,7 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +118,10 @@ public final class GroupMessages {
   }
 
   /** Starts to mark the messages that a test picks as orphans. One pass runs at a time. */
-  public OrphanPass orphanAll(Predicate<EffectRow> isPurged, Runnable onRead) {
+  public OrphanPass orphanAll(
+      Predicate<EffectRow> isPurged, BooleanSupplier mayCopy, Runnable onRead) {
     incoming.onPurged();
-    return outgoing.orphanAll(isPurged, onRead);
+    return outgoing.orphanAll(isPurged, mayCopy, onRead);
   }
 
   public MessageOperations operations() {

@@ -5,37 +5,28 @@ import dev.semel.format.message.MessageRow;
 import dev.semel.primary.due.ScanPage;
 import dev.semel.primary.state.DecisionLog;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One pass over a group's messages, for those of purged keys. No index finds a key's messages. A
- * mark writes its message again, so it waits while the disk is short. The purge's row stands for it
- * meanwhile.
- */
+/** One pass over a group's messages, for those of purged keys. No index finds a key's messages. */
 public final class OrphanPass {
   private static final int ROWS_PER_READ = 1024;
 
   private final DecisionLog log;
   private final MessageTable table;
-  private final Predicate<MessageRow> picks;
   private final Consumer<MessageRow> visit;
   private final Runnable onRead;
   private final Runnable onEnded;
   private byte @Nullable [] cursor = SystemTable.MESSAGES.key().toArray();
   private boolean isReading;
-  private boolean awaitsRoom;
 
   OrphanPass(
       DecisionLog log,
       MessageTable table,
-      Predicate<MessageRow> picks,
       Consumer<MessageRow> visit,
       Runnable onRead,
       Runnable onEnded) {
     this.log = log;
     this.table = table;
-    this.picks = picks;
     this.visit = visit;
     this.onRead = onRead;
     this.onEnded = onEnded;
@@ -49,7 +40,7 @@ public final class OrphanPass {
       cursor = null;
       onEnded.run();
       return true;
-    } else if (!awaitsRoom || log.hasRoomToSpare()) {
+    } else if (log.hasRoom()) {
       isReading = true;
       table.scan(cursor, SystemTable.MESSAGES.endKey(), ROWS_PER_READ, this::onPage);
     }
@@ -58,11 +49,9 @@ public final class OrphanPass {
 
   private void onPage(ScanPage<MessageRow> page) {
     isReading = false;
-    awaitsRoom = false;
     cursor = page.next();
-    for (MessageRow row : page.rows().stream().filter(picks).toList()) {
-      if (!log.hasRoomToSpare()) {
-        awaitsRoom = true;
+    for (MessageRow row : page.rows()) {
+      if (!log.hasRoom()) {
         cursor = row.key();
         break;
       }

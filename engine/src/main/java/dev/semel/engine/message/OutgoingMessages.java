@@ -27,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -167,23 +168,23 @@ public final class OutgoingMessages {
     drop(row);
   }
 
-  OrphanPass orphanAll(Predicate<EffectRow> test, Runnable onRead) {
+  OrphanPass orphanAll(Predicate<EffectRow> test, BooleanSupplier mayCopy, Runnable onRead) {
     isPurged = test;
     return new OrphanPass(
-        log,
-        table,
-        row -> !row.effect().isOrphan() && test.test(row.effect()),
-        this::orphan,
-        onRead,
-        () -> isPurged = _ -> false);
+        log, table, row -> orphan(row, mayCopy), onRead, () -> isPurged = _ -> false);
   }
 
-  private void orphan(MessageRow row) {
-    replace(row, row);
-    MessageStream stream = streamTo(row.id().targetGroup());
-    if (row.state() == MessageState.WAITING
-        && (stream.backlog == null || Arrays.compareUnsigned(row.key(), stream.backlog) < 0)) {
-      stream.backlog = row.key();
+  /** A mark copies its message, except that it blanks a refusal, which frees room. */
+  private void orphan(MessageRow row, BooleanSupplier mayCopy) {
+    if (!row.effect().isOrphan()
+        && isPurged.test(row.effect())
+        && (row.state() == MessageState.REFUSED || mayCopy.getAsBoolean())) {
+      replace(row, row);
+      MessageStream stream = streamTo(row.id().targetGroup());
+      if (row.state() == MessageState.WAITING
+          && (stream.backlog == null || Arrays.compareUnsigned(row.key(), stream.backlog) < 0)) {
+        stream.backlog = row.key();
+      }
     }
   }
 

@@ -77,7 +77,12 @@ public final class Purges {
   private final TreeMap<Long, Purge> swept = new TreeMap<>();
 
   private final TreeMap<Long, Purge> passed = new TreeMap<>();
+
+  /** Those whose pass skipped a mark. They get another once the disks have room to spare. */
+  private final Map<Long, Purge> postponed = new HashMap<>();
+
   private @Nullable Pass pass;
+  private boolean passHasSkipped;
   private long checkpointOp;
 
   /** {@link GroupField#LAST_ERASURE} as of the last tick; or 0. */
@@ -190,7 +195,12 @@ public final class Purges {
   }
 
   private void advancePass() {
+    if (log.hasRoomToSpare()) {
+      swept.putAll(postponed);
+      postponed.clear();
+    }
     if (pass == null && !swept.isEmpty()) {
+      passHasSkipped = false;
       Map<RowKey, Purge> byKey = new HashMap<>();
       swept.values().forEach(purge -> byKey.put(new RowKey(purge.appKey().prefix()), purge));
       Predicate<EffectRow> isPurged =
@@ -201,18 +211,28 @@ public final class Purges {
       pass =
           new Pass(
               List.copyOf(swept.values()),
-              outbox.orphanAll(isPurged, this::advance),
-              messages.orphanAll(isPurged, this::advance));
+              outbox.orphanAll(isPurged, this::mayCopy, this::advance),
+              messages.orphanAll(isPurged, this::mayCopy, this::advance));
       swept.clear();
     }
     if (pass != null && pass.calls.advance() && pass.messages.advance()) {
       for (Purge purge : pass.purges) {
         if (requireNonNull(of(purge.appKey())).id() == purge.id()) {
-          passed.put(purge.id(), purge);
+          (passHasSkipped ? postponed : passed).put(purge.id(), purge);
         }
       }
       pass = null;
     }
+  }
+
+  /**
+   * A mark that copies its row must leave the disk's reserve, and the purge's row stands for it
+   * meanwhile. The pass skips it and goes on, since later marks may be what frees the disk.
+   */
+  private boolean mayCopy() {
+    boolean hasRoom = log.hasRoomToSpare();
+    passHasSkipped |= !hasRoom;
+    return hasRoom;
   }
 
   private void store(Purge purge) {
@@ -225,6 +245,7 @@ public final class Purges {
     if (earlier != null) {
       swept.remove(earlier.id());
       passed.remove(earlier.id());
+      postponed.remove(earlier.id());
     }
     if (purge.isSwept()) {
       swept.put(purge.id(), purge);
