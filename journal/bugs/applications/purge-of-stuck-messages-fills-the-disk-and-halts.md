@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** While commands have no room, a pass skips the marks of calls and of open messages, and its purges get another pass once there is room. The purge's own row stands for the marks meanwhile, so no orphan's handler runs. [Cancelling the calls](cancelling-a-backlog-uses-the-disks-reserve.md) is another bug.
 
-**What failed.** The first fix made the whole pass wait. The mark of a refused message blanks it, so a purge no longer freed a disk that refusals had filled, as a model that tested from outside found. Exempting refusals would not have been enough, since one waiting mark held the rest of its pass and every later pass.
+**What failed.** The first fix made the whole pass wait. The mark of a refused message blanks it, so on a full disk a purge left refusals' inputs in place. A model that tested from outside suspected that, and a unit test showed it. Exempting refusals would not have been enough, since one waiting mark held the rest of its pass and every later pass.
 
 **Test.** `OrphansTest.aPurgeCopiesNoMessageIntoTheDisksReserveAndItsHandlerStillNeverRuns`, `aPurgeMarksNoCallInTheDisksReserveAndItsHandlerStillNeverRuns` and `purgesBlankRefusalsOnAFullDiskThoughOtherMarksMustWait`.
