@@ -89,9 +89,10 @@ record KeyClaims(
                 ? Long.MAX_VALUE
                 : sinceMillis + least(lifetimeMillis, use.lifetimeMillis());
     boolean isElsewhere = fate == Fate.ANSWERED && !isSameCall(claim);
-    // Only a cancelled effect hears this. A live one would trust a duplicate because of it.
+    // An effect that is about to be sent must not hear this. It would trust a duplicate.
+    Purpose purpose = useOf(claim).purpose();
     boolean awaitsNobody =
-        useOf(claim).purpose() == Purpose.RELEASE
+        (purpose == Purpose.RELEASE || purpose == Purpose.ALONE)
             && pinned
             && holders.isEmpty()
             && fate != Fate.ANSWERED;
@@ -111,6 +112,10 @@ record KeyClaims(
     List<String> others = holders.stream().filter(it -> !it.equals(claim.effect())).toList();
     return switch (useOf(claim).purpose()) {
       case CALL, REPEAT -> afterCall(claim, nowMillis);
+      case ALONE ->
+          standing(claim) == Standing.SOLE
+              ? afterCall(claim, nowMillis)
+              : holds ? with(others, pinned, fate) : null;
       case ANSWERED -> holds ? knowing(Fate.ANSWERED) : null;
       case REFUSED -> holds && fate != Fate.ANSWERED ? with(others, pinned, Fate.REFUSED) : null;
       case RELEASE -> holds ? with(others, pinned, fate) : null;
@@ -131,7 +136,7 @@ record KeyClaims(
       // be.
       boolean stands =
           fate == Fate.REFUSED
-              || (fate == Fate.ANSWERED && use.purpose() == Purpose.CALL && isSameCall(claim));
+              || (fate == Fate.ANSWERED && use.purpose() != Purpose.REPEAT && isSameCall(claim));
       return claim.use() == null && call == claim.call() && !holders.isEmpty()
           ? knowing(fresh.fate)
           : stands ? fresh.knowing(fate) : fresh;
@@ -161,7 +166,10 @@ record KeyClaims(
     }
     // An action that was done at another address or account cannot be fetched here, but is done.
     Use use = useOf(claim);
-    boolean asksIfDone = use.purpose() == Purpose.READ || use.purpose() == Purpose.RELEASE;
+    boolean asksIfDone =
+        use.purpose() == Purpose.READ
+            || use.purpose() == Purpose.RELEASE
+            || use.purpose() == Purpose.ALONE;
     return isSameCall(claim) || (asksIfDone && request == use.request())
         ? Standing.SHARED
         : Standing.TAKEN;
@@ -176,7 +184,7 @@ record KeyClaims(
             || use.purpose() == Purpose.REPEAT);
   }
 
-  private boolean isHeldBeside(String effect) {
+  boolean isHeldBeside(String effect) {
     return pinned || holders.stream().anyMatch(it -> !it.equals(effect));
   }
 

@@ -35,9 +35,11 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
    *
    * @param formerEnd when the claims of an earlier action under this key ended, or 0
    * @param released the last effects that gave the key back, whose claims may still be on their way
+   * @param markMillis the wall time of the newest attempt that has claimed the key, or 0
    */
-  private record KeyRow(KeyClaims claims, long end, long formerEnd, List<String> released) {
-    static final KeyRow NONE = new KeyRow(KeyClaims.NONE, 0, 0, List.of());
+  private record KeyRow(
+      KeyClaims claims, long end, long formerEnd, List<String> released, long markMillis) {
+    static final KeyRow NONE = new KeyRow(KeyClaims.NONE, 0, 0, List.of(), 0);
 
     /** An earlier release ignores the times, and writes a row that ends with its bucket. */
     static KeyRow decode(byte[] value, long bucket) {
@@ -48,8 +50,9 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
               claims,
               in.varint(),
               in.varint(),
-              in.hasMore() ? in.list(ByteReader::text) : List.of())
-          : new KeyRow(claims, bucket, 0, List.of());
+              in.hasMore() ? in.list(ByteReader::text) : List.of(),
+              in.hasMore() ? in.varint() : 0)
+          : new KeyRow(claims, bucket, 0, List.of(), 0);
     }
 
     byte[] encode() {
@@ -58,6 +61,7 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
           .varint(end)
           .varint(formerEnd)
           .list(released, (each, item) -> item.text(each))
+          .varint(markMillis)
           .toArray();
     }
 
@@ -65,13 +69,23 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
     KeyRow asOf(long seconds) {
       return seconds < end
           ? this
-          : new KeyRow(KeyClaims.NONE, 0, claims.isFree() ? formerEnd : end, List.of());
+          : new KeyRow(KeyClaims.NONE, 0, claims.isFree() ? formerEnd : end, List.of(), 0);
     }
 
     /** The row after a claim, which lasts until {@code until} if it is used. */
     KeyRow after(ClaimKey claim, long nowMillis, long until) {
+      ClaimKey.Use use = claim.use();
+      if (use != null
+          && use.purpose() == Purpose.ALONE
+          && use.sinceMillis() <= markMillis
+          && claims.isHeldBeside(claim.effect())) {
+        return this; // The effect may have claimed the key again since, and acted.
+      }
       KeyClaims next = claims.after(claim, nowMillis);
-      return next == null ? this : new KeyRow(next, Math.max(end, until), formerEnd, released);
+      long newest = Math.max(markMillis, use == null ? nowMillis : use.sinceMillis());
+      return next == null
+          ? this
+          : new KeyRow(next, Math.max(end, until), formerEnd, released, newest);
     }
 
     KeyRow releasedBy(String effect, long until) {
@@ -81,12 +95,16 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
               .toList();
       return released.contains(effect)
           ? this
-          : new KeyRow(claims, end == 0 ? until : end, formerEnd, last);
+          : new KeyRow(claims, end == 0 ? until : end, formerEnd, last, markMillis);
     }
   }
 
   private static final GroupReply NO_ROOM =
       new GroupReply.Failure(GroupReply.Problem.OVERLOADED, "the group is short of memory or disk");
+
+  private static final GroupReply NO_AGE =
+      new GroupReply.Failure(
+          GroupReply.Problem.OVERLOADED, "a key that was used before needs a claim with an age");
 
   /** A restore must not forget a claim whose call has left, so the answer waits for the archive. */
   void serve(ClaimKey claim, PrimaryPorts ports, Consumer<GroupReply> then) {
@@ -116,7 +134,13 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
       return;
     }
     Purpose purpose = claim.use() == null ? Purpose.CALL : claim.use().purpose();
-    if (purpose == Purpose.CALL && before.released.contains(claim.effect())) {
+    if (claim.use() == null
+        && before.formerEnd != 0
+        && log.featureLevel() >= FeatureLevel.ASKED_HOLDERS) {
+      then.accept(NO_AGE);
+      return;
+    } else if ((purpose == Purpose.CALL || purpose == Purpose.ALONE)
+        && before.released.contains(claim.effect())) {
       // It may still fetch another effect's answer, but is never the one to act.
       GroupReply.Claimed read = before.claims.answer(claim);
       log.await(Waiter.ofRead(read.standing() == Standing.SOLE ? KeyClaims.FORGOTTEN : read, then));

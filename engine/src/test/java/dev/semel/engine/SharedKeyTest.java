@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -290,15 +291,143 @@ class SharedKeyTest {
   @ParameterizedTest
   @CsvSource({"DELETE, 2", "POST, 1"})
   void ifTheProviderIgnoresTheKeyOnlyASecondPostIsHeld(String method, int sent) {
+    startIgnoringKeys(method);
+    emit("first");
+    emit("second");
+    assertThat(pay.calls).hasSize(sent);
+    assertThat(heard).hasSize(sent);
+  }
+
+  private void startIgnoringKeys(String method) {
     start();
     var operations = new ApiOperations(method, "", ApiOperations.matching(List.of("GET")));
     var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
     group.destinations = List.of(group.destinations.getFirst().withReplies(rules));
     group.newView();
+  }
+
+  @Test
+  void ifTheProviderIgnoresTheKeyACancelledCallIsNotSent() {
+    startIgnoringKeys("DELETE");
+    emit("first");
+    cancelASecond();
+    assertThat(pay.calls).hasSize(1);
+  }
+
+  @Test
+  void aPostThatIsHeldDoesNotStopTheFirstsRetry() {
+    startIgnoringKeys("POST");
+    pay.instead =
+        _ ->
+            pay.calls.size() == 1
+                ? new Result.Response(429, _ -> null, new byte[0], false, 5_000)
+                : null;
     emit("first");
     emit("second");
-    assertThat(pay.calls).hasSize(sent);
-    assertThat(heard).hasSize(sent);
+    group.runSeconds(20);
+    assertThat(pay.actions).hasSize(1);
+    assertThat(heard).isEqualTo(Map.of("first", "done"));
+  }
+
+  @Test
+  void anOutageOfTheKeysGroupDoesNotMakeAWaitingEffectYoung() {
+    start();
+    emit("first");
+    pause(true);
+    emitWithNoHandler();
+    group.claimsFail = true;
+    outwaitTheClaim();
+    group.ask(group.keyClaims.stream().filter(it -> it.use() == null).toList().getLast());
+    group.claimsFail = false;
+    group.runSeconds(60);
+    assertThat(pay.actions).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalCallsThatReachedNobodyFollowTheirDestination(boolean toAnotherUrl) {
+    start();
+    useUrls("a");
+    pay.down = true;
+    List.of("first", "second", "third").forEach(this::emit);
+    pause(true);
+    account = toAnotherUrl ? 1 : 2;
+    useUrls(toAnotherUrl ? "b" : "a");
+    pay.down = false;
+    pause(false);
+    group.runSeconds(40);
+    assertThat(heard).isEqualTo(Map.of("first", "done", "second", "done", "third", "done"));
+  }
+
+  @Test
+  void aCallThatIsWithdrawnAfterAnUnprovenRefusalLeavesItsKeySpent() {
+    start();
+    pause(true);
+    emit("first");
+    group.restartAll(group.commit);
+    pay.instead = _ -> FakeServices.response(400, "{}");
+    pause(false);
+    group.runSeconds(20);
+    cancel("first");
+    group.release();
+    group.runSeconds(5);
+    assertThat(pay.calls).isNotEmpty();
+    assertThat(heard).containsKey("first");
+
+    pay.calls.clear();
+    emit("second", "key", "another body");
+    assertThat(pay.calls).isEmpty();
+  }
+
+  @Test
+  void noneFollowsIfOneMayHaveActed() {
+    start();
+    useUrls("a");
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    emit("first");
+    pay.instead = _ -> null;
+    pay.down = true;
+    emit("second");
+    pause(true);
+    useUrls("b");
+    pay.down = false;
+    pay.calls.clear();
+    pause(false);
+    group.runSeconds(200);
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void aLateClaimFromAnotherAccountDoesNotStrikeOffAHolder() {
+    start();
+    pay.down = true;
+    emit("first");
+    GroupRequest.ClaimKey early = group.keyClaims.getLast();
+    emit("second");
+    pause(true);
+    long request = Objects.requireNonNull(early.use()).request();
+    var use =
+        new GroupRequest.ClaimKey.Use(
+            GroupRequest.ClaimKey.Purpose.ALONE, request, 3, group.wallMillis, 100_000);
+    group.runSeconds(2);
+    pause(false);
+    group.runSeconds(30);
+    group.ask(new GroupRequest.ClaimKey(early.key(), early.call(), early.effect(), 200, use));
+    var read =
+        new GroupRequest.ClaimKey.Use(GroupRequest.ClaimKey.Purpose.READ, request, 3, 0, 100_000);
+    var claimed =
+        (GroupReply.Claimed)
+            group.ask(new GroupRequest.ClaimKey(early.key(), early.call(), "third", 200, read));
+    assertThat(claimed.first()).isEqualTo(early.effect());
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: ninth-equal-call-pins-its-key")
+  void nineCancelledEffectsThatReachedNobodyAreWithdrawn() {
+    cancelNineInAnOutage();
+    assertThat(heard.values()).hasSize(9).containsOnly("withdrawn");
   }
 
   @Test
@@ -532,8 +661,7 @@ class SharedKeyTest {
     assertThat(group.report("pay").open()).isZero();
   }
 
-  @Test
-  void moreCancelledEffectsThanARowNamesDoNotWaitForEachOther() {
+  private void cancelNineInAnOutage() {
     start();
     pay.down = true;
     String[] names = "a b c d e f g h i".split(" ", -1);
@@ -542,6 +670,11 @@ class SharedKeyTest {
     cancel(names);
     pay.down = false;
     group.runSeconds(40);
+  }
+
+  @Test
+  void moreCancelledEffectsThanARowNamesDoNotWaitForEachOther() {
+    cancelNineInAnOutage();
     assertThat(pay.actions).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(group.report("pay").open());
   }

@@ -4,10 +4,12 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupReply.Claimed;
+import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupReply.HolderFound;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
@@ -41,10 +43,29 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
 
   /** Runs {@code send} once the call may be made, or else gives {@code instead} the reason. */
   public void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unsent> instead) {
-    Purpose purpose =
-        effect.row().repeats() > 0
-            ? Purpose.REPEAT
-            : effect.key().hasReleased() && !effect.isInDoubt() ? Purpose.RELEASE : Purpose.CALL;
+    Purpose purpose = Purpose.CALL;
+    if (effect.row().repeats() > 0) {
+      purpose = Purpose.REPEAT;
+    } else if (effect.key().hasReleased() && !effect.isInDoubt()) {
+      purpose = Purpose.RELEASE;
+    } else if (mayStandAside(effect) && actsAtEachCall(effect)) {
+      purpose = Purpose.ALONE;
+    }
+    claim(effect, purpose, send, instead);
+  }
+
+  private boolean mayStandAside(OpenEffect effect) {
+    return !effect.isInDoubt() && level() >= FeatureLevel.ASKED_HOLDERS;
+  }
+
+  private boolean actsAtEachCall(OpenEffect effect) {
+    Destination destination = destinationState.channel().destination();
+    return !destination.honoursKey(effect.row().intent())
+        && destination.replies().isPost(effect.shape);
+  }
+
+  private void claim(
+      OpenEffect effect, Purpose purpose, Runnable send, Consumer<Result.Unsent> instead) {
     effect.key().setClaiming(true);
     ask(
         effect,
@@ -55,18 +76,42 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             instead.accept(new Result.Unsent(UNANSWERED, false));
           } else if (purpose == Purpose.RELEASE && effect.key().isUnsettled()) {
             instead.accept(new Result.Unsent(UNSETTLED, true));
-          } else if (claimed.standing() == Standing.TAKEN && purpose != Purpose.RELEASE) {
-            instead.accept(
-                new Result.Unsent(
-                    TAKEN
-                        + " a different call, address or account, of effect "
-                        + claimed.first()
-                        + "; give each action its own key",
-                    true));
-          } else {
+          } else if (claimed.standing() != Standing.TAKEN || purpose == Purpose.RELEASE) {
             send.run();
+          } else if (purpose == Purpose.CALL
+              && claimed.fate() == Fate.OPEN
+              && mayStandAside(effect)) {
+            claim(effect, Purpose.ALONE, () -> instead.accept(afterMove(effect, claimed)), instead);
+          } else {
+            instead.accept(taken(claimed));
           }
         });
+  }
+
+  /**
+   * Equal calls hold the key for a former address or account. Each that has not acted stands aside,
+   * and the last takes the key along, so that the others can share it again.
+   */
+  private Result.Unsent afterMove(OpenEffect effect, Claimed former) {
+    if (awaitsHolder(effect.key())) {
+      leaveIfClosed(effect, former.first());
+    } else if (effect.sharesKey()) {
+      return taken(former);
+    }
+    return new Result.Unsent("an equal call holds its key for another address or account", false);
+  }
+
+  private boolean awaitsHolder(KeyStanding key) {
+    return key.awaitsReport() && destinationState.time().likelyMillis() < key.expiresMillis();
+  }
+
+  private static Result.Unsent taken(Claimed claimed) {
+    return new Result.Unsent(
+        TAKEN
+            + " a different call, address or account, of effect "
+            + claimed.first()
+            + "; give each action its own key",
+        true);
   }
 
   /**
@@ -92,6 +137,24 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    * another holder may yet act or give up.
    */
   public void release(OpenEffect effect, Consumer<Boolean> then) {
+    if (effect.unprovenRefusals() == 0) {
+      giveBack(effect, then);
+      return;
+    }
+    // The provider may have stored that refusal, so no different call may get the key.
+    ask(
+        effect,
+        Purpose.REFUSED,
+        claimed -> {
+          if (claimed == null) {
+            then.accept(false);
+          } else {
+            giveBack(effect, then);
+          }
+        });
+  }
+
+  private void giveBack(OpenEffect effect, Consumer<Boolean> then) {
     ask(
         effect,
         Purpose.RELEASE,
@@ -99,8 +162,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
           KeyStanding key = effect.key();
           if (claimed == null) {
             effect.explain(UNANSWERED);
-          } else if (key.awaitsReport()
-              && destinationState.time().likelyMillis() < key.expiresMillis()) {
+          } else if (awaitsHolder(key)) {
             effect.explain("it is cancelled, and waits for the end of another effect with its key");
             leaveIfClosed(effect, claimed.first());
           } else {
@@ -255,8 +317,8 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   private void send(ClaimKey claim, Consumer<@Nullable Claimed> then) {
     Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
     int peersLevel = ports.peersLevel(); // It is 0 until a new process has first looked.
-    boolean withUse =
-        purpose == Purpose.RELEASE || peersLevel == 0 || peersLevel >= FeatureLevel.RECORDED_DOUBTS;
+    boolean givesBack = purpose == Purpose.RELEASE || purpose == Purpose.REFUSED;
+    boolean withUse = givesBack || peersLevel == 0 || peersLevel >= FeatureLevel.RECORDED_DOUBTS;
     ports.claim(
         withUse ? claim : oldForm(claim),
         reply -> {
@@ -264,7 +326,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             return;
           } else if (reply instanceof Claimed claimed) {
             then.accept(claimed);
-          } else if (withUse && purpose != Purpose.RELEASE) {
+          } else if (withUse && !givesBack && !hasOutwaitedRows(claim)) {
             ports.claim(
                 oldForm(claim),
                 answer -> {
@@ -280,6 +342,11 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             then.accept(null);
           }
         });
+  }
+
+  /** The old form has no age, so it would take a key whose row is gone for a new one. */
+  private boolean hasOutwaitedRows(ClaimKey claim) {
+    return claim.seconds() - oldForm(claim).seconds() > ClaimKey.LONGEST_WAIT.toSeconds();
   }
 
   private ClaimKey oldForm(ClaimKey claim) {

@@ -154,11 +154,13 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
-    // Other methods change what their path names, so each effect may make such a call once.
+    // Other methods change what their path names, so each live effect may make such a call once.
     if (effect.isActionInDoubt()
         && !effect.isBeingRepeated()
         && !destination.honoursKey(effect.row().intent())
-        && (effect.isInDoubt() || destination.replies().isPost(effect.shape))) {
+        && (effect.isInDoubt()
+            || effect.key().hasReleased()
+            || destination.replies().isPost(effect.shape))) {
       return "it may have been sent, and the service takes no idempotency key for this operation";
     } else if (!isInScope(mark)) {
       return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))

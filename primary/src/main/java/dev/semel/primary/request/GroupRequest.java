@@ -147,7 +147,12 @@ public sealed interface GroupRequest {
       /** The provider calls it a duplicate. If no other holds the key, that is another action's. */
       CLASH,
       /** Another effect has found that this holder has closed with no report. It may have acted. */
-      LEAVE
+      LEAVE,
+      /**
+       * None of the effect's attempts has acted, and it cannot share the key as it stands. It takes
+       * the key if no other holds it, and else stops holding it. It needs feature level 9.
+       */
+      ALONE
     }
 
     public ClaimKey(UUID key, long call, String effect, long seconds) {

@@ -71,9 +71,12 @@ final class AccessTokens {
     }
 
     /** One that stops calls is replaced at once, if it has shown that new tokens do help. */
+    boolean isReplacedAtOnce() {
+      return leavesDoubt && wasAccepted;
+    }
+
     boolean isRefused() {
-      return refusal.getCount() == 0
-          && (ageMillis() >= leastMillis || (leavesDoubt && wasAccepted));
+      return refusal.getCount() == 0 && (ageMillis() >= leastMillis || isReplacedAtOnce());
     }
 
     void onAccepted() {
@@ -91,7 +94,7 @@ final class AccessTokens {
     void awaitRenewal() throws InterruptedException {
       for (long left; !isRefused() && (left = lifeMillis / 2 - ageMillis()) > 0; ) {
         long waitMillis = Math.min(left, 1000);
-        if (refusal.await(waitMillis, MILLISECONDS)) {
+        if (refusal.await(waitMillis, MILLISECONDS) && !isRefused()) {
           MILLISECONDS.sleep(Math.min(waitMillis, leastMillis - ageMillis()));
         }
       }
@@ -159,8 +162,11 @@ final class AccessTokens {
           NANOSECONDS.sleep(pauseNanos);
         } else {
           fresh.awaitRenewal();
-          inARow =
-              fresh.isRefused() && fresh.ageMillis() < 2 * LONGEST_PAUSE.toMillis() ? inARow : 0;
+          boolean wasUseless =
+              fresh.isRefused()
+                  && !fresh.isReplacedAtOnce()
+                  && fresh.ageMillis() < 2 * LONGEST_PAUSE.toMillis();
+          inARow = wasUseless ? inARow : 0;
         }
       }
     } catch (InterruptedException closed) {

@@ -5,9 +5,12 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.Result;
 import dev.semel.server.template.JsonDocument;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -74,12 +77,12 @@ record StripeInvoiceCheck(
     if (found.status() != 200 || !invoice.hasText("status")) {
       return unread("HTTP " + found.status());
     }
-    // An invoice from before the first attempt is not this call's. The hour is for clock error.
-    long sinceSeconds =
-        call.wallMillis().getAsLong() / 1000
-            - endpoint.settings.destination.keyLifetime().toSeconds()
-            - 3600;
-    if (!field(invoice, "status").equals("open")
+    // An invoice from before Stripe acted is not this call's. The hour is for clock error.
+    Destination destination = endpoint.settings.destination;
+    Duration age =
+        ReplyRules.isSureReplay(reply) ? destination.keyLifetime() : destination.timeout();
+    long sinceSeconds = call.wallMillis().getAsLong() / 1000 - age.toSeconds() - 3600;
+    if (field(invoice, "status").matches("paid|draft")
         || field(invoice, "collection_method").equals("send_invoice")
         || Long.parseLong(invoice.text("created")) < sinceSeconds) {
       return reply;

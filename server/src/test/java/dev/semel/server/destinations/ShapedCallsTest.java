@@ -25,6 +25,7 @@ import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -125,6 +126,20 @@ class ShapedCallsTest {
       assertThat(rig.send("/act")).hasToString("HTTP 401");
       Result next = await().until(() -> rig.send("/act"), Result.Response.class::isInstance);
       assertThat(next).hasToString("HTTP 200");
+    }
+  }
+
+  @Test
+  void tokensThatHaveWorkedDoNotLengthenTheNextOnesPause() throws IOException {
+    startWithTokens("replies.unknown = [401]");
+    for (int i = 1; i <= 14; i++) {
+      if (i <= 10) {
+        await().untilAsserted(() -> assertThat(rig.send("/act")).hasToString("HTTP 200"));
+      }
+      revoked = "Bearer t" + i;
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .untilAsserted(() -> assertThat(rig.send("/act")).hasToString("HTTP 401"));
     }
   }
 

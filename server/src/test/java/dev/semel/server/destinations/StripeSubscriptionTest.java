@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StripeSubscriptionTest {
   @TempDir Path folder;
   private int invoiceReply = 200;
+  private boolean isReplay;
   private String collection = "charge_automatically";
   private long createdSeconds = System.currentTimeMillis() / 1000;
 
@@ -47,6 +48,24 @@ class StripeSubscriptionTest {
   void anInvoiceFromLongBeforeTheCallIsNotItsOwn() throws IOException {
     createdSeconds -= 2 * 86_400;
     assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.DONE);
+  }
+
+  @Test
+  void anInvoiceOfThisMorningIsNotAFirstAttempts() throws IOException {
+    createdSeconds -= 6 * 3600;
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.DONE);
+  }
+
+  @Test
+  void anInvoiceOfThisMorningMayBeAReplayedCalls() throws IOException {
+    createdSeconds -= 6 * 3600;
+    isReplay = true;
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @Test
+  void aDebitThatHasFailedMeanwhileIsNoSuccess() throws IOException {
+    assertThat(subscribe("customer=1", "void")).isEqualTo(Meaning.UNKNOWN);
   }
 
   @Test
@@ -80,7 +99,9 @@ class StripeSubscriptionTest {
                         .formatted(invoice)
                         .replace('\'', '"');
                 responder.respond(
-                    HttpResponse.json(200, body.getBytes(UTF_8)).with("stripe-version", "1"));
+                    HttpResponse.json(200, body.getBytes(UTF_8))
+                        .with("stripe-version", "1")
+                        .with("idempotent-replayed", String.valueOf(isReplay)));
               });
       rig.start(
           "provider = 'stripe'", "headers.authorization = 'Bearer k'", "url = '" + url + "/v1'");
