@@ -72,7 +72,10 @@ final class SlowRuns {
 
   boolean isResting(Run run, long nowNanos) {
     Rest own = timedOut.get(run.self);
-    boolean seemsSlow = strikesOf(run.self) > 1 || (isSuspect(run) && strikesOf(run.handler) > 0);
+    boolean seemsSlow =
+        strikesOf(run.self) > 1
+            || strikesOf(run.key) > 1
+            || (own != null && strikesOf(run.handler) > 0);
     return (own != null && nowNanos - own.untilNanos < 0)
         || (seemsSlow && nowNanos - commonRests.getOrDefault(run.handler, nowNanos) < 0);
   }
@@ -128,9 +131,8 @@ final class SlowRuns {
         strikes < 2
             ? 0
             : (long) Math.min(Math.pow(2, strikes) * timeoutNanos, (double) longestRestNanos);
-    Rest rest = new Rest(strikes, nowNanos + restNanos);
-    timedOut.putLast(run.self, rest);
-    timedOut.putLast(run.key, rest);
+    timedOut.putLast(run.self, new Rest(strikes, nowNanos + restNanos));
+    timedOut.putLast(run.key, new Rest(strikesOf(run.key) + (isStrike ? 1 : 0), nowNanos));
     timedOut.putLast(run.handler, new Rest(Math.max(strikes, strikesOf(run.handler)), nowNanos));
     while (timedOut.size() > MOST_REMEMBERED) {
       timedOut.pollFirstEntry();

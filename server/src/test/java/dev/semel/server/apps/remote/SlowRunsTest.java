@@ -3,8 +3,10 @@ package dev.semel.server.apps.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowRunsTest {
   private static final long TIMEOUT = 100;
@@ -33,5 +35,42 @@ class SlowRunsTest {
     assertThat(slow.isResting(SlowRuns.Run.of("report", "bob", 8), 6 * TIMEOUT)).isFalse();
     assertThat(slow.isResting(SlowRuns.Run.of("take", "ada", 9), 6 * TIMEOUT)).isFalse();
     assertThat(slow.isResting(SlowRuns.Run.of("report", "ada", 8), 22 * TIMEOUT)).isFalse();
+  }
+
+  @Test
+  void aKeyThatTimedOutBehindASlowOneDoesNotShareItsRest() {
+    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    block(slow, SlowRuns.Run.of("add", "slow", 0), 0);
+    block(slow, SlowRuns.Run.of("add", "slow", 0), 2 * TIMEOUT);
+    slow.onTimedOut(SlowRuns.Run.of("add", "quick", 0), false, 4 * TIMEOUT);
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "slow", 1), 5 * TIMEOUT)).isTrue();
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "quick", 1), 5 * TIMEOUT)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: slow-commands-of-new-keys-starve-a-worker")
+  void aHandlerThatTimesOutOnEveryKeyIsPacedOnANewOne() {
+    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    for (int i = 1; i <= 20; i++) {
+      slow.onTimedOut(SlowRuns.Run.of("report", "key" + i, 0), false, i * TIMEOUT);
+    }
+    assertThat(slow.isSuspect(SlowRuns.Run.of("report", "new", 0))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: slow-handlers-take-turns-at-a-worker")
+  void slowRunsOfManyHandlersLeaveTheWorkerAPause() {
+    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    for (int i = 0; i < 24; i++) {
+      block(slow, SlowRuns.Run.of("report" + i % 12, "ada", 0), 2 * TIMEOUT * i);
+    }
+    assertThat(slow.isResting(SlowRuns.Run.of("report0", "ada", 0), 48 * TIMEOUT)).isTrue();
+  }
+
+  /** Sends a trial that keeps the worker from answering anything until it has timed out. */
+  private static void block(SlowRuns slow, SlowRuns.Run run, long sent) {
+    slow.onTrialSent(run, sent);
+    slow.onTimedOut(run, true, sent + TIMEOUT);
+    slow.onHeard(sent + TIMEOUT, sent + TIMEOUT + 1);
   }
 }
