@@ -171,7 +171,8 @@ public final class Node implements AutoCloseable {
             applications,
             () -> ClusterFile.settingsIn(options.config()),
             next -> ArchiveSetup.storeJars(next, archive, maps.map(), supervisor.host()));
-    jars.start(options.file(), startedBlank, () -> DeploymentCalls.newestNumber(jarCalls, listed));
+    List<NodeEntry> peers = listed.stream().filter(it -> it.id() != self.id()).toList();
+    jars.start(options.file(), startedBlank, () -> DeploymentCalls.newestNumbers(jarCalls, peers));
     deployments =
         new DeploymentKeeper(
             applications,

@@ -9,6 +9,7 @@ import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls to a node's {@link DeploymentRoutes}, and their documents. */
@@ -43,16 +44,14 @@ public final class DeploymentCalls {
         .thenApply(it -> StatusJson.read(it, Known.class));
   }
 
-  /** The number of the latest deployment that any of these nodes knows, or 0. It blocks. */
-  public static long newestNumber(OperatorClient calls, List<NodeEntry> nodes) {
+  /** The number of each node's latest deployment, or nothing for a silent node. It blocks. */
+  public static List<Optional<Long>> newestNumbers(OperatorClient calls, List<NodeEntry> nodes) {
     return nodes.stream()
-        .map(
-            node -> newest(calls, node).handle((it, _) -> it == null ? 0L : it.deployment.number()))
+        .map(node -> newest(calls, node).handle((it, _) -> Optional.ofNullable(it)))
         .toList()
         .stream()
-        .mapToLong(CompletableFuture::join)
-        .max()
-        .orElse(0);
+        .map(answer -> answer.join().map(it -> it.deployment.number()))
+        .toList();
   }
 
   static CompletableFuture<byte[]> download(

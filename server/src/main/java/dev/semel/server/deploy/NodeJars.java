@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,7 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,10 +87,10 @@ public final class NodeJars implements JarStore {
   /**
    * Loads the cluster file's jars, unless others are known to be deployed. The keeper loads those.
    *
-   * @param peersDeployment asks the other nodes for the number of their latest deployment
+   * @param askPeers see {@link DeploymentCalls#newestNumbers}
    * @throws BadSetting naming the jar or the setting at fault
    */
-  public void start(ClusterFile file, boolean isBlank, LongSupplier peersDeployment)
+  public void start(ClusterFile file, boolean isBlank, Supplier<List<Optional<Long>>> askPeers)
       throws IOException {
     if (isBlank) {
       files.forgetDeployment();
@@ -102,7 +103,9 @@ public final class NodeJars implements JarStore {
       start(file, last);
     } catch (IllegalArgumentException e) {
       // A node that has missed a deployment may have older jars, and the settings for the latest.
-      if (peersDeployment.getAsLong() <= last.number()) {
+      // A silent peer may know of one, but at a cluster's first start silence is usual.
+      long ifSilent = last.number() == 0 ? 0 : Long.MAX_VALUE;
+      if (askPeers.get().stream().allMatch(it -> it.orElse(ifSilent) <= last.number())) {
         throw new BadSetting(String.valueOf(e.getMessage()));
       }
       LOG.info("fetching the deployed jars in place of the cluster file's: {}", e.getMessage());
@@ -219,6 +222,8 @@ public final class NodeJars implements JarStore {
 
     Set<String> unset = new TreeSet<>();
     settings.forEach((app, own) -> own.unset().forEach(name -> unset.add(app + "." + name)));
+    // A name that another jar read can take a setting's place only when the jars change.
+    boolean jarsChange = !Deployment.same(jars, files.deployment().jars());
     List<String> read = new ArrayList<>();
     List<String> unknown = new ArrayList<>();
     tables.forEach(
@@ -230,8 +235,11 @@ public final class NodeJars implements JarStore {
               continue;
             }
             String why = Applications.notASetting(app, name, apps.keySet());
-            refuseIfItDisplaces(app + "." + name, unset, why);
-            if (!knownSettings.contains(app + "." + name)) {
+            boolean isUnknown = !knownSettings.contains(app + "." + name);
+            if (isUnknown || jarsChange) {
+              refuseIfItDisplaces(app + "." + name, unset, why);
+            }
+            if (isUnknown) {
               unknown.add(why);
             }
           }

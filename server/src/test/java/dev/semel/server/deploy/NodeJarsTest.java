@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -138,9 +139,36 @@ class NodeJarsTest {
   }
 
   @Test
+  void aSilentPeerMayKnowALaterDeploymentOnceThereHasBeenOne() throws IOException {
+    Jars.of(folder, Spinner.class);
+    String renamed = "['Spinner.jar']\nsettings.spinner.welcome = 'hi'";
+    assertThatThrownBy(() -> start(renamed, List.of(Optional.empty())))
+        .hasMessageContaining("welcome");
+    start("['Spinner.jar']\nsettings.spinner.greeting = 'hi'", false)
+        .keep(applications.installed().deployment());
+    assertThatThrownBy(() -> start(renamed, List.of(Optional.of(1L))))
+        .hasMessageContaining("welcome");
+    start(renamed, List.of(Optional.of(1L), Optional.empty()));
+    assertThat(applications.installed().apps()).isEmpty();
+  }
+
+  @Test
+  void aSettingMayBeRemovedBesideANameThatIsKeptForARollback() throws IOException {
+    Jar running = JarFiles.describe(Jars.of(folder, Spinner.class));
+    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    for (String listed : List.of("['Spinner.jar']", "[]")) {
+      new JarFiles(folder).keepSettingNames(List.of("spinner.greeting", "spinner.fee"));
+      NodeJars jars = start(listed + "\nsettings.spinner.fee = '30'", false);
+      assertThat(jars.load(List.of(running), true)).containsKey("spinner");
+    }
+  }
+
+  @Test
   void aRollbackIsRefusedIfItsSettingHasBeenRenamed() throws IOException {
     Jar earlier = JarFiles.describe(Jars.of(folder, Spinner.class));
-    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    Jar later = JarFiles.describe(Files.writeString(folder.resolve("later.jar"), "later"));
+    start("['Spinner.jar']", false)
+        .keep(applications.installed().deployment().next(List.of(later)));
     new JarFiles(folder).keepSettingNames(List.of("spinner.greeting", "spinner.welcome"));
     NodeJars jars = start("[]\nsettings.spinner.welcome = 'hi'", false);
     assertThatThrownBy(() -> jars.load(List.of(earlier), true))
@@ -288,6 +316,10 @@ class NodeJarsTest {
   }
 
   private NodeJars start(String listed, boolean peersHaveJars) throws IOException {
+    return start(listed, List.of(Optional.of(peersHaveJars ? 2L : 0L)));
+  }
+
+  private NodeJars start(String listed, List<Optional<Long>> peers) throws IOException {
     Path config = folder.resolve("cluster.toml");
     Files.writeString(
         config,
@@ -297,7 +329,7 @@ class NodeJarsTest {
     applications = new NodeApplications(List.of(), Map.of(), Set.of());
     NodeJars jars =
         new NodeJars(folder, loader, applications, () -> ClusterFile.settingsIn(config), _ -> {});
-    jars.start(ClusterFile.read(config), false, () -> peersHaveJars ? 2 : 0);
+    jars.start(ClusterFile.read(config), false, () -> peers);
     return jars;
   }
 }

@@ -1,0 +1,15 @@
+# A node that had missed a deployment could not start first
+
+Status: fixed.
+
+**Found by** a model, testing from outside.
+
+A node was down during a deployment that renamed a setting. After a full stop, it exited if it started before its peers.
+
+**Cause.** A node whose jars refuse its settings [asks its peers](restart-after-a-deploy-takes-a-misspelt-setting.md) for a later deployment. It took silence for a no.
+
+**Fix.** A node that has had a deployment exits only if every peer answers that it knows no later one. Otherwise it starts without jars, and loads the latest once it can. A node that knows no deployment still exits, as it must at a cluster's first start.
+
+**Cost.** While a peer is down, a misspelt setting gives a node that runs no jars and warns, in place of one that exits.
+
+**Test.** `NodeJarsTest.aSilentPeerMayKnowALaterDeploymentOnceThereHasBeenOne`.
