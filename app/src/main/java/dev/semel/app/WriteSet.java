@@ -224,7 +224,8 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   @Override
   public final void emit(Effect effect) {
     HandlerStack.requireSomeRoom();
-    byte[] json = effect.body() instanceof byte[] own ? own : bodyOf(effect);
+    byte[] json =
+        effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
     Shape shape = checkEffect(effect);
     effects().add(effect, json, shape);
   }
@@ -313,7 +314,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     HandlerStack.requireSomeRoom();
     requireNonNull(input, "a timer's input");
     byte[] json =
-        input instanceof byte[] own
+        input instanceof byte[] own && !askOwner(() -> isJar(appKey.app()))
             ? own.clone()
             : Codecs.writeInput(input, targetOf(appKey.app(), command));
     if (!askOwner(() -> hasCommand(command))) {

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -18,6 +22,7 @@ import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -320,6 +325,65 @@ class CarriedValuesTest {
     var bids = new TreeSet<>(List.of(1, 2));
     assertArrives(Way.MESSAGE, new Bids(bids));
     assertThat(Courier.carry(Way.MESSAGE, new Bids(bids.reversed()), Bids.class)).isEmpty();
+  }
+
+  @Test
+  void theNaturalOrderIsNoComparatorToLose() {
+    record Bids(SortedSet<Integer> best) {}
+    var bids = new TreeSet<Integer>(Comparator.naturalOrder());
+    Collections.addAll(bids, 2, 1);
+    assertArrives(Way.TIMER, new Bids(bids));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void oneTimeMayBeReadAsATimeAndAsText(Way way) {
+    record Two(ZonedDateTime due, ZonedDateTime start) {}
+    record Mixed(String start, ZonedDateTime due) {}
+    record TextRenamed(ZonedDateTime due, @JsonAlias("start") String from) {}
+    record TimeRenamed(@JsonAlias("due") ZonedDateTime until, String start) {}
+    String text = "2027-01-01T00:00:00+01:00";
+    for (Object read :
+        List.of(
+            new Mixed(text, IN_BERLIN),
+            new TextRenamed(IN_BERLIN, text),
+            new TimeRenamed(IN_BERLIN, text))) {
+      assertThat(Courier.carry(way, new Two(IN_BERLIN, IN_BERLIN), read.getClass())).contains(read);
+    }
+    assertArrives(way, new Mixed(text + "[Europe/Berlin]", IN_BERLIN));
+  }
+
+  @JsonIncludeProperties("to")
+  static class Picky {
+    public String to;
+    public String cache;
+  }
+
+  @JsonIgnoreType
+  static class Scratch {}
+
+  static class Holder {
+    public Scratch scratch;
+
+    @JsonIgnoreProperties("reference")
+    public Transfer transfer;
+  }
+
+  @Test
+  void aFieldThatJsonNeverFillsIsNotRequired() {
+    assertThat(Courier.carry(Way.TIMER, Map.of("to", "a"), Picky.class)).isPresent();
+    assertThat(Courier.carry(Way.TIMER, Map.of(), Picky.class)).isEmpty();
+    assertThat(Courier.carry(Way.TIMER, Map.of("transfer", Map.of("iban", "DE89")), Holder.class))
+        .isPresent();
+    assertThat(Courier.carry(Way.TIMER, Map.of("transfer", Map.of()), Holder.class)).isEmpty();
+  }
+
+  /** A worker's message is sent as bytes. */
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE"})
+  void bytesThatLackABeansFieldFailTheSender(Way way) {
+    assertThat(Courier.carry(way, "{\"to\":\"a\"}".getBytes(UTF_8), Picky.class)).isPresent();
+    assertThat(Courier.carry(way, "{}".getBytes(UTF_8), Picky.class)).isEmpty();
   }
 
   @Test

@@ -180,9 +180,11 @@ public final class Codecs {
     } else if (!ApplicationTypes.of(value.getClass()).contains(target)) {
       byte[] whole = writeWhole(value);
       byte[] json =
-          PLAIN.get(value.getClass()).isPresent() ? whole : ForeignInput.fit(whole, value, target);
+          value instanceof byte[] || PLAIN.get(value.getClass()).isPresent()
+              ? whole
+              : ForeignInput.fit(whole, value, target);
       if (!ApplicationTypes.of(target).isEmpty() && !prepare(target)) {
-        ValueJson.requireFieldsOf(target, json, value);
+        ValueJson.requireFieldsOf(target, ValueJson.normalize(json), value);
       }
       return json;
     }

@@ -2,18 +2,22 @@ package dev.semel.app.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import dev.semel.app.json.ValueJson;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,11 @@ final class ForeignInput {
   private static final String TIME = "(\"[-+0-9]++T[-+0-9:.Z]++)%s([-+\\w/:.~]++\\]\")";
   private static final Pattern ZONED_TIME = Pattern.compile(TIME.formatted("\\["));
   private static final Pattern MARKED_TIME = Pattern.compile(TIME.formatted(Pattern.quote(MARK)));
+
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** Where a time with a zone ID stands in a document, as a key or as a value. */
+  private record Place(String path, String time) {}
 
   private ForeignInput() {}
 
@@ -65,22 +74,47 @@ final class ForeignInput {
     if (!found.find()) {
       return json;
     }
-    // A client gets a zone ID only in text. One that is also a time's counts as that.
-    Map<String, Long> texts = zonedTimesIn(() -> ValueJson.write(value));
-    texts
-        .entrySet()
-        .retainAll(zonedTimesIn(() -> ValueJson.writeCarried(requireNonNull(value))).entrySet());
+    Map<Integer, Place> places = placesIn(json);
+    // A client gets a zone ID only in text.
+    Set<Place> asText = placesIn(() -> ValueJson.write(value));
+    Set<Place> asTime = placesIn(() -> ValueJson.writeCarried(requireNonNull(value)));
+    asTime.removeAll(asText);
+    // A field may have moved, as by an alias. It is text if no time with its value has moved.
+    Set<Place> given = new HashSet<>(places.values());
+    Set<String> texts = asText.stream().map(Place::time).collect(toCollection(HashSet::new));
+    asTime.stream().filter(it -> !given.contains(it)).forEach(it -> texts.remove(it.time));
+    given.stream()
+        .filter(it -> texts.contains(it.time) && !asTime.contains(it))
+        .forEach(asText::add);
     return found
-        .replaceAll(it -> texts.containsKey(it.group().replace(MARK, "[")) ? ifText : ifTime)
+        .replaceAll(it -> asText.contains(places.get(it.start())) ? ifText : ifTime)
         .getBytes(ISO_8859_1);
   }
 
-  private static Map<String, Long> zonedTimesIn(Supplier<byte[]> writing) {
-    String json = new String(attempt(writing).orElse(new byte[0]), ISO_8859_1);
-    return ZONED_TIME
-        .matcher(json.replace(MARK, "["))
-        .results()
-        .collect(groupingBy(MatchResult::group, HashMap::new, counting()));
+  private static Set<Place> placesIn(Supplier<byte[]> writing) {
+    return new HashSet<>(placesIn(attempt(writing).orElse(new byte[0])).values());
+  }
+
+  /** Each time that has a zone ID, by its offset. */
+  private static Map<Integer, Place> placesIn(byte[] json) {
+    Map<Integer, Place> places = new HashMap<>();
+    String text = new String(json, ISO_8859_1);
+    Stream.of(ZONED_TIME, MARKED_TIME)
+        .flatMap(it -> it.matcher(text).results())
+        .forEach(it -> places.put(it.start(), new Place("", it.group().replace(MARK, "["))));
+    try (JsonParser parser = JSON.createParser(json)) {
+      while (parser.nextToken() != null) {
+        places.computeIfPresent(
+            (int) parser.currentTokenLocation().getByteOffset(),
+            (_, it) ->
+                new Place(
+                    parser.currentToken() + " " + parser.getParsingContext().pathAsPointer(),
+                    it.time));
+      }
+    } catch (IOException notJson) {
+      // A byte[] may hold anything. Its times have no path.
+    }
+    return places;
   }
 
   private static <T> Optional<T> attempt(Supplier<T> binding) {

@@ -1,11 +1,13 @@
 package dev.semel.app.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonBackReference;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -18,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Fails an input that leaves a field null in a class which is no record, unless it is
@@ -37,16 +38,12 @@ final class MissingObjects extends BeanDeserializerModifier {
         || description.isNonStaticInnerClass()) {
       return standard;
     }
-    Set<String> ignored =
-        JsonIgnoreProperties.Value.from(
-                description.getClassAnnotations().get(JsonIgnoreProperties.class))
-            .findIgnoredForDeserialization();
     List<BeanPropertyDefinition> required = new ArrayList<>(description.findProperties());
     required.removeIf(
         it ->
             !it.couldSerialize()
                 || !it.couldDeserialize()
-                || ignored.contains(it.getName())
+                || !fills(standard, it)
                 || isNullable(it));
     required.forEach(it -> accessorOf(it).fixAccess(true));
     return new Wrapped(
@@ -55,14 +52,25 @@ final class MissingObjects extends BeanDeserializerModifier {
           Object value = inner.deserialize(parser, context);
           for (BeanPropertyDefinition field : required) {
             AnnotatedMember accessor = accessorOf(field);
+            // The field that holds this object may ignore more of its fields.
             if (accessor.getDeclaringClass().isInstance(value)
-                && accessor.getValue(value) == null) {
+                && accessor.getValue(value) == null
+                && fills(inner, field) == fills(standard, field)) {
               context.reportPropertyInputMismatch(
                   inner.handledType(), field.getName(), "Missing required field");
             }
           }
           return value;
         });
+  }
+
+  private static boolean fills(JsonDeserializer<?> reader, BeanPropertyDefinition field) {
+    List<SettableBeanProperty> filled = new ArrayList<>();
+    requireNonNull(MissingPrimitives.beanOf(reader)).properties().forEachRemaining(filled::add);
+    return filled.stream()
+        .anyMatch(
+            it ->
+                it.getName().equals(field.getName()) || field.getMutator().equals(it.getMember()));
   }
 
   private static AnnotatedMember accessorOf(BeanPropertyDefinition property) {

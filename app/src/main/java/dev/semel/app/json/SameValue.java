@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -105,8 +106,13 @@ final class SameValue {
   }
 
   private static boolean hasComparator(Object value) {
-    return (value instanceof SortedSet<?> set && set.comparator() != null)
-        || (value instanceof SortedMap<?, ?> map && map.comparator() != null);
+    Comparator<?> order =
+        switch (value) {
+          case SortedSet<?> set -> set.comparator();
+          case SortedMap<?, ?> map -> map.comparator();
+          default -> null;
+        };
+    return order != null && !order.equals(Comparator.naturalOrder());
   }
 
   private static boolean isChangedOnPurpose(Field field) {
