@@ -10,6 +10,8 @@ After a rename that was not noted, and a rollback, the older jar writes `{"limit
 
 **Fixed for that map,** which now keeps the stored order. A first attempt reversed it, since Jackson fills it from the end.
 
-**What remains.** The class may itself sort the map, or copy it with `Map.copyOf`. Its bytes are then those of a newer jar with no alias that set `creditLimit` to 2 and carried `limit`, where 2 is right. Failing at every difference would end this, but would shut each record that an older jar has changed after such a rollback, and those read rightly today.
+**Fixed for a class that sorts the map, or copies it with `Map.copyOf`.** This was first thought impossible, since no later reader can tell. But the run has read the original. It notes the order of each object's carried names, and writes a map with the same names in that order.
 
-**Tests.** In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, and `aCarrierThatSortsItsMapUndoesNoValue`, which is expected to fail.
+**What remains.** The order is still lost if the class reorders its map and also adds or removes a name, or if the run has read the same names in two orders. Nothing then says which stored object the map came from, and a wrong match would reorder a map that was passed on rightly. A record that is read as a plain `Map` and sorted is not covered either.
+
+**Tests.** The kit's `CarriedValuesTest.aRunPutsCarriedFieldsBackInTheirStoredOrder`. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue`, and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`, which is expected to fail.

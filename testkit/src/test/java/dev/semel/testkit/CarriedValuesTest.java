@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -384,6 +385,22 @@ class CarriedValuesTest {
   void bytesThatLackABeansFieldFailTheSender(Way way) {
     assertThat(Courier.carry(way, "{\"to\":\"a\"}".getBytes(UTF_8), Picky.class)).isPresent();
     assertThat(Courier.carry(way, "{}".getBytes(UTF_8), Picky.class)).isEmpty();
+  }
+
+  @Test
+  void aRunPutsCarriedFieldsBackInTheirStoredOrder() {
+    record Both(long limit, List<Integer> marks, @Nullable Both inner, long creditLimit) {}
+    record Newer(
+        @JsonAlias("limit") long creditLimit, List<Integer> marks, @Nullable Newer inner) {}
+    record Sorting(@Nullable Sorting inner, @JsonAnySetter Map<String, Object> others) {
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      Sorting {
+        others = new TreeMap<>(others);
+      }
+    }
+    Both stored = new Both(1, List.of(7), new Both(3, List.of(), null, 4), 2);
+    assertThat(Courier.rewrite(stored, Sorting.class, Newer.class))
+        .isEqualTo(new Newer(1, List.of(7), new Newer(3, List.of(), null)));
   }
 
   @Test

@@ -166,10 +166,24 @@ class NothingIsDroppedTest {
 
   @Test
   @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
+  void aCarrierThatSortsItsMapAndAddsToItUndoesNoValue() {
+    assertThat(sorted(Map.of("note", "new")).creditLimit).isOne();
+  }
+
+  @Test
   void aCarrierThatSortsItsMapUndoesNoValue() {
-    First read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class).value();
-    assertThat(reread(new First("ada", new TreeMap<>(read.others)), Newer.class).creditLimit)
-        .isOne();
+    assertThat(sorted(Map.of()).creditLimit).isOne();
+  }
+
+  private static Newer sorted(Map<String, Object> added) {
+    var read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class);
+    CarriedOrder order = new CarriedOrder();
+    read.carried().forEach(order::add);
+    var others = new TreeMap<>(read.value().others);
+    others.putAll(added);
+    return Codecs.read(
+            Codecs.write(new First("ada", others), Map.of(), Set.of(), order), Newer.class)
+        .value();
   }
 
   @Test
