@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers requests to the primaries of one cluster. Every method must run on its loop. */
@@ -19,7 +19,7 @@ public final class RequestRouter {
   private final NodeLinks links;
   private final List<Route> routes = new ArrayList<>();
 
-  private Predicate<URI> runs = node -> false;
+  private BiPredicate<Integer, URI> runs = (group, node) -> false;
   private Routing routing;
   private boolean ticking;
 
@@ -69,8 +69,8 @@ public final class RequestRouter {
     routes.get(group).believe(links.get(primary));
   }
 
-  /** Gives the router a way to tell that a silent node runs, as a peer can by its heartbeats. */
-  public RequestRouter hearing(Predicate<URI> nodeRuns) {
+  /** Gives the router a way to tell that a group's silent primary works, as a peer can. */
+  public RequestRouter hearing(BiPredicate<Integer, URI> nodeRuns) {
     runs = nodeRuns;
     return this;
   }

@@ -7,7 +7,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +110,8 @@ final class Route {
   }
 
   /** Tells the deliveries if their primary is silent, although it passes {@code runs}. */
-  void noteIfPrimaryIsBusy(Predicate<URI> runs) {
-    if (primary == null && isBusy() && lastNamed.isSuspect() && runs.test(lastNamed.url)) {
+  void noteIfPrimaryIsBusy(BiPredicate<Integer, URI> runs) {
+    if (primary == null && isBusy() && lastNamed.isSuspect() && runs.test(group, lastNamed.url)) {
       sent.copy().forEach(Delivery::onPrimaryBusy);
       parked.forEach(Delivery::onPrimaryBusy);
       rationed.forEach(Delivery::onPrimaryBusy);

@@ -309,9 +309,13 @@ final class Gateway {
             responder));
   }
 
-  private boolean hears(URI node) {
-    return routing().nodes().stream()
-        .anyMatch(it -> it.url().equals(node) && cluster.hears(it.id()));
+  /** A primary is worth waiting for only while a majority of its group is heard too. */
+  private boolean hears(int group, URI node) {
+    List<Integer> members = routing().groups().get(group);
+    long heard = members.stream().filter(it -> it == cluster.self() || cluster.hears(it)).count();
+    return heard > members.size() / 2
+        && routing().nodes().stream()
+            .anyMatch(it -> it.url().equals(node) && cluster.hears(it.id()));
   }
 
   private static Headers only(List<CharSequence> names, Headers headers) {

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /** The API of node 1 of three, on a clock that the test moves. */
 abstract class ClockedNode implements ClusterAccess, ClientLoop, Responder {
   private final EmbeddedChannel timers = new EmbeddedChannel();
-  private final ClusterMap map =
+  ClusterMap map =
       ClusterMap.found(List.of(node(1), node(2), node(3)), 1, Map.of(1, "01", 2, "02", 3, "03"));
   final List<HttpResponse> responses = new ArrayList<>();
   private long nowNanos;
@@ -49,7 +49,7 @@ abstract class ClockedNode implements ClusterAccess, ClientLoop, Responder {
   /** Takes what the node sends to another, whose ID is its port. */
   abstract void onSent(int node, HttpRequest request, ResponseHandler handler);
 
-  private static NodeEntry node(int id) {
+  static NodeEntry node(int id) {
     Address http = new Address("127.0.0.1", id);
     return new NodeEntry(id, http, new Address("127.0.0.1", 10 + id), "", NodeEntry.State.ACTIVE);
   }

@@ -9,6 +9,9 @@ import dev.semel.http.HttpResponse;
 import dev.semel.http.client.ResponseHandler;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.map.ClusterMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +39,17 @@ class SlowQueryTest extends ClockedNode {
   void butItIsRefusedWithinASecondOnceTheyStopThoughTheReplicaStillNamesIt() {
     runMillis = NEVER;
     heardMillis = 550;
+    assertThat(statusBy(950)).isEqualTo(503);
+  }
+
+  @Test
+  void orIfThisNodeHearsNoMajorityBesideIt() {
+    map =
+        ClusterMap.found(
+            List.of(node(1), node(2), node(3), node(4), node(5)),
+            1,
+            Map.of(1, "01", 2, "02", 3, "03", 4, "04", 5, "05"));
+    runMillis = NEVER;
     assertThat(statusBy(950)).isEqualTo(503);
   }
 
@@ -88,7 +102,7 @@ class SlowQueryTest extends ClockedNode {
 
   @Override
   void onSent(int node, HttpRequest request, ResponseHandler handler) {
-    if (node == 3) {
+    if (node >= 3) {
       return;
     }
     HttpResponse response =
