@@ -10,7 +10,10 @@
 | [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
+| [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
+| [Slow commands to new keys starve a worker](applications/slow-commands-of-new-keys-starve-a-worker.md) | open |
+| [Slow handlers take turns at a worker](applications/slow-handlers-take-turns-at-a-worker.md) | open |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -29,6 +32,7 @@
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
+| [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
@@ -43,6 +47,8 @@
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
 | [A setting for the next jar could stop a restart](applications/next-jars-setting-stops-a-restart.md) | fixed |
 | [A setting of the next jar kept nodes down](applications/new-setting-keeps-nodes-down.md) | fixed |
+| [A setting's old name kept every node from loading its jars](applications/kept-old-name-stops-every-node.md) | fixed |
+| [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
 | [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
 | [A timer that waited for a slow clock lost its records](applications/slow-clock-expires-a-timers-records.md) | fixed |
@@ -147,7 +153,9 @@
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
+| [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
+| [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
 | [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | fixed |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
 | [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
@@ -160,6 +168,7 @@
 | [A call that was cancelled during its claim was sent after a fail-over](effects/cancelled-call-keeps-its-mark-during-a-claim.md) | fixed |
 | [A call that was held after a full restart was shown as not having acted](effects/held-call-shows-as-not-acted.md) | fixed |
 | [A call with a chosen key left after the archive's gate had shut](effects/claimed-call-passes-a-shut-gate.md) | fixed |
+| [A cancelled DELETE was sent after an equal one had succeeded](effects/cancelled-twin-acts-again.md) | fixed |
 | [A cancelled call acted after its twin had been refused](effects/cancelled-call-acts-after-its-twin-was-refused.md) | fixed |
 | [A cancelled call waited for nobody](effects/cancelled-call-waits-for-nobody.md) | fixed |
 | [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | fixed |
@@ -167,6 +176,7 @@
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
 | [A compressed OAuth token was never read](effects/compressed-token-is-never-read.md) | fixed |
+| [A decline after a full restart freed its key](effects/decline-after-a-restart-frees-its-key.md) | fixed |
 | [A declined call was decided again at another address](effects/unproven-refusal-loses-its-mark.md) | fixed |
 | [A declined change of a Stripe subscription read as paid](effects/stripe-declined-upgrade-reads-as-paid.md) | fixed |
 | [A drain that left large effects open killed every replica](effects/drain-kills-every-replica.md) | fixed |
@@ -218,11 +228,14 @@
 | [A settled command got 202 while another service had a backlog](effects/settled-waits-for-anothers-backlog.md) | fixed |
 | [A shared key was retried past its lifetime](effects/shared-key-is-retried-past-its-lifetime.md) | fixed |
 | [A shared key was sent to another account](effects/shared-key-is-sent-to-another-account.md) | fixed |
+| [A short outage let a waiting call pay again](effects/outage-lets-a-waiting-twin-pay-again.md) | fixed |
 | [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
+| [A subscription whose debit had failed read as paid](effects/void-invoice-reads-as-paid.md) | fixed |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
+| [An earlier invoice made a change to a subscription unknown](effects/earlier-invoice-makes-an-update-unknown.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
 | [An effect could fall into doubt between a look and a resolve](effects/resolve-misses-a-new-doubt.md) | fixed |
 | [An effect that may have acted showed ACTED no](effects/given-up-effect-shows-as-not-acted.md) | fixed |
@@ -249,7 +262,9 @@
 | [Effects in progress blocked the backlog after a restart](effects/in-progress-effects-block-the-backlog.md) | fixed |
 | [Effects on disk were never tried again while others kept failing](effects/failing-effects-starve-those-on-disk.md) | fixed |
 | [Effects that kept failing passed for an outage, and starved those that no longer failed](effects/failing-retries-pass-for-an-outage.md) | fixed |
+| [Equal calls were never sent after their host was corrected](effects/moved-host-strands-equal-calls.md) | fixed |
 | [Fields of events and answers were changed on their way](effects/filled-text-is-changed.md) | fixed |
+| [Forbidden calls stalled an at-most-once destination with OAuth](effects/forbidden-calls-stall-the-others.md) | fixed |
 | [Giving up a rejected effect closed one that had become unknown](effects/give-up-closes-a-new-unknown.md) | fixed |
 | [Inherited effects that always fail pass for an outage](effects/inherited-failures-pass-for-an-outage.md) | fixed |
 | [Kept refusals counted towards the quota after a fail-over](effects/kept-refusals-fill-the-quota.md) | fixed |
@@ -319,6 +334,7 @@
 | [A gzip body whose checksum failed passed as whole](network/bad-gzip-passes-as-whole.md) | fixed |
 | [A hand-over ended a wait with 202 before its timeout](network/hand-over-ends-waits-early.md) | fixed |
 | [A node with no majority took over a second to refuse](network/slow-refusal.md) | fixed |
+| [A node without a majority took 3 s to refuse](network/minority-node-refuses-after-3-s.md) | fixed |
 | [A node without tokens served its records under any name](network/any-host-name-is-served.md) | fixed |
 | [A page of over 4 MiB could not be forwarded or listed](network/large-page-cannot-be-forwarded.md) | fixed |
 | [A refused HTTP/2 stream made an effect act twice](network/stream-refused-after-forwarding.md) | fixed |
@@ -416,9 +432,11 @@
 |---|---|
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
 | [A damaged last segment stops the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | open |
+| [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | open |
 | [A take-over shut the old cluster out, and then refused a gap that its drain had added](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A take-over that meets a hole names no time that works](restore/bad-middle-segment-names-no-time.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
+| [Eight sound restarts make a message unknown](restore/eight-restarts-hold-a-message.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
@@ -644,6 +662,7 @@
 | [A deep input stranded a timer and a message](values/deep-input-strands-timer-and-message.md) | fixed |
 | [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
 | [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
+| [A field that JSON never fills was required](values/beans-unread-field-fails-another-class.md) | fixed |
 | [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
 | [A field's own ignored accessor passed for a helper](values/ignored-own-getter-fails-the-put.md) | fixed |
 | [A float was rounded twice](values/float-is-rounded-twice.md) | fixed |
@@ -677,12 +696,15 @@
 | [A rollback and a rename undid a zero](values/rollback-and-rename-undo-a-zero.md) | fixed |
 | [A sealed reply stranded its outcome](values/sealed-reply-strands-its-outcome.md) | fixed |
 | [A second constructor changed a stored amount](values/second-constructor-changes-a-stored-amount.md) | fixed |
+| [A set in its natural order failed its timer](values/natural-order-fails-its-timer.md) | fixed |
 | [A sorted record read back in another order](values/sorted-record-reads-back-in-another-order.md) | fixed |
 | [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
 | [A subclass arrived as its superclass](values/input-of-a-subtype-is-not-checked.md) | fixed |
 | [A time lost its date](values/input-time-loses-its-date.md) | fixed |
+| [A time that was also read as text kept its zone ID there](values/zone-leaks-into-text-beside-its-time.md) | fixed |
 | [A timer lost its time zone](values/timer-loses-its-time-zone.md) | fixed |
 | [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
+| [A worker's message left a bean's field null](values/workers-message-leaves-a-beans-field-null.md) | fixed |
 | [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
 | [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
 | [An enum's creator overwrote a newer constant](values/enum-fallback-overwrites-a-newer-constant.md) | fixed |

@@ -53,7 +53,7 @@
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
-| [What the fixes of level 8 cost the headline](speed/the-price-of-level-8.md) | latest |
+| [What the fixes up to level 9 cost the headline](speed/the-price-of-level-9.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
 | [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |
@@ -63,5 +63,6 @@
 | [The baseline](speed/baseline.md) | superseded |
 | [The figures of release 1.0.0](speed/figures-of-1.0.0.md) | superseded |
 | [What a nearly idle cluster costs](speed/idle-cost.md) | superseded |
+| [What the fixes of level 8 cost the headline](speed/the-price-of-level-8.md) | superseded |
 | [What the peak costs after the rebuilt outbox, store and warm-up](speed/the-peak-at-level-6.md) | superseded |
 | [Why the plain jar still refused orders at the peak](speed/regaining-the-peak.md) | superseded |

@@ -1,6 +1,6 @@
 # What the fixes of level 8 cost the headline
 
-Status: latest.
+Status: superseded by [the price of level 9](the-price-of-level-9.md).
 
 **Method.** [The headline's command](../../../docs/performance.md#the-headline), in turn with e93facdb, on a fresh 32-core AMD EPYC virtual machine that ran nothing else. There were two comparisons of three runs each. Every audit was clean.
 
