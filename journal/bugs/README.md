@@ -436,7 +436,9 @@
 | [A take-over shut the old cluster out, and then refused a gap that its drain had added](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A take-over that meets a hole names no time that works](restore/bad-middle-segment-names-no-time.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
+| [A young, sound history counts as incomplete](restore/young-history-counts-as-incomplete.md) | open |
 | [Eight sound restarts make a message unknown](restore/eight-restarts-hold-a-message.md) | open |
+| [Findings list one action twice, if an operator resolved it in another history](restore/findings-list-a-resolved-call-twice.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |

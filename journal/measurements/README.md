@@ -12,7 +12,7 @@
 | [Checking flows and restores from outside](checks/checking-flows-and-restores.md) | latest |
 | [Checking level 6 from outside](checks/checking-level-6.md) | latest |
 | [Checking restores and deploys from outside](checks/checking-restores-and-deploys.md) | latest |
-| [Checking the fixes of level 8 from outside](checks/checking-the-fixes-of-level-8.md) | latest |
+| [Checking the fixes of level 9 from outside](checks/checking-the-fixes-of-level-9.md) | latest |
 | [Checking the new data path and store under faults](checks/checking-the-rewrite.md) | latest |
 | [Checking the second rewrite](checks/checking-the-second-rewrite.md) | latest |
 | [Checking the tests that changed after `cfa75d3`](checks/checking-changed-tests.md) | latest |
@@ -27,6 +27,7 @@
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
 | [A second check from outside](checks/second-outside-check.md) | superseded |
+| [Checking the fixes of level 8 from outside](checks/checking-the-fixes-of-level-8.md) | superseded |
 
 ## Faults
 

@@ -1,6 +1,6 @@
 # Checking the fixes of level 8 from outside
 
-Status: latest.
+Status: superseded by [the check of level 9](checking-the-fixes-of-level-9.md).
 
 Models that had not written the code tested real processes. Three tested e93facdb, and eight then tried to break the fixes.
 

@@ -81,6 +81,22 @@ class RestoreScriptsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: findings-list-a-resolved-call-twice",
+      withExceptions = Violation.class)
+  void anActionThatAnOperatorResolvedInAnotherHistoryIsListedOnce() {
+    new Disasters(new World(670777876225L, null)).play();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: young-history-counts-as-incomplete",
+      withExceptions = Violation.class)
+  void aYoungSoundHistoryIsComplete() {
+    new Disasters(new World(1000188, null)).play();
+  }
+
+  @Test
   void aHistoryHasHigherViewsThanOneThatFencedReceiversAndArchivedNothing() {
     RestoreRun run = started(1);
     long atMillis = run.nowMillis();
