@@ -632,6 +632,7 @@
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
 | [A cold node's first command failed tests on a slow host](testing/cold-command-fails-the-harness.md) | fixed |
 | [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
+| [A repeat that was only asked for excused a cancelled call](testing/a-refused-repeat-excuses-a-cancelled-call.md) | fixed |
 | [A settled Larkfield order of the last release read as placed again](testing/old-order-outlives-its-progress.md) | fixed |
 | [After an upgrade, the plain Larkfield refused to cancel an order in flight](testing/larkfield-upgrade-refuses-a-cancel.md) | fixed |
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
@@ -639,6 +640,7 @@
 | [Random seeds allowed a node to halt at a failed read](testing/seeds-allowed-a-halt-at-a-read.md) | fixed |
 | [Tests of real nodes failed now and then on a busy machine](testing/harness-tests-fail-on-a-busy-machine.md) | fixed |
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
+| [The record checker dated a withdrawal by its handler, and took a decline for an action](testing/checker-dates-a-withdrawal-by-its-handler.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator believed the restore that it was checking](testing/simulator-believes-the-restore.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |

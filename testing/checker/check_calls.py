@@ -90,9 +90,15 @@ def judge(case: Case, flows: Flows) -> None:
                     events,
                     effect,
                 )
+                # The key's group decides between the call's lapse and its handler, which only a fault delays for long.
+                lapsed = min(
+                    max(deadline, effect["emitted"]["t0"]),
+                    effect["cancelled"]["t0"] if effect["cancelled"] else math.inf,
+                )
+                asked = lapsed if restores or any(t < end["t0"] for t in troubles) else max(lapsed, end["t0"] - 1)
                 need(
-                    not shared or not acts or acts[0]["t"] > end["t0"],
-                    "P8/P12 a call is not withdrawn once an equal one with its key has acted",
+                    not shared or not any(each["status"] == 200 and each["t"] < min(asked, end["t0"]) for each in acts),
+                    "P8/P12 a call is not withdrawn once an equal one with its key has succeeded",
                     end,
                     events,
                     effect,

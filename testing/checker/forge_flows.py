@@ -87,6 +87,10 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
             lambda line, effect: line.get("withdrawn") and "name" not in effect and effect["tag"] == effect["id"]
         )
 
+    def withdrawn_twin() -> Any:
+        name = run(lambda line, effect: line.get("withdrawn") and effect.get("tag", "").startswith("fs"))
+        return parts[name[:-1]]["tag"]
+
     def act() -> Any:
         return acts[called()[:-1]]
 
@@ -269,6 +273,7 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         "P8/P12": lambda: line(
             run(lambda line, effect: line.get("ok") and effect.get("tag", "").startswith("fs")), withdrawn=True
         ),
+        "P8/P12 a call": lambda: (None, act() | {"tag": withdrawn_twin(), "t": 0}),
         "BR7 a finding": lambda: (acts[finding("closed")],),
         "OP1 ACTED": lambda: (
             None,

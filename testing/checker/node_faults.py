@@ -29,7 +29,18 @@ from cluster import (
     stop,
     tainted,
 )
-from settings import CLUSTER_FAULTS, DISK_FAULTS, NODE_FAULTS, OTHER_FAULTS, PORT, faults, folder, now, options, state
+from settings import (
+    SEVERAL_NODES_FAULTS,
+    DISK_FAULTS,
+    NODE_FAULTS,
+    OTHER_FAULTS,
+    PORT,
+    faults,
+    folder,
+    now,
+    options,
+    state,
+)
 
 
 def node_fault(kind: str, node: int, rng: random.Random) -> None:
@@ -135,7 +146,7 @@ def node_fault(kind: str, node: int, rng: random.Random) -> None:
         start(node)
 
 
-def cluster_fault(kind: str, rng: random.Random) -> None:
+def several_nodes_fault(kind: str, rng: random.Random) -> None:
     some = rng.sample(members, 3 if kind == "killthree" else len(members))
     if kind == "split":
         sides = rng.choice([[some[:2], some[2:]], [some[:2], some[2:4], some[4:]], [some[:3], some[2:]]])
@@ -213,12 +224,14 @@ def node_lane(rng: random.Random) -> None:
                 and (each not in faulty or rng.random() < 0.25)
                 and (kind not in DISK_FAULTS or each not in tainted)
             ]
-            taken = (list(members) if not faulty else []) if kind in CLUSTER_FAULTS else free and [rng.choice(free)]
+            taken = (
+                (list(members) if not faulty else []) if kind in SEVERAL_NODES_FAULTS else free and [rng.choice(free)]
+            )
             taken = [] if state.get("closing") else taken
             held.update(taken)
         if taken:
             note("begin", kind=kind, nodes=taken)
-            cluster_fault(kind, rng) if kind in CLUSTER_FAULTS else node_fault(kind, taken[0], rng)
+            several_nodes_fault(kind, rng) if kind in SEVERAL_NODES_FAULTS else node_fault(kind, taken[0], rng)
             note("end", kind=kind, nodes=taken)
             with lock:
                 held.difference_update(taken)

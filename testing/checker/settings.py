@@ -14,9 +14,9 @@ from records import Json
 HERE, SEMEL, now = pathlib.Path(__file__).resolve().parent, str(pathlib.Path("bin/semel").resolve()), time.monotonic
 NODE_FAULTS = "kill term pause stutter isolate oneway link lossy reset unreachable power freeze".split()
 DISK_FAULTS = "wipe copy snapshot damage rot".split()
-CLUSTER_FAULTS = "killall powerall killthree split tangle pauseall roll bare".split()
+SEVERAL_NODES_FAULTS = "killall powerall killthree split tangle pauseall roll bare".split()
 OTHER_FAULTS = "services backlog members churn clock burst busy deploy heal archive timers lull restore".split()
-ALL = NODE_FAULTS + DISK_FAULTS + CLUSTER_FAULTS + OTHER_FAULTS
+ALL = NODE_FAULTS + DISK_FAULTS + SEVERAL_NODES_FAULTS + OTHER_FAULTS
 parser = argparse.ArgumentParser(
     description="Runs Semel under load and faults, records what clients and services see, and checks the record."
 )

@@ -10,6 +10,7 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,8 +42,10 @@ public final class TrueWithdrawals implements Checker {
   private final Set<Integer> acted = new HashSet<>();
   private final Set<Integer> withdrawn = new HashSet<>();
 
-  /** The intents that an operator has had repeated after their cancellation. */
-  private final Set<Integer> overruled = new HashSet<>();
+  /** An operator's repeats of cancelled effects, and the calls that only those allow. */
+  private final OperatorChanges repeats = new OperatorChanges(GroupRequest.RepeatEffect.class);
+
+  private final List<ObservedCall> afterCancellation = new ArrayList<>();
 
   /** Every open effect of such a receiver is in doubt. */
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
@@ -67,9 +70,8 @@ public final class TrueWithdrawals implements Checker {
               new View(learnt.entry().view(), world.now()),
               (last, next) -> next.number > last.number ? next : last);
       case Event.Committed(Decision decision) -> onCommitted(decision);
-      case Event.Deciding(int intent, GroupRequest.RepeatEffect _)
-          when cancelled.contains(intent) ->
-          overruled.add(intent);
+      case Event.Deciding(int intent, _) when cancelled.contains(intent) -> repeats.observe(event);
+      case Event.Asked _, Event.Answered _ -> repeats.observe(event);
       case Event.Sent(ObservedCall call) -> handedOver.add(call.intent());
       case Event.Begun(ObservedCall call) -> {
         onStarted(call);
@@ -86,6 +88,12 @@ public final class TrueWithdrawals implements Checker {
         lost.forEach(call -> acted.remove(call.intent()));
       }
       default -> {}
+    }
+    // A repeat's refusal can arrive after the call that it seemed to allow.
+    for (ObservedCall call : afterCancellation) {
+      if (!repeats.mayHaveChanged(call.intent())) {
+        throw new Violation("no call starts after its cancellation", call.toString());
+      }
     }
   }
 
@@ -114,10 +122,9 @@ public final class TrueWithdrawals implements Checker {
     boolean isKnownUnsent = !call.provider().isFenced() && unmarked.contains(call.intent());
     if (cancelled.contains(call.intent())
         && !sent.contains(call.intent())
-        && !overruled.contains(call.intent())
         && !restored.contains(call.provider())
         && (isOwn || isKnownUnsent)) {
-      throw new Violation("no call starts after its cancellation", call.toString());
+      afterCancellation.add(call);
     }
   }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.semel.format.effect.EffectId;
 import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.history.Decision;
@@ -31,6 +33,9 @@ class TrueWithdrawalsTest {
   private static final Event CANCELLED = committed(3, List.of());
   private static final Event BEGUN = new Event.Begun(CALL);
   private static final Event SENT = new Event.Sent(CALL);
+  private static final GroupRequest.RepeatEffect REPEAT =
+      new GroupRequest.RepeatEffect(CALL.id(), 0);
+  private static final Event REPEATING = new Event.Deciding(NAMED.number(), REPEAT);
 
   private final Checker checker = new TrueWithdrawals(new World(1, null), _ -> false);
 
@@ -51,6 +56,20 @@ class TrueWithdrawalsTest {
   @Test
   void aCallMayNotBeSentAfterItsCancellation() {
     rejects(checker, RULE, VIEW, EMITTED, CANCELLED, SENT, BEGUN);
+  }
+
+  @Test
+  void aRepeatThatReachedNoNodeOverrulesNoCancellation() {
+    rejects(checker, RULE, VIEW, EMITTED, CANCELLED, REPEATING, SENT, BEGUN);
+  }
+
+  @Test
+  void aRepeatOverrulesACancellationUnlessItIsRefused() {
+    Attempt attempt = new Attempt(1, 1, 0, REPEAT, null, false);
+    List.of(VIEW, EMITTED, CANCELLED, REPEATING, new Event.Asked(attempt), SENT, BEGUN)
+        .forEach(checker::observe);
+    var refusal = new GroupReply.Failure(GroupReply.Problem.CONFLICT, "it is not unknown");
+    rejects(checker, RULE, new Event.Answered(attempt, refusal, null));
   }
 
   @Test
