@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A model, reading the code. Fixed, with tests in `TimersTest` and `MessagesTest`.
+**Found by.** A model, reading the code. Fixed, with tests in `TimersTest` and `RestartedMessagesTest`.
 
 **How it showed.** Every disk was put back to before a timer had fired or a message had run. It then ran again, and its at-most-once call was sent a second time with no hold.
 

@@ -1,6 +1,6 @@
 # Eight sound restarts make a message unknown
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model that tested from outside.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** [The fix for disks of different moments](snapshots-of-different-moments.md) lists a sender's last eight restarts. If the one after the target's last batch has left the list, the target cannot tell whether it lost entries, and doubts what is older than the list.
 
-**Options, none built.** Trusting a forgotten restart could run a message twice. A longer list only moves the limit, and makes each batch larger. A group could instead tell its contacts of each restart, and keep the restart in its list until all have answered.
+**Fix.** A group stores 1,000 restarts, about 10 bytes each. A primary sends a target all of them until that target has replied, and then only eight. The longer list is a notice of its own, which earlier releases ignore. A whole list ends with the log's first epoch, so that its length says nothing. If a target misses a thousand restarts in a row, it still doubts what is older, which is the safe answer.
 
-**Test.** `MessagesTest.aMessageThatStaysOpenThroughEightSoundRestartsRuns`, which is expected to fail.
+**What was considered.** Trusting a forgotten restart could run a message twice. Telling all contacts of each restart needs repeats, acknowledgements and a list of contacts, and still needs a long list while a target is down. A list with no bound would grow in every checkpoint of a node that crashes in a loop.
+
+**Test.** `RestartedMessagesTest.aMessageThatStaysOpenThroughSoundRestartsRuns`.

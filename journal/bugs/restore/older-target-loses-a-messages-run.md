@@ -12,4 +12,4 @@ Status: open.
 
 **What was considered.** Keeping closed messages for a time would only move the limit, since snapshots can be any time apart, and would keep purged keys' inputs. An archive has both logs, and its restore cuts them so that they fit.
 
-**Test.** `MessagesTest.aClosedMessageKeepsItsRunIfItsTargetRestartsFromOlderDisks` is expected to fail.
+**Test.** `RestartedMessagesTest.aClosedMessageKeepsItsRunIfItsTargetRestartsFromOlderDisks` is expected to fail.

@@ -78,7 +78,7 @@ public abstract class ConfinedRun {
     place.setRelease(IN_HANDLER);
   }
 
-  final <T> T askOwner(Supplier<T> question) {
+  final <T extends @Nullable Object> T askOwner(Supplier<T> question) {
     checkRunning();
     enterOwner();
     try {

@@ -230,18 +230,10 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     effects().add(effect, json, shape);
   }
 
-  private @Nullable Class<?> targetOf(String app, String command) {
-    enterOwner();
-    try {
-      return inputOf(app, command);
-    } finally {
-      leaveOwner();
-    }
-  }
-
   private byte[] bodyOf(Effect effect) {
     return effect.targetKey() != null && askOwner(() -> isJar(effect.destination()))
-        ? Codecs.writeInput(effect.body(), targetOf(effect.destination(), effect.path()))
+        ? Codecs.writeInput(
+            effect.body(), askOwner(() -> inputOf(effect.destination(), effect.path())))
         : Codecs.writeMessage(effect.body());
   }
 
@@ -316,7 +308,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     byte[] json =
         input instanceof byte[] own && !askOwner(() -> isJar(appKey.app()))
             ? own.clone()
-            : Codecs.writeInput(input, targetOf(appKey.app(), command));
+            : Codecs.writeInput(input, askOwner(() -> inputOf(appKey.app(), command)));
     if (!askOwner(() -> hasCommand(command))) {
       throw new IllegalArgumentException(appKey.app() + " has no command named " + command);
     }

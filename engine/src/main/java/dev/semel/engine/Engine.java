@@ -14,6 +14,7 @@ import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.KeyRecords;
 import dev.semel.engine.operator.Operations;
+import dev.semel.engine.purge.ForgottenPurges;
 import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerOperations;
 import dev.semel.engine.timer.TimerTable;
@@ -248,6 +249,7 @@ public final class Engine {
             outbox,
             timers,
             value -> IdempotencyRecord.asPurged(value, log.featureLevel()),
+            new ForgottenPurges(rows, IdempotencyRecord::purgedCommand),
             messages,
             applier.table(SystemTable.PURGES));
     HandlerRunner runner =

@@ -15,13 +15,20 @@ import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.message.MessageId;
+import dev.semel.format.message.MessageState;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.RecentEffects;
 import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.report.MessageCounts;
+import dev.semel.primary.report.MessageReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest.ChangeMessage;
+import dev.semel.primary.request.GroupRequest.ChangeMessage.Verb;
 import dev.semel.rows.Erasure;
+import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +71,11 @@ class OrphansTest {
               return intent.head() + intent.context() + new String(intent.body(), ISO_8859_1);
             })
         .toList();
+  }
+
+  private List<MessageReport> refusals() {
+    GroupReply reply = group.ask(new GroupRequest.ListMessages(MessageState.REFUSED, null, 100));
+    return ((GroupReply.MessageList) reply).messages();
   }
 
   private void refuseOnceMended(Transaction tx) {
@@ -136,7 +148,7 @@ class OrphansTest {
     lone.runSeconds(60);
 
     assertThat(heard).isEmpty();
-    assertThat(lone.messages().refused()).isEqualTo(6);
+    assertThat(refusals()).filteredOn(it -> it.command().equals("note")).hasSize(6);
     assertThat(group.report("pay").refused()).isPositive();
     assertThat(stored()).noneMatch(it -> it.contains(MARKER));
     assertThat(rowsOf(SystemTable.ERASURES) > erasures).isEqualTo(refusalsComeLate);
@@ -159,6 +171,32 @@ class OrphansTest {
 
     assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
     assertThat(rowsOf(SystemTable.ERASURES)).isGreaterThan(erasures);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChargeThatSucceedsAfterThePurgeIsKeptForAnOperatorAndAWithdrawnOneIsNot(boolean isSent) {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    group.ask(new GroupRequest.SetPaused("pay", !isSent));
+    pay.delayMillis = _ -> 3000;
+    lone.run("ann", tx -> tx.emit(Effect.call("pay", "/a", MARKER).then(Scripted.OUTCOME, MARKER)));
+    lone.runSeconds(1);
+    lone.run("ann", Transaction::purge);
+    lone.runSeconds(10);
+    lone.run("ann", Transaction::purge);
+    group.newView();
+    lone.runSeconds(5);
+
+    assertThat(heard).isEmpty();
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(stored()).noneMatch(it -> it.contains(MARKER));
+    assertThat(refusals()).hasSize(isSent ? 1 : 0);
+    for (MessageReport kept : refusals()) {
+      String key = ((EffectCall.ThirdParty) pay.sent.getFirst()).idempotencyKey();
+      assertThat(kept.why()).contains("to pay succeeded", key);
+      group.ask(new ChangeMessage(MessageId.parse(kept.id()), Verb.DISCARD_REFUSAL, null));
+    }
+    assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
   }
 
   @Test
@@ -367,15 +405,39 @@ class OrphansTest {
   }
 
   @Test
+  void andOfOneWhosePurgeIsForgottenIfABlankedAnswerProvesIt() {
+    upgradeAfterAPurge(this::forgetPurges);
+  }
+
+  @Test
   @ExpectedToFail("Known issue: upgrade-keeps-a-purged-keys-refused-message")
-  void andOfOneWhosePurgeTheEarlierReleaseHasEndedAndForgotten() {
+  void andOfOneWhoseAnswersHaveExpiredToo() {
     upgradeAfterAPurge(
-        () ->
-            group
-                .rows
-                .rows
-                .subMap(SystemTable.PURGES.key().toArray(), SystemTable.PURGES.endKey())
-                .clear());
+        () -> {
+          forgetPurges();
+          group.rows.rows.values().removeIf(it -> it.bucket() != Row.PERMANENT);
+        });
+  }
+
+  @Test
+  void aBlankedAnswerProvesNothingOfLaterRefusalsOrOfOtherKeys() {
+    group.newView();
+    isMended = true;
+    Effect message = lone.message("bob", this::refuseOnceMended);
+    lone.run("cat", tx -> tx.emit(message));
+    lone.run("ann", tx -> tx.emit(message));
+    lone.run("ann", Transaction::purge);
+    lone.runSeconds(3);
+    lone.run("ann", tx -> tx.emit(message));
+    lone.runSeconds(1);
+    group.newView();
+    lone.runSeconds(5);
+
+    assertThat(refusals()).filteredOn(it -> it.why().contains(MARKER)).hasSize(2);
+  }
+
+  private void forgetPurges() {
+    group.rows.rows.subMap(SystemTable.PURGES.key().toArray(), SystemTable.PURGES.endKey()).clear();
   }
 
   private void upgradeAfterAPurge(Runnable beforeUpgrade) {

@@ -20,6 +20,8 @@ public enum GroupField implements Fields.Field {
   PIN_OFFSETS(37),
   /** The group time in seconds by which a purge last asked the stores to erase. */
   LAST_ERASURE(38),
+  /** 1 once the refusals that purges of level 7 left whole have been looked for. */
+  OLD_PURGES_CHECKED(55),
   /** See {@link Attachment}. */
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */

@@ -536,9 +536,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected List<String> storedNames(String prefix, @Nullable String after, int limit) {
     if (purge != null && !purge.isSwept()) {
-      return purge.keptNames().stream()
-          .filter(name -> name.startsWith(prefix))
-          .filter(name -> rows.read(rows.findOther(appKey.record(name))) != null)
+      return purge.keptRecords(prefix, after).stream()
+          .filter(key -> rows.read(rows.findOther(key)) != null)
+          .map(AppKey::nameOf)
           .toList();
     }
     return rows.names(appKey, prefix, after, limit);

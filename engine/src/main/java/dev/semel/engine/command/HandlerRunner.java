@@ -119,7 +119,9 @@ public final class HandlerRunner {
             settlements,
             answers,
             failures);
-    outcomes = new Outcomes(log, pending, outbox, turn, apps, runs, writer, settlements, failures);
+    outcomes =
+        new Outcomes(
+            log, pending, outbox, messages, turn, apps, runs, writer, settlements, failures);
     messageRuns =
         new MessageRuns(
             group,

@@ -57,6 +57,12 @@ public record IdempotencyRecord(
     return decodeAlone(value).kind() == Kind.STORED;
   }
 
+  /** The ID of its command if a purge has blanked it and the command had effects; or 0. */
+  public static long purgedCommand(byte[] value) {
+    IdempotencyRecord stored = decodeAlone(value);
+    return stored.kind() == Kind.PURGED ? stored.commandId : CommandId.NONE;
+  }
+
   /** What is left once its key has been purged. A hash of the body could confirm a guess at it. */
   public static byte[] asPurged(byte[] value, int featureLevel) {
     IdempotencyRecord old = decodeAlone(value);

@@ -3,7 +3,9 @@ package dev.semel.engine.command;
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
+import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purge;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.ServiceAnswer;
@@ -45,6 +47,7 @@ final class Outcomes {
   private final DecisionLog log;
   private final PendingState pending;
   private final Outbox outbox;
+  private final GroupMessages messages;
   private final Turn turn;
   private final GroupApplications apps;
   private final HandlerRun.Factory runs;
@@ -59,6 +62,7 @@ final class Outcomes {
       DecisionLog log,
       PendingState pending,
       Outbox outbox,
+      GroupMessages messages,
       Turn turn,
       GroupApplications apps,
       HandlerRun.Factory runs,
@@ -68,6 +72,7 @@ final class Outcomes {
     this.log = log;
     this.pending = pending;
     this.outbox = outbox;
+    this.messages = messages;
     this.turn = turn;
     this.apps = apps;
     this.runs = runs;
@@ -127,7 +132,31 @@ final class Outcomes {
     readAheadSum = sum;
   }
 
+  private boolean isOrphan(EffectRow row) {
+    Purge purge = runs.purgeOf(row.appKey());
+    return row.isOrphan() || (purge != null && purge.orphans(row));
+  }
+
+  /** Tells an operator what the service did, in the entry that closes an orphan. */
+  private void keepUnheard(OpenEffect effect) {
+    DestinationQueue queue = outbox.queueOf(effect);
+    messages.keepUnheard(
+        effect.row(),
+        "its key was purged, so no handler heard that call %s to %s %s with HTTP %s%s"
+            .formatted(
+                effect.id(),
+                queue.name(),
+                effect.answer().succeeded() ? "succeeded" : "failed",
+                effect.answer().status(),
+                queue.kind() == DestinationKind.IDEMPOTENCY_KEY
+                    ? "; its idempotency key is " + effect.row().idempotencyKey(effect.id())
+                    : ""));
+  }
+
   private void run(OpenEffect effect, Restarts restarts) {
+    if (isOrphan(effect.row()) && !effect.answer().isWithdrawn()) {
+      keepUnheard(effect);
+    }
     runHandler(
         effect.row(),
         effect.answer(),
@@ -165,8 +194,7 @@ final class Outcomes {
       @Nullable LiveChain chain,
       Restarts restarts,
       Ending ending) {
-    Purge purge = runs.purgeOf(row.appKey());
-    if (row.isOrphan() || (purge != null && purge.orphans(row))) {
+    if (isOrphan(row)) {
       if (chain != null) {
         chain.onHandled();
       }

@@ -1,12 +1,16 @@
 package dev.semel.engine.message;
 
+import dev.semel.app.json.ValueJson;
 import dev.semel.base.KeyGroups;
 import dev.semel.format.AppKey;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.SystemTable;
+import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
-import dev.semel.format.entry.FullRestart;
+import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.Contact;
 import dev.semel.format.message.Epochs;
 import dev.semel.format.message.Epochs.Epoch;
@@ -30,6 +34,7 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +71,8 @@ public final class GroupMessages {
   private long arrivedBytes;
   private boolean inUse;
 
-  /** When this group stopped before its first dated epoch. No older release has led it since. */
-  private long upgradedMillis = Long.MAX_VALUE;
+  /** While contacts wait to be dated no batch is read, so only what came earlier is dated. */
+  private int undatedContacts;
 
   public GroupMessages(
       GroupId group,
@@ -99,11 +104,14 @@ public final class GroupMessages {
     watermark.add(table);
     inUse = log.groupFields().number(GroupField.USES_MESSAGES) != 0;
     if (inUse) {
-      // An epoch that an earlier release began stays undated, since that release may have told of
-      // it.
       Epochs epochs = Epochs.of(log.groupFields());
-      beginEpoch(
-          epochs.current().op() == inheritedOp || epochs.firstOp(Epoch::isDated) < inheritedOp);
+      boolean hasRestarted = epochs.current().op() == inheritedOp;
+      // An epoch that an earlier release began stays undated, as that release may have told of it.
+      beginEpoch(hasRestarted || epochs.firstOp(Epoch::isDated) < inheritedOp);
+      undatedContacts = hasRestarted ? group.groupCount() : 0;
+      for (int other = 0; hasRestarted && other < group.groupCount(); other++) {
+        dateContact(other, epochs.stoppedMillis());
+      }
       table.countInherited(outgoing::onInherited);
       incoming.load(receipts, log::requestFlush);
     }
@@ -138,6 +146,28 @@ public final class GroupMessages {
     outgoing.add(
         new MessageRow(table.nextId(groupOf(target)), target, effect, MessageRow.Ruling.NONE, ""),
         chain);
+  }
+
+  /**
+   * Keeps what a purged key's outcome handler never hears, as a refused message to that handler.
+   * The detail must hold nothing that a purge erases, since the row counts as blanked already.
+   */
+  public void keepUnheard(EffectRow call, String detail) {
+    noteUse();
+    byte[] why = ValueJson.writePlain(Map.of("detail", detail));
+    EffectRow kept =
+        new EffectRow(
+            call.commandId(),
+            call.appKey(),
+            new Intent("", "", call.intent().handler(), new byte[0]),
+            new EffectProgress.Answered(new ServiceAnswer(false, 410, why)));
+    table.insert(
+        new MessageRow(
+            table.nextId(group.group()),
+            call.appKey(),
+            kept.withFields(kept.fields().with(EffectField.ORPHAN, 1)),
+            MessageRow.Ruling.NONE,
+            ""));
   }
 
   /** Why a client's command that would send to this key must be refused now, or null. */
@@ -236,7 +266,7 @@ public final class GroupMessages {
   }
 
   private boolean hasBatches() {
-    return !arrived.isEmpty() && incoming.isLoaded();
+    return !arrived.isEmpty() && incoming.isLoaded() && undatedContacts == 0;
   }
 
   private void read(Arrived next) {
@@ -251,7 +281,7 @@ public final class GroupMessages {
     // So a restore to any time that keeps what follows from this batch also keeps what caused it.
     log.advanceHybridClock(batch.hybrid());
     Contact before = Contact.decode(pending.read(row));
-    Contact contact = before.after(batch.op(), batch.epochs(), upgradedMillis);
+    Contact contact = before.after(batch.op(), batch.epochs());
     if (!contact.equals(before)) {
       pending.write(row, contact.encode(), Row.PERMANENT);
     }
@@ -263,6 +293,9 @@ public final class GroupMessages {
           null);
     }
     for (Notice notice : batch.notices()) {
+      if (!(notice instanceof Notice.Message || notice instanceof Notice.Reminder)) {
+        sender.onReply(next.group());
+      }
       switch (notice) {
         // A later batch may have closed it, and taken its receipt away. If not, it comes again.
         case Notice.Message _ when batch.op() < contact.heardOp() -> {}
@@ -295,10 +328,19 @@ public final class GroupMessages {
       log.setGroupFields(log.groupFields().with(GroupField.EPOCHS, epochs.encode()));
     }
     sender.announce(epochs);
-    long datedOp = epochs.firstOp(Epoch::isDated);
-    FullRestart restart = FullRestart.of(log.groupFields());
-    for (; restart != null && restart.op() >= datedOp; restart = restart.before()) {
-      upgradedMillis = restart.wallMillis();
+  }
+
+  private void dateContact(int other, long stoppedMillis) {
+    RowRef row = pending.find(Contact.rowKey(other));
+    if (!row.isLoaded()) {
+      pending.whenLoaded(row, List.of(row), () -> dateContact(other, stoppedMillis), null);
+      return;
+    }
+    undatedContacts--;
+    Contact before = Contact.decode(pending.read(row));
+    Contact dated = before.atRestart(stoppedMillis);
+    if (!dated.equals(before)) {
+      pending.write(row, dated.encode(), Row.PERMANENT);
     }
   }
 

@@ -35,17 +35,27 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
    */
   private static final Ticket OF_RESTART = new Ticket(0, 0, 2);
 
-  /** The answer with this ticket comes next. It has the sender's epochs, once one is dated. */
+  /** The answer with this ticket comes next. It has the recent epochs, once one is dated. */
   private static final Ticket OF_EPOCHS = new Ticket(0, 0, 3);
+
+  /** The next may have all of them. Level 9 would take such a list for one that lacks none. */
+  private static final Ticket OF_ALL_EPOCHS = new Ticket(0, 0, 4);
 
   /** The notices that start each of a sender's batches. */
   static byte[] preamble(Epochs epochs) {
     ByteWriter out = new ByteWriter();
     write(new Notice.Failure(OF_RESTART, Long.toString(epochs.current().op()), false), out);
     if (epochs.current().isDated()) {
-      write(new Notice.Answer(OF_EPOCHS, ServiceAnswer.ofStatus(200, epochs.encode(), false)), out);
+      write(answerWith(OF_EPOCHS, epochs.recent()), out);
+      if (!epochs.equals(epochs.recent())) {
+        write(answerWith(OF_ALL_EPOCHS, epochs), out);
+      }
     }
     return out.toArray();
+  }
+
+  private static Notice answerWith(Ticket ticket, Epochs epochs) {
+    return new Notice.Answer(ticket, ServiceAnswer.ofStatus(200, epochs.encode(), false));
   }
 
   /** {@code notices} are what {@link #write} has made. */
@@ -64,7 +74,8 @@ record NoticeBatch(long op, long hybrid, Epochs epochs, List<Notice> notices) {
       switch (read(in, "", false)) {
         case Notice.Failure it when it.ticket().equals(OF_RESTART) ->
             epochs = new Epochs(0, List.of(new Epochs.Epoch(Long.parseLong(it.why()), 0)));
-        case Notice.Answer it when it.ticket().equals(OF_EPOCHS) ->
+        case Notice.Answer it
+            when it.ticket().equals(OF_EPOCHS) || it.ticket().equals(OF_ALL_EPOCHS) ->
             epochs = Epochs.decode(it.answer().body());
         case Notice notice -> notices.add(notice);
       }

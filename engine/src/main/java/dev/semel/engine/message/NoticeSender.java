@@ -42,7 +42,11 @@ final class NoticeSender {
   /** The last entry that any notice which has left may rest on. */
   private long releasedOp;
 
-  private byte[] preamble = new byte[0];
+  /** The groups that have replied to a batch, and so need only the recent epochs. */
+  private final IntSet informed = new IntOpenHashSet();
+
+  private byte[] shortPreamble = new byte[0];
+  private byte[] wholePreamble = shortPreamble;
   private long lingeredNanos;
   private long answerBytes;
 
@@ -54,7 +58,12 @@ final class NoticeSender {
 
   /** Must come before the first notice. */
   void announce(Epochs epochs) {
-    preamble = NoticeBatch.preamble(epochs);
+    shortPreamble = NoticeBatch.preamble(epochs.recent());
+    wholePreamble = NoticeBatch.preamble(epochs);
+  }
+
+  void onReply(int group) {
+    informed.add(group);
   }
 
   long send(int group, Notice notice) {
@@ -129,6 +138,7 @@ final class NoticeSender {
   private void post(int group) {
     ByteWriter notices = batches.remove(group);
     if (notices != null) {
+      byte[] preamble = informed.contains(group) ? shortPreamble : wholePreamble;
       ports.post(
           group,
           NoticeBatch.encode(releasedOp, log.hybridClock(), preamble, notices),

@@ -14,7 +14,6 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Waiter;
 import dev.semel.rows.Change;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -62,18 +61,9 @@ public record KeyRecords(
 
   /** Until its sweep, a purged key has only the records that the purging run wrote. */
   private RowListings.Listed keptBy(Purge purge, GroupRequest.ListRecords request) {
-    String after = request.after();
-    byte[] from = after == null ? new byte[0] : request.key().record(after);
-    List<RowRef> rows =
-        purge.keptNames().stream()
-            .filter(name -> name.startsWith(request.prefix()))
-            .map(request.key()::record)
-            .filter(key -> Arrays.compareUnsigned(key, from) > 0)
-            .sorted(Arrays::compareUnsigned)
-            .map(pending::find)
-            .toList();
     return new RowListings.Listed(
-        rows.stream()
+        purge.keptRecords(request.prefix(), request.after()).stream()
+            .map(pending::find)
             .filter(row -> !row.isLoaded() || pending.read(row) != null)
             .map(row -> row.key)
             .toList(),

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key's last purge, while something from before it may be left.
@@ -37,13 +38,19 @@ public record Purge(AppKey appKey, long id, Set<RowKey> kept, boolean isSwept) {
     return !isSwept && !kept.contains(new RowKey(rowKey));
   }
 
-  /** The names of all the key's records, until it is swept. */
-  public List<String> keptNames() {
-    byte[] start = appKey.firstRecordKey();
+  /**
+   * The row keys, in order, of the records that the key may have until it is swept, and whose names
+   * have a prefix and follow a name.
+   */
+  public List<byte[]> keptRecords(String prefix, @Nullable String after) {
+    byte[] from = appKey.record(prefix);
+    byte[] until = appKey.afterRecords(prefix);
     return kept.stream()
         .map(RowKey::bytes)
-        .filter(key -> Arrays.equals(start, Arrays.copyOf(key, start.length)))
-        .map(AppKey::nameOf)
+        .filter(key -> Arrays.compareUnsigned(from, key) <= 0)
+        .filter(key -> Arrays.compareUnsigned(key, until) < 0)
+        .filter(key -> after == null || Arrays.compareUnsigned(appKey.record(after), key) < 0)
+        .sorted(Arrays::compareUnsigned)
         .toList();
   }
 

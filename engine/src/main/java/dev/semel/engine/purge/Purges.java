@@ -21,6 +21,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Erasure;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -52,7 +53,7 @@ public final class Purges {
 
   private static final int SWEEPS_AT_ONCE = 8;
 
-  private record Pass(List<Purge> purges, EffectPass calls, OrphanPass messages) {}
+  private record Pass(EffectPass calls, OrphanPass messages, Runnable onEnded) {}
 
   private final Rows rows;
   private final PrimaryPorts ports;
@@ -81,6 +82,14 @@ public final class Purges {
   /** Those whose pass skipped a mark. They get another once the disks have room to spare. */
   private final Map<Long, Purge> postponed = new HashMap<>();
 
+  /** The search that is due once a checkpoint has stored what was inherited; or null. */
+  private @Nullable ForgottenPurges search;
+
+  private final long inheritedOp;
+
+  /** What it has found, until their pass starts; or null. */
+  private @Nullable Map<RowKey, Purge> forgotten;
+
   private @Nullable Pass pass;
   private boolean passHasSkipped;
   private long checkpointOp;
@@ -99,6 +108,7 @@ public final class Purges {
       Outbox outbox,
       TimerTable timers,
       UnaryOperator<byte[]> blankAnswer,
+      ForgottenPurges search,
       GroupMessages messages,
       List<Row> inherited) {
     this.rows = rows;
@@ -110,6 +120,11 @@ public final class Purges {
     this.timers = timers;
     this.blankAnswer = blankAnswer;
     this.messages = messages;
+    inheritedOp = log.tipOp();
+    if (log.groupFields().number(GroupField.LAST_ERASURE) != 0
+        && log.groupFields().number(GroupField.OLD_PURGES_CHECKED) == 0) {
+      this.search = search;
+    }
     inherited.forEach(row -> keep(Purge.decode(row)));
   }
 
@@ -167,12 +182,16 @@ public final class Purges {
 
   public void onCheckpoint(long op) {
     checkpointOp = op;
+    if (search != null && op >= inheritedOp) {
+      ports.background(search::find, found -> forgotten = found);
+      search = null;
+    }
     advance();
   }
 
   /** Goes on as far as the log has room. Call it only between two decisions. */
   private void advance() {
-    if (latest.isEmpty() || log.isStopped()) {
+    if ((latest.isEmpty() && forgotten == null && pass == null) || log.isStopped()) {
       return;
     }
     do {
@@ -200,28 +219,51 @@ public final class Purges {
       postponed.clear();
     }
     if (pass == null && !swept.isEmpty()) {
-      passHasSkipped = false;
       Map<RowKey, Purge> byKey = new HashMap<>();
-      swept.values().forEach(purge -> byKey.put(new RowKey(purge.appKey().prefix()), purge));
-      Predicate<EffectRow> isPurged =
-          row -> {
-            Purge purge = byKey.get(new RowKey(row.appKey().prefix()));
-            return purge != null && purge.orphans(row);
-          };
-      pass =
-          new Pass(
-              List.copyOf(swept.values()),
-              outbox.orphanAll(isPurged, this::mayCopy, this::advance),
-              messages.orphanAll(isPurged, this::mayCopy, this::advance));
+      List<Purge> purges = List.copyOf(swept.values());
+      purges.forEach(purge -> byKey.put(new RowKey(purge.appKey().prefix()), purge));
       swept.clear();
+      startPass(orphanedBy(byKey), () -> purges.forEach(this::onPassed));
+    } else if (pass == null && forgotten != null && log.hasRoomToSpare()) {
+      Map<RowKey, Purge> byKey = forgotten;
+      forgotten = null;
+      startPass(orphanedBy(byKey).and(EffectRow::isKeptRefusal), () -> onForgottenPassed(byKey));
     }
     if (pass != null && pass.calls.advance() && pass.messages.advance()) {
-      for (Purge purge : pass.purges) {
-        if (requireNonNull(of(purge.appKey())).id() == purge.id()) {
-          (passHasSkipped ? postponed : passed).put(purge.id(), purge);
-        }
-      }
+      pass.onEnded.run();
       pass = null;
+    }
+  }
+
+  private static Predicate<EffectRow> orphanedBy(Map<RowKey, Purge> byKey) {
+    return row -> {
+      Purge purge = byKey.get(new RowKey(row.appKey().prefix()));
+      return purge != null && purge.orphans(row);
+    };
+  }
+
+  private void startPass(Predicate<EffectRow> isPurged, Runnable onEnded) {
+    passHasSkipped = false;
+    pass =
+        new Pass(
+            outbox.orphanAll(isPurged, this::mayCopy, this::advance),
+            messages.orphanAll(isPurged, this::mayCopy, this::advance),
+            onEnded);
+  }
+
+  private void onPassed(Purge purge) {
+    if (requireNonNull(of(purge.appKey())).id() == purge.id()) {
+      (passHasSkipped ? postponed : passed).put(purge.id(), purge);
+    }
+  }
+
+  /** The next primary searches again if a mark was skipped, or if one of level 7 may yet lead. */
+  private void onForgottenPassed(Map<RowKey, Purge> byKey) {
+    if (!byKey.isEmpty()) {
+      log.requestErasure(Erasure.noFamily());
+    }
+    if (!passHasSkipped && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+      log.setGroupFields(log.groupFields().with(GroupField.OLD_PURGES_CHECKED, 1));
     }
   }
 

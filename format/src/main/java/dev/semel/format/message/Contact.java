@@ -16,27 +16,42 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the other's epoch at that batch
  * @param epochHasGap whether that epoch began from old disks, which lacked such a part
  * @param doubtedMillis a lost history of the other may have sent what it can have had by this time
+ * @param heardByMillis if the epoch is unknown, a time by which that batch had come; or {@link
+ *     Long#MAX_VALUE}. Level 7 drops it with the epoch, whenever it stores a later op.
  */
 public record Contact(
-    long heardOp, boolean hasGap, Epoch epoch, boolean epochHasGap, long doubtedMillis) {
+    long heardOp,
+    boolean hasGap,
+    Epoch epoch,
+    boolean epochHasGap,
+    long doubtedMillis,
+    long heardByMillis) {
   private static final Contact NONE = unheard(false);
+
+  public Contact(
+      long heardOp, boolean hasGap, Epoch epoch, boolean epochHasGap, long doubtedMillis) {
+    this(heardOp, hasGap, epoch, epochHasGap, doubtedMillis, Long.MAX_VALUE);
+  }
 
   public static Contact unheard(boolean hasGap) {
     return new Contact(0, hasGap, Epoch.UNKNOWN, false, 0);
   }
 
-  /**
-   * This, after a batch that was sent at an op.
-   *
-   * @param heardByMillis a time by which this was stored, if the release that did so knew no epochs
-   */
-  public Contact after(long op, Epochs senders, long heardByMillis) {
+  /** This, at a full restart of its own group, which had stopped at that time. */
+  public Contact atRestart(long stoppedMillis) {
+    return heardOp == 0 || !epoch.equals(Epoch.UNKNOWN) || heardByMillis != Long.MAX_VALUE
+        ? this
+        : new Contact(heardOp, hasGap, epoch, epochHasGap, doubtedMillis, stoppedMillis);
+  }
+
+  /** This, after a batch that was sent at an op. */
+  public Contact after(long op, Epochs senders) {
     Epoch now = senders.newestFirst().isEmpty() ? Epoch.UNKNOWN : senders.current();
     if (heardOp == 0 || now.equals(Epoch.UNKNOWN) || now.matches(epoch)) {
       return op > heardOp ? new Contact(op, hasGap, now, epochHasGap, doubtedMillis) : this;
     } else if (op < epoch.op() && now.millis() <= epoch.millis()) {
       return this; // It has been on its way since before the epoch that is known.
-    } else if (heardOp >= endOp(senders, heardByMillis)) {
+    } else if (heardOp >= endOp(senders)) {
       return new Contact(op, hasGap, now, true, Math.max(doubtedMillis, now.millis()));
     }
     long forgotten = senders.forgetsEndOf(epoch) ? senders.newestFirst().getLast().millis() : 0;
@@ -48,7 +63,7 @@ public record Contact(
    * Where the sender's log leaves the epoch that was heard. A sound restart comes after every
    * committed entry, and so after all that was heard before it.
    */
-  private long endOp(Epochs senders, long heardByMillis) {
+  private long endOp(Epochs senders) {
     if (epoch.equals(Epoch.UNKNOWN)) {
       return senders.firstOp(it -> it.millis() > heardByMillis);
     }
@@ -77,13 +92,14 @@ public record Contact(
 
   /** Its length is fixed, so that a primary can overwrite it in place. */
   public byte[] encode() {
-    return new ByteWriter(4 * Long.BYTES + 2)
+    return new ByteWriter(5 * Long.BYTES + 2)
         .int64(heardOp)
         .bool(hasGap)
         .int64(epoch.op())
         .bool(epochHasGap)
         .int64(epoch.millis())
         .int64(doubtedMillis)
+        .int64(heardByMillis)
         .toArray();
   }
 
@@ -97,6 +113,8 @@ public record Contact(
     long epochOp = in.hasMore() ? in.int64() : Epoch.UNKNOWN.op();
     boolean epochHasGap = in.hasMore() && in.bool();
     Epoch epoch = new Epoch(epochOp, in.hasMore() ? in.int64() : 0);
-    return new Contact(heardOp, hasGap, epoch, epochHasGap, in.hasMore() ? in.int64() : 0);
+    long doubtedMillis = in.hasMore() ? in.int64() : 0;
+    long heardByMillis = in.hasMore() ? in.int64() : Long.MAX_VALUE;
+    return new Contact(heardOp, hasGap, epoch, epochHasGap, doubtedMillis, heardByMillis);
   }
 }

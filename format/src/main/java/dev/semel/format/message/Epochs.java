@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The stretches of a group's log between its last full restarts. Each batch of messages has them,
- * so that its target can tell whether the log still holds all that it has heard of.
+ * The stretches of a group's log between its full restarts. Each batch of messages has them, so
+ * that its target can tell whether the log still holds all that it has heard of.
  *
  * @param stoppedMillis the {@link FullRestart#wallMillis} of the last restart
  * @param newestFirst empty if the sender is of feature level 7 or below
@@ -19,7 +19,11 @@ import java.util.function.Predicate;
 public record Epochs(long stoppedMillis, List<Epoch> newestFirst) {
   public static final Epochs NONE = new Epochs(0, List.of());
 
-  private static final int MOST_KEPT = 8;
+  /** A list of this many or more may lack older ones, unless it ends with the first of all. */
+  private static final int RECENT = 8;
+
+  /** They take about 10 bytes each, in every checkpoint. */
+  private static final int MOST_KEPT = 1_000;
 
   /**
    * One stretch.
@@ -48,8 +52,22 @@ public record Epochs(long stoppedMillis, List<Epoch> newestFirst) {
     for (FullRestart each = last; each != null && each.op() > storedOp; each = each.before()) {
       all.add(new Epoch(each.op(), 0));
     }
-    all.addAll(stored);
-    return new Epochs(last.wallMillis(), all.stream().limit(MOST_KEPT).toList());
+    if (all.size() < RECENT) {
+      all.addAll(stored);
+    }
+    if (all.size() < RECENT && all.getLast().op != 0) {
+      all.add(new Epoch(0, 0));
+    }
+    return new Epochs(last.wallMillis(), all).newest(MOST_KEPT);
+  }
+
+  /** Enough for a target that has heard of one of these, and all that level 9 can read. */
+  public Epochs recent() {
+    return newest(RECENT);
+  }
+
+  private Epochs newest(int most) {
+    return new Epochs(stoppedMillis, newestFirst.stream().limit(most).toList());
   }
 
   public Epoch current() {
@@ -71,7 +89,7 @@ public record Epochs(long stoppedMillis, List<Epoch> newestFirst) {
 
   /** Whether the epoch that came after this one may have been dropped from the list. */
   boolean forgetsEndOf(Epoch epoch) {
-    return newestFirst.size() == MOST_KEPT && epoch.op < newestFirst.getLast().op;
+    return newestFirst.size() >= RECENT && epoch.op < newestFirst.getLast().op;
   }
 
   public byte[] encode() {

@@ -46,6 +46,14 @@ public final class History {
     }
   }
 
+  /** Lets this much time pass, and checks after every step. */
+  public void runFor(long nanos) {
+    for (long until = world.now() + nanos; world.now() < until; ) {
+      world.step();
+      throwIfViolated();
+    }
+  }
+
   /** Everything that the checkers still wait for. */
   public List<String> unfinished() {
     return checkers.stream().map(Checker::unfinished).filter(Objects::nonNull).toList();

@@ -133,10 +133,7 @@ public final class SharedKeysRun {
   }
 
   private void poll() {
-    for (long until = world.now() + 100 * World.MILLI; world.now() < until; ) {
-      world.step();
-      history.throwIfViolated();
-    }
+    history.runFor(100 * World.MILLI);
   }
 
   private boolean isSettled() {

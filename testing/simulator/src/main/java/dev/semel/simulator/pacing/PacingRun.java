@@ -187,10 +187,7 @@ public final class PacingRun implements Application {
   }
 
   private void run(int seconds) {
-    for (long endNanos = world.now() + seconds * World.SECOND; world.now() < endNanos; ) {
-      world.step();
-      history.throwIfViolated();
-    }
+    history.runFor(seconds * World.SECOND);
   }
 
   @Override

@@ -146,9 +146,6 @@ public final class PurgeRun {
   }
 
   private void poll() {
-    for (long until = world.now() + 100 * World.MILLI; world.now() < until; ) {
-      world.step();
-      history.throwIfViolated();
-    }
+    history.runFor(100 * World.MILLI);
   }
 }
