@@ -50,6 +50,29 @@ class UnkeyedOperationTest {
   }
 
   @Test
+  void aHandOverWaitsForItAloneAndNoOtherStarts() {
+    pay.delayMillis = _ -> 600_000;
+    app.run(tx -> tx.emit(Effect.call("pay", "/keyed", "keyed")));
+    assertThat(group.primary.finishCalls()).isTrue();
+
+    pay.delayMillis = _ -> 300;
+    app.run(tx -> tx.emit(Effect.call("pay", "/other", "first")));
+    assertThat(group.primary.finishCalls()).isFalse();
+    app.run(tx -> tx.emit(Effect.call("pay", "/other", "second")));
+    for (int ticks = 0; !group.primary.finishCalls(); ticks++) {
+      assertThat(ticks).isLessThan(100);
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(pay.calls).containsExactly("\"keyed\"", "\"first\"");
+
+    group.primary.quiesce();
+    group.replicate(group.log.size());
+    group.newView().runSeconds(10);
+    assertThat(pay.calls).containsOnlyOnce("\"first\"", "\"second\"");
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @Test
   void itAloneWaitsAfterAFullRestart() {
     group.ask(new GroupRequest.SetPaused("pay", true));
     emitBoth();

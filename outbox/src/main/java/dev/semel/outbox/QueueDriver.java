@@ -250,12 +250,11 @@ final class QueueDriver {
   /** See {@link Outbox#finishCalls}. */
   boolean finishCalls() {
     logAnswers(_ -> true);
-    boolean atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
-    boolean allLogged = unloggedAnswers() == 0;
-    if (atMostOnce || !allLogged) {
+    boolean finished = unloggedAnswers() == 0 && !dispatcher.hasUnrepeatableCalls();
+    if (!finished || destinationState.record().kind() == DestinationKind.AT_MOST_ONCE) {
       dispatcher.holdBack();
     }
-    return allLogged && (!atMostOnce || dispatcher.inFlight() == 0);
+    return finished;
   }
 
   void liftUnusedMarks() {

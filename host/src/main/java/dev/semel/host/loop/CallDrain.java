@@ -17,15 +17,15 @@ final class CallDrain {
   /** A question that comes this long after the last one begins a new wait. */
   private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private boolean waiting;
+  private boolean wasFinished = true;
   private long beganNanos;
   private long askedNanos;
   private long progressedNanos;
   private long lastUnlogged;
 
-  /** Whether the view may change now. The caller asks again until it may. */
+  /** Whether the view may change now. The caller asks until it may, and once more at the seal. */
   boolean isOver(boolean finished, long unloggedAnswers, long nowNanos) {
-    if (!waiting || nowNanos - askedNanos > ABANDONED_NANOS) {
+    if (wasFinished || nowNanos - askedNanos > ABANDONED_NANOS) {
       beganNanos = nowNanos;
       lastUnlogged = Long.MAX_VALUE;
     }
@@ -34,10 +34,9 @@ final class CallDrain {
     }
     lastUnlogged = unloggedAnswers;
     askedNanos = nowNanos;
-    waiting =
-        !finished
-            && nowNanos - progressedNanos < LIMIT_NANOS
-            && nowNanos - beganNanos < LONGEST_NANOS;
-    return !waiting;
+    wasFinished = finished;
+    return finished
+        || nowNanos - progressedNanos >= LIMIT_NANOS
+        || nowNanos - beganNanos >= LONGEST_NANOS;
   }
 }

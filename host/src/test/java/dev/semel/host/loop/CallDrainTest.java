@@ -18,5 +18,13 @@ class CallDrainTest {
     }
 
     assertThat(millis).isEqualTo(waitedMillis);
+    assertThat(
+            drain.isOver(
+                false, 100_000 - Math.min(millis, loggingMillis), MILLISECONDS.toNanos(millis + 1)))
+        .as("asked again at the seal")
+        .isTrue();
+    assertThat(drain.isOver(false, 0, MILLISECONDS.toNanos(millis + 2000)))
+        .as("asked for another hand-over")
+        .isFalse();
   }
 }

@@ -29,8 +29,10 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private boolean cutShort;
 
   private long cutShortNanos;
+
+  /** The calls in flight that a third party would act on again, by their effects' sequences. */
+  private final Set<Long> unrepeatable = new HashSet<>();
 
   private int inFlight;
   private long heldUntilNanos;
@@ -146,6 +151,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   public int inFlight() {
     return inFlight;
+  }
+
+  public boolean hasUnrepeatableCalls() {
+    return !unrepeatable.isEmpty();
   }
 
   public boolean isMarking() {
@@ -344,6 +353,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     effect.startCall();
     inFlight++;
+    if (!protocol.keepsAnswers()
+        && !destinationState.channel().destination().honoursKey(effect.row().intent())) {
+      unrepeatable.add(effect.sequence);
+    }
     counts.sent++;
     memory.addActive(effect.bytes());
     if (effect.choosesKey) {
@@ -445,6 +458,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void endCall(OpenEffect effect, Result.OfSend result) {
     inFlight--;
+    if (hasUnrepeatableCalls()) {
+      unrepeatable.remove(effect.sequence);
+    }
     long nowNanos = ports.nanos();
     effect.onCallEnded(nowNanos);
     destinationState.stoppedCalls().onCallEnded(effect.sequence);
