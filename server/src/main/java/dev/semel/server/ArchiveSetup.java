@@ -4,7 +4,6 @@ import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.format.Deployment;
-import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.primary.port.Destination;
@@ -49,24 +48,27 @@ final class ArchiveSetup {
 
   /**
    * Publishes a manifest with this node's jars. A deployment waits for that wherever effects would.
+   * An archive that is known to fail is not asked, since one that hangs outlasts the caller.
    */
   static void storeJars(
       Deployment next,
       @Nullable ArchivePorts archive,
       @Nullable ClusterMap map,
-      @Nullable Host host)
+      @Nullable ArchiveStatus status)
       throws IOException {
-    if (archive == null || map == null || map.drill() || host == null) {
+    if (archive == null || map == null || map.drill() || status == null) {
       return;
     }
     try {
+      if (status.error() != null) {
+        throw new IOException(status.error());
+      }
       ArchivedHistory history = archive.archive().history(map.cluster());
       archive.describer().storeNewJars(next, history);
       history.publish(
           archive.describer().describe(history, map.groups()), System.currentTimeMillis());
     } catch (IOException e) {
-      if (archive.effectsWait()
-          && !host.archiveStatus().groups().containsKey(ArchiveStatus.State.DETACHED)) {
+      if (archive.effectsWait() && !status.groups().containsKey(ArchiveStatus.State.DETACHED)) {
         throw new IOException(
             "the archive did not take the jars ("
                 + e.getMessage()
@@ -84,11 +86,14 @@ final class ArchiveSetup {
     private final RunningJars running;
     private final List<Destination> declared;
 
-    /** True at first, since the node may have stopped before it had stored a jar. */
-    private volatile boolean owesJars = true;
-
     /** It went ahead without the archive, and may not have committed yet. */
-    private Deployment owed = Deployment.NONE;
+    private volatile Deployment owed = Deployment.NONE;
+
+    /**
+     * What was owed when the archive last took every jar. Null after a failure, and at first, since
+     * the node may have stopped before it had stored a jar.
+     */
+    private volatile @Nullable Deployment stored;
 
     NodeDescriber(Archive archive, String url, NodeOptions options, List<Destination> declared) {
       this.archive = archive;
@@ -103,9 +108,10 @@ final class ArchiveSetup {
         throws IOException {
       try {
         String place = archive.placeAt(url);
-        storeNewJars(owed, history);
+        Deployment due = owed;
+        storeNewJars(due, history);
         Map<String, String> jars = running.putInto(history);
-        owesJars = false;
+        stored = due;
         return new HistoryManifest.Description(
             place,
             groups,
@@ -114,14 +120,14 @@ final class ArchiveSetup {
             options.file().nodes().stream()
                 .collect(Collectors.toMap(it -> it.id(), it -> it.http().toString())));
       } catch (IOException failure) {
-        owesJars = true;
+        stored = null;
         throw failure;
       }
     }
 
     @Override
     public boolean owesJars() {
-      return owesJars;
+      return !owed.equals(stored);
     }
 
     @Override
@@ -130,9 +136,8 @@ final class ArchiveSetup {
     }
 
     @Override
-    public synchronized void oweNewJars(Deployment next) {
+    public void oweNewJars(Deployment next) {
       owed = next;
-      owesJars = true;
     }
   }
 

@@ -170,7 +170,11 @@ public final class Node implements AutoCloseable {
             engineFactory.applications(),
             applications,
             () -> ClusterFile.settingsIn(options.config()),
-            next -> ArchiveSetup.storeJars(next, archive, maps.map(), supervisor.host()));
+            next -> {
+              Host host = supervisor.host();
+              ArchiveSetup.storeJars(
+                  next, archive, maps.map(), host == null ? null : host.archiveStatus());
+            });
     List<NodeEntry> peers = listed.stream().filter(it -> it.id() != self.id()).toList();
     jars.start(options.file(), startedBlank, () -> DeploymentCalls.newestNumbers(jarCalls, peers));
     deployments =
