@@ -19,6 +19,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +138,11 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
 
   @Override
   public void onFailure(IOException cause) {
-    lifecycle.endWith(cause);
+    if (cause instanceof NoSuchFileException lost) {
+      lifecycle.endWithBadDisk("the log has lost its file " + lost.getFile());
+    } else {
+      lifecycle.endWith(cause);
+    }
   }
 
   private Identity identity(Replay replay, SharedLog log) throws IOException {

@@ -234,6 +234,22 @@ class BlockStoreTest {
   }
 
   @Test
+  void aFileThatVanishesIsDamageWhenItIsToBeWrittenOrDeleted() throws Exception {
+    StoreRig written = filled(10);
+    StoreRig dropped = filled(10);
+    for (StoreRig rig : List.of(written, dropped)) {
+      for (String name : rig.blockFiles()) {
+        rig.disk.delete(name);
+      }
+    }
+    dropped.store.drop(0);
+    dropped.store.flush();
+
+    assertThatThrownBy(() -> write(written, 0, 10, 11)).isInstanceOf(CorruptStore.class);
+    assertThatThrownBy(dropped::letSparesGo).isInstanceOf(CorruptStore.class);
+  }
+
+  @Test
   @ExpectedToFail("Known issue: full-disk-needs-an-operator")
   void aWriteThatFailedForWantOfRoomCanBeMadeAgainWithNoRestart() throws Exception {
     StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);

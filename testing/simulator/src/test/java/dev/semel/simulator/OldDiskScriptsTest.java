@@ -17,7 +17,9 @@ import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.Prng;
+import dev.semel.storage.Disk;
 import dev.semel.vsr.log.Member;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
@@ -48,6 +50,20 @@ class OldDiskScriptsTest {
         4_000,
         1_000_000,
         usual.featureLevel());
+  }
+
+  @Test
+  void aNodeWhoseLogVanishesUnderItRejoinsWithNoRestart() throws IOException {
+    Machine backup = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
+    Disk log = backup.data().log().open(backup.process().fakeProcess());
+    backup.noteRolledBack();
+    for (String name : log.list()) {
+      log.delete(name);
+    }
+
+    semel.store(0, 10);
+    semel.await("it has a new seat", () -> status(semel.primary(0), 0).orElseThrow().epoch() == 1);
+    semel.await("the group is whole", () -> semel.isWhole(0));
   }
 
   /**
