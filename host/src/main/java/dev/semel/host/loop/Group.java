@@ -79,6 +79,11 @@ public final class Group
   private @Nullable HostedReplica held;
   private @Nullable SnapshotReceiver receiver;
 
+  /** The last snapshot's op, and how many were installed in a row with no entry between them. */
+  private long installedOp;
+
+  private int installsInRow;
+
   /**
    * The group's members when this node dropped its replica; null if it never did, or holds one
    * again.
@@ -309,6 +314,9 @@ public final class Group
   @Override
   public void takeSnapshot(Member source, boolean urgent) {
     if (receiver == null && !replacingStore) {
+      if (held == null || held.replica.log().lastOp() != installedOp) {
+        installsInRow = 0;
+      }
       receiver = snapshots.fetch(this, executor, source, urgent);
       if (receiver != null) {
         executor.wake();
@@ -328,8 +336,15 @@ public final class Group
   }
 
   @Override
+  public int outrunSnapshots() {
+    return installsInRow;
+  }
+
+  @Override
   public void install(StateStore.Install install, Checkpoint checkpoint) {
     HostedReplica before = held;
+    installedOp = checkpoint.op();
+    installsInRow++;
     replacingStore = true;
     storeQueue.add(
         () -> install.commit(checkpoint),

@@ -49,6 +49,9 @@ public final class SnapshotReceiver {
     /** Whether a snapshot at this checkpoint would be both safe and of use. */
     boolean wants(Checkpoint checkpoint);
 
+    /** How many snapshots in a row have come too late for the log that follows them. */
+    int outrunSnapshots();
+
     void install(StateStore.Install install, Checkpoint checkpoint);
   }
 
@@ -205,7 +208,9 @@ public final class SnapshotReceiver {
     unstoredChunks++;
     bytes += chunk.bytes().length;
     purpose = purposeAmong(chunk.checkpoint().members());
-    dueNanos = now() + intake.pauseNanosAfter(chunk.bytes().length, purpose);
+    // The pace spares the network, but a snapshot that the group's writes outrun only wastes it.
+    double pacedBytes = Math.scalb((double) chunk.bytes().length, -group.outrunSnapshots());
+    dueNanos = now() + intake.pauseNanosAfter((int) pacedBytes, purpose);
     queue.add(() -> requireNonNull(install).add(chunk.bytes()), () -> onStored(chunk));
     askIfDue();
   }

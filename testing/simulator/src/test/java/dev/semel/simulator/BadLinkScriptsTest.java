@@ -191,32 +191,40 @@ class BadLinkScriptsTest {
     assertThat(semel.world.now() - startNanos).isLessThan(5 * SECOND);
   }
 
+  /** One copy takes 20 s, in which clients overwrite twice as much as is kept of the log. */
   @Test
   void aGroupIsCopiedThoughItWritesMoreMeanwhileThanItsPrimaryCanKeep() {
-    copyUnderWrites(500 * MILLI);
+    assertThat(snapshotsUnderWrites(500 * MILLI, 20_000, 1 << 30, 45)).isOne();
+  }
+
+  @Test
+  void andThoughItRewritesItsRowsAtTwiceTheSnapshotsPace() {
+    assertThat(snapshotsUnderWrites(50 * MILLI, 20_000, 1 << 30, 90)).isBetween(2L, 5L);
   }
 
   @Test
   @ExpectedToFail("Known issue: group-outruns-its-snapshot")
-  void andThoughItRewritesItsRowsFasterThanTheyTravel() {
-    copyUnderWrites(50 * MILLI);
+  void andThoughItsWritesTakeAThirdOfTheLink() {
+    assertThat(snapshotsUnderWrites(50 * MILLI, 1 << 30, 120_000, 45)).isPositive();
   }
 
-  private static void copyUnderWrites(long gapNanos) {
+  /** How many snapshots an emptied member takes. It must have its seat after these seconds. */
+  private static long snapshotsUnderWrites(
+      long gapNanos, int paceBytesPerSecond, int linkBytesPerSecond, int seconds) {
     int records = 200;
-    ScriptedCluster semel = new ScriptedCluster(5, 1, settings(40_000, 8_000, 20_000));
+    ScriptedCluster semel = new ScriptedCluster(5, 1, settings(40_000, 8_000, paceBytesPerSecond));
     IntStream.range(0, records).forEach(key -> semel.overwrite(0, "key " + key, RECORD_BYTES));
     semel.run(3 * SECOND);
     Machine emptied = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
     emptied.wipe();
+    semel.cluster.network().limitRateInto(emptied.node(), linkBytesPerSecond);
     emptied.start();
 
-    // One copy takes 20 s, in which clients overwrite at least twice as much as is kept of the log.
-    for (int step = 0; step < 45 * SECOND / gapNanos; step++) {
+    for (int step = 0; step < seconds * SECOND / gapNanos; step++) {
       semel.overwrite(0, "key " + step * 37 % records, RECORD_BYTES);
       semel.run(gapNanos);
     }
     assertThat(status(semel.primary(0), 0).orElseThrow().epoch()).isEqualTo(1);
-    assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isOne();
+    return semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED);
   }
 }
