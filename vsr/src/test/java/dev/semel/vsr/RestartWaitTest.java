@@ -7,6 +7,9 @@ import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whom a group waits for when no member can vouch for the others' disks. */
 class RestartWaitTest extends Script {
@@ -22,6 +25,38 @@ class RestartWaitTest extends Script {
     a.restart();
     runMillis(2_000);
     assertThat(primary().committed()).containsExactly("x");
+  }
+
+  /** Of the three holders, one has an old disk, one has that or is gone, and one boots late. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void twoFaultsLoseNothingThoughNoOldDiskIsMarked(int old, int intact) {
+    for (boolean isGone : List.of(false, true)) {
+      RestartWaitTest run = new RestartWaitTest();
+      ScriptedNode second = run.all.get(3 - old - intact);
+      run.commitAtThreeAndRollBack(run.all.get(old), second);
+      List.of(run.all.get(old), run.d, run.e).forEach(ScriptedNode::restart);
+      if (!isGone) {
+        second.restart();
+      }
+      run.runMillis(50_000);
+      run.all.get(intact).restart();
+      run.runMillis(20_000);
+
+      assertThat(run.primary().committed()).containsExactly("x");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: holders-that-stay-away")
+  void anOldDiskLosesNothingThoughBothOtherHoldersComeLaterThanTheWait() {
+    commitAtThreeAndRollBack(c);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(70_000);
+    List.of(a, b).forEach(ScriptedNode::restart);
+    runMillis(5_000);
+
+    assertThat(all).anyMatch(node -> node.primaryLog != null && node.committed().contains("x"));
   }
 
   @Test
