@@ -15,4 +15,4 @@ Status: fixed.
 
 **Wrong guess.** The first cause seemed to be all, but the trace had calls after every node had restarted. Replacing the token was not enough either: in two of 360 more runs the copy came just as the nodes had started, and a peer had found the token in the original.
 
-**Tests.** `ArchiveGateScriptsTest.aCopyThatIsPutUnderRunningNodesLetsNothingLeaveEvenAtFirst`, `aCopyThatArrivesWhileNodesExchangeTokensIsNotAdopted` and `aRestartedNodeDoesNotTakeACopyForTheOriginalOnACopiedToken`.
+**Tests.** `ArchiveGateScriptsTest.aCopyThatIsPutUnderRunningNodesLetsNothingLeaveEvenAtFirst`, `aCopyThatArrivesWhileNodesExchangeTokensIsNotAdopted` and `aRestartedNodeDoesNotTakeACopyForTheOriginalOnACopiedToken`. The second misses the moment, and passes without the check of where the token was first put. `SharingCheckTest` sets that moment up, and fails without it.

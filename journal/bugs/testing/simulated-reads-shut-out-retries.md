@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** Commands and queries each have a right to half of a full queue. A request of the kind with fewer places displaces the first one of the other kind, which has not run and gets 429. Within one kind, the first to come still gets the place.
 
-**Test.** `RequestQueueTest.queriesAndCommandsEachGetHalfOfAFullQueueWhicheverComeFirst`. `RetriesTest` runs the four seeds.
+**Test.** `RequestQueueTest.queriesAndCommandsEachGetHalfOfAFullQueueWhicheverComeFirst`. `FullQueueTest` fills a primary's queue, and sees a refusal, before it sends the other kind. `RetriesTest` runs the four seeds, which now pass with the old queue too.

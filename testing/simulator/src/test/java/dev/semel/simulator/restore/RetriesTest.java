@@ -7,7 +7,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetriesTest {
-  /** In these seeds, more orders are held after a restore than a group's queue has places. */
+  /**
+   * These seeds once held more orders after a restore than a group's queue has places. What a seed
+   * plays changes with the simulator, so {@code FullQueueTest} sets that situation up.
+   */
   @ParameterizedTest
   @ValueSource(longs = {363703610273L, 363703612345L, 363703613241L, 363703615545L})
   void readsOfHeldOrdersDoNotShutOutTheRetries(long seed) {
