@@ -280,7 +280,8 @@ public final class Engine {
             outbox,
             messages.operations(),
             runner,
-            new TimerOperations(group.group(), ports, log, pending, timers),
+            new TimerOperations(group.group(), ports, log, pending, timers, purges::hidesTimer),
+            purges,
             new KeyRecords(ports, log, clock, pending, purges),
             new Feed(group, primaryLog, rows, ports, counters, log, clock));
     outbox.tick();

@@ -152,6 +152,20 @@ class DrainingTest {
   }
 
   @Test
+  void aCommandThatMayCallStillDeletesAndPurgesOnAFullDisk() {
+    lone.app.destinations = Set.of("pay");
+    group.newView();
+    Consumer<Transaction> deletes = tx -> tx.delete("count");
+    lone.run("ann", DrainingTest::count);
+    fillDisk(400 << 20);
+
+    assertThat(lone.run("ann", deletes.andThen(tx -> tx.emit(Effect.call("pay", "/", 1)))))
+        .isInstanceOf(GroupReply.Failure.class);
+    assertThat(lone.run("ann", deletes)).isInstanceOf(GroupReply.Done.class);
+    assertThat(lone.run("ann", Transaction::purge)).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
   void aTreeOfMessagesThatIsWiderThanTheTable() {
     lone.run("ann", fan(8, fan(8, fan(8, fan(2, fan(1, DrainingTest::count))))));
     lone.runSeconds(60);

@@ -9,6 +9,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.format.AppKey;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.RowKey;
 import dev.semel.format.SystemTable;
@@ -197,6 +198,38 @@ class OrphansTest {
       group.ask(new ChangeMessage(MessageId.parse(kept.id()), Verb.DISCARD_REFUSAL, null));
     }
     assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
+  }
+
+  @Test
+  void anOperatorSeesNoPurgedTimerOrRefusalBeforeTheSweep() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    isMended = true;
+    pay.instead = _ -> FakeServices.response(402, "{}", "idempotent-replayed", "true");
+    Effect message = lone.message("bob", this::refuseOnceMended);
+    byte[] idle = lone.input(_ -> {});
+    lone.run(
+        "ann",
+        tx -> {
+          tx.schedule(MARKER, Duration.ofDays(1), "run", idle);
+          tx.emit(Effect.call("pay", "/" + MARKER, 1));
+          tx.emit(message);
+        });
+    lone.runSeconds(2);
+    List<GroupRequest> lists =
+        List.of(
+            new GroupRequest.ListTimers(AppKey.of("shop", "ann"), false, null, 9),
+            new GroupRequest.ListEffects(null, false, null, 9),
+            new GroupRequest.ListMessages(MessageState.REFUSED, null, 9));
+    assertThat(lists).allMatch(it -> group.ask(it).toString().contains(MARKER));
+
+    lone.run(
+        "ann",
+        tx -> {
+          tx.purge();
+          tx.schedule("later", Duration.ofDays(1), "run", idle);
+        });
+    assertThat(lists).noneMatch(it -> group.ask(it).toString().contains(MARKER));
+    assertThat(group.ask(lists.getFirst())).asString().contains("later");
   }
 
   @Test

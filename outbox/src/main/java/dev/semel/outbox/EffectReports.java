@@ -95,7 +95,10 @@ final class EffectReports {
 
     boolean asks = row.intent().hasChosenKey() && report.state().awaitsCall();
     return new ListedEffect(
-        report, asks ? keys.question(channel, report.id().sequence(), row) : null, keys);
+        report,
+        row.isKeptRefusal() ? row : null,
+        asks ? keys.question(channel, report.id().sequence(), row) : null,
+        keys);
   }
 
   /** Picks the effects that a lost part of the log may have sent. Any thread may use the result. */

@@ -77,8 +77,8 @@ record DecisionAdmission(
     if (log.isAheadOfBackups()) {
       return "this group's replicas are behind";
     }
-    // One that calls no destination is run first, since it is taken if it makes room.
-    if (ports.shortOfRoom() && !declared.destinations().isEmpty()) {
+    // On a full disk any command is run first, since it is taken if it makes room.
+    if (ports.shortOfRoom() && !ports.diskRoom().isShort() && !declared.destinations().isEmpty()) {
       return SHORT_OF_ROOM;
     }
     if (log.isAheadOfCheckpoints()) {

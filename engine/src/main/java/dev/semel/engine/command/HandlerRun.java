@@ -80,6 +80,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       return purges.of(appKey);
     }
 
+    boolean isOrphan(EffectRow row) {
+      return purges.orphans(row);
+    }
+
     RowRef whenSwept(Purge purge) {
       return purges.whenSwept(purge);
     }

@@ -4,7 +4,6 @@ import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
 import dev.semel.engine.message.GroupMessages;
-import dev.semel.engine.purge.Purge;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
@@ -132,11 +131,6 @@ final class Outcomes {
     readAheadSum = sum;
   }
 
-  private boolean isOrphan(EffectRow row) {
-    Purge purge = runs.purgeOf(row.appKey());
-    return row.isOrphan() || (purge != null && purge.orphans(row));
-  }
-
   /** Tells an operator what the service did, in the entry that closes an orphan. */
   private void keepUnheard(OpenEffect effect) {
     DestinationQueue queue = outbox.queueOf(effect);
@@ -154,7 +148,7 @@ final class Outcomes {
   }
 
   private void run(OpenEffect effect, Restarts restarts) {
-    if (isOrphan(effect.row()) && !effect.answer().isWithdrawn()) {
+    if (runs.isOrphan(effect.row()) && !effect.answer().isWithdrawn()) {
       keepUnheard(effect);
     }
     runHandler(
@@ -194,7 +188,7 @@ final class Outcomes {
       @Nullable LiveChain chain,
       Restarts restarts,
       Ending ending) {
-    if (isOrphan(row)) {
+    if (runs.isOrphan(row)) {
       if (chain != null) {
         chain.onHandled();
       }

@@ -24,6 +24,7 @@ import dev.semel.primary.state.Waiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -62,13 +63,15 @@ public final class MessageOperations {
     this.outgoing = outgoing;
   }
 
-  public void list(GroupRequest.ListMessages request, Consumer<GroupReply> then) {
+  /** An orphan is shown as it will be once it has been marked. */
+  public void list(
+      GroupRequest.ListMessages request, Predicate<EffectRow> isOrphan, Consumer<GroupReply> then) {
     byte[] prefix = request.state().key().toArray();
     MessageId after = request.after();
     reading.add(then);
     byte[] from = after == null ? prefix : RowKey.after(after.rowKey(request.state()));
     table.whenCounted(
-        () -> listFrom(from, RowKey.afterAll(prefix), request, new ArrayList<>(), then));
+        () -> listFrom(from, RowKey.afterAll(prefix), request, isOrphan, new ArrayList<>(), then));
   }
 
   public void change(GroupRequest.ChangeMessage change, Consumer<GroupReply> then) {
@@ -155,6 +158,7 @@ public final class MessageOperations {
       byte[] from,
       byte[] until,
       GroupRequest.ListMessages request,
+      Predicate<EffectRow> isOrphan,
       List<MessageReport> found,
       Consumer<GroupReply> then) {
     AppKey sender = request.sender();
@@ -166,10 +170,15 @@ public final class MessageOperations {
           page.rows().stream()
               .filter(row -> sender == null || sender.isSameAs(row.effect().appKey()))
               .limit(request.limit() - found.size())
+              .map(
+                  row ->
+                      !row.effect().isOrphan() && isOrphan.test(row.effect())
+                          ? row.orphaned()
+                          : row)
               .forEach(row -> found.add(describe(row)));
           byte[] next = page.next();
           if (next != null && (sender == null ? found.isEmpty() : found.size() < request.limit())) {
-            listFrom(next, until, request, found, then);
+            listFrom(next, until, request, isOrphan, found, then);
           } else if (reading.remove(then)) {
             log.await(Waiter.ofRead(reply(found), then));
           }

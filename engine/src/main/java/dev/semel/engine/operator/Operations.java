@@ -3,6 +3,7 @@ package dev.semel.engine.operator;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.feed.Feed;
 import dev.semel.engine.message.MessageOperations;
+import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerOperations;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
@@ -51,6 +52,7 @@ public final class Operations {
   private final MessageOperations messages;
   private final HandlerRunner runner;
   private final TimerOperations timers;
+  private final Purges purges;
   private final KeyRecords records;
   private final Feed feed;
 
@@ -67,6 +69,7 @@ public final class Operations {
       MessageOperations messages,
       HandlerRunner runner,
       TimerOperations timers,
+      Purges purges,
       KeyRecords records,
       Feed feed) {
     this.group = group;
@@ -78,6 +81,7 @@ public final class Operations {
     this.messages = messages;
     this.runner = runner;
     this.timers = timers;
+    this.purges = purges;
     this.records = records;
     this.feed = feed;
   }
@@ -101,7 +105,7 @@ public final class Operations {
       case GroupRequest.ListRecords list -> records.list(list, caller);
       case GroupRequest.ReadChanges read -> feed.read(read, onceRead(caller));
       case GroupRequest.TimerOperation onTimers -> timers.serve(onTimers, then);
-      case GroupRequest.ListMessages list -> messages.list(list, then);
+      case GroupRequest.ListMessages list -> messages.list(list, purges::orphans, then);
       case GroupRequest.ChangeMessage change -> messages.change(change, then);
       case GroupRequest.BarOperation onBars -> runner.bars().serve(onBars, then);
       case GroupRequest.ShowEffect show -> show(show.id(), then);
@@ -306,7 +310,8 @@ public final class Operations {
         () -> search.get().stream().map(it -> it.masked(mask)).toList(),
         found -> {
           if (!log.isStopped()) {
-            ListedEffect.complete(found, reports -> answer.accept(toReply.apply(reports)));
+            ListedEffect.complete(
+                found, purges::orphans, reports -> answer.accept(toReply.apply(reports)));
           }
         });
   }

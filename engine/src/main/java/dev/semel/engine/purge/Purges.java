@@ -132,6 +132,18 @@ public final class Purges {
     return latest.isEmpty() ? null : latest.get(new RowKey(appKey.prefix()));
   }
 
+  /** Whether a call or a message is from before a purge of its key, marked or not. */
+  public boolean orphans(EffectRow row) {
+    Purge purge = of(row.appKey());
+    return row.isOrphan() || (purge != null && purge.orphans(row));
+  }
+
+  /** Whether a timer counts as removed, although it may still be there. */
+  public boolean hidesTimer(AppKey appKey, String name) {
+    Purge purge = of(appKey);
+    return purge != null && purge.hides(TimerTable.rowKey(appKey, name));
+  }
+
   /** Why no key can be purged now, or null. */
   public @Nullable String whyNot() {
     if (log.featureLevel() < FeatureLevel.CALL_SHAPES) {

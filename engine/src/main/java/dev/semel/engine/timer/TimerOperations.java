@@ -22,6 +22,7 @@ import dev.semel.primary.state.Waiter;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,17 @@ public final class TimerOperations {
   private final DecisionLog log;
   private final PendingState pending;
   private final TimerTable table;
+  private final BiPredicate<AppKey, String> isPurged;
   private final List<Listing> listings = new ArrayList<>();
 
   public TimerOperations(
-      int group, PrimaryPorts ports, DecisionLog log, PendingState pending, TimerTable table) {
+      int group,
+      PrimaryPorts ports,
+      DecisionLog log,
+      PendingState pending,
+      TimerTable table,
+      BiPredicate<AppKey, String> isPurged) {
+    this.isPurged = isPurged;
     this.group = group;
     this.ports = ports;
     this.log = log;
@@ -120,6 +128,7 @@ public final class TimerOperations {
       }
       page.rows().stream()
           .map(TimerOperations.this::describe)
+          .filter(timer -> !isPurged.test(AppKey.of(timer.app(), timer.key()), timer.name()))
           .filter(timer -> timer.failures() > 0 || !request.stuckOnly())
           .forEach(found::add);
       if (page.next() != null && found.size() < request.limit()) {

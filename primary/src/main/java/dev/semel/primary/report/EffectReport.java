@@ -55,12 +55,12 @@ public record EffectReport(
       "an earlier primary's call may still be under way, so do not go by the service's records yet";
 
   public EffectReport withMayHaveActed(boolean may) {
-    return with(state, may, bodies);
+    return with(path, state, may, bodies);
   }
 
   /** This report of an effect whose action another effect may have done. */
   public EffectReport inDoubt() {
-    return with(state.awaitsCall() ? State.IN_DOUBT : state, true, bodies);
+    return with(path, state.awaitsCall() ? State.IN_DOUBT : state, true, bodies);
   }
 
   /** Passes both bodies through a function that hides secrets. */
@@ -68,6 +68,7 @@ public record EffectReport(
     return bodies == null
         ? this
         : with(
+            path,
             state,
             mayHaveActed,
             new Bodies(
@@ -77,13 +78,22 @@ public record EffectReport(
                 bodies.answer == null ? null : bodies.answer.map(mask)));
   }
 
-  private EffectReport with(State next, boolean may, @Nullable Bodies shown) {
+  /** This report of a kept refusal, once its key has been purged. */
+  public EffectReport blanked() {
+    return with(
+        "/",
+        state,
+        mayHaveActed,
+        bodies == null ? null : new Bodies(null, null, bodies.status, null));
+  }
+
+  private EffectReport with(String shownPath, State next, boolean may, @Nullable Bodies shown) {
     return new EffectReport(
         id,
         destination,
         app,
         key,
-        path,
+        shownPath,
         idempotencyKey,
         next,
         ageSeconds,
