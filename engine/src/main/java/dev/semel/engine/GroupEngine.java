@@ -385,7 +385,8 @@ public final class GroupEngine {
     if (parts == null || stopped || stirred || flushWanted() != null) {
       return 0;
     }
-    long nanos = (ports.nanos() - busyNanos) / PARTS_OF_IDLE_TIME;
+    long nanos =
+        Math.min((ports.nanos() - busyNanos) / PARTS_OF_IDLE_TIME, parts.outbox.sleepNanos());
     return Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(parts.runner.timers().sleepMillis()));
   }
 

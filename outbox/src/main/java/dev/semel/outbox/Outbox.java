@@ -10,6 +10,7 @@ import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.DestinationLimits;
+import dev.semel.outbox.limit.RateBroker;
 import dev.semel.outbox.send.EndedCalls;
 import dev.semel.outbox.withdraw.CancellableEffects;
 import dev.semel.outbox.withdraw.Cancellations;
@@ -60,6 +61,7 @@ public final class Outbox {
   private final ExpiryWatermark watermark;
   private final RestoreDoubts doubts;
   private final Duration keyMemory;
+  private final boolean hasRate;
 
   /** The index of the busy queue whose outcomes are taken next. */
   private int turn;
@@ -122,6 +124,9 @@ public final class Outbox {
             .map(each -> each.destination().keyMemory())
             .max(Duration::compareTo)
             .orElse(Duration.ZERO);
+    hasRate =
+        declared.stream()
+            .anyMatch(it -> it.destination().callsPerSecond() != Destination.UNLIMITED);
     ViewParts view =
         new ViewParts(
             group,
@@ -354,6 +359,11 @@ public final class Outbox {
       }
     }
     return !needsPromptTicks();
+  }
+
+  /** How long it can do without a tick while it is idle. */
+  public long sleepNanos() {
+    return hasRate ? RateBroker.RENEWAL_NANOS : Long.MAX_VALUE;
   }
 
   public void tick() {

@@ -17,6 +17,9 @@ public final class RateBroker {
   /** A node uses a share for this long after it asked for it. */
   static final long LEASE_NANOS = SECONDS.toNanos(2);
 
+  /** A node with no calls renews its lease this often, or its part could not be lent. */
+  public static final long RENEWAL_NANOS = LEASE_NANOS / 4;
+
   private record Holder(int node, int address) {}
 
   private record Lease(ShareRate request, int granted, long nanos) {

@@ -15,9 +15,8 @@ final class RateShare {
   /** Calls start only once a tick, so a busy node may use this much of the past. */
   private static final double CREDIT_SECONDS = 0.03;
 
-  // How often the lease is renewed while calls are made, and while none is.
+  /** How often the lease is renewed while calls are made. */
   private static final long BUSY_GAP_NANOS = MILLISECONDS.toNanos(100);
-  private static final long IDLE_GAP_NANOS = RateBroker.LEASE_NANOS / 4;
 
   /** A node asks for this many times what it has used, so that uneven traffic seldom waits. */
   private static final double HEADROOM = 1.25;
@@ -103,7 +102,7 @@ final class RateShare {
       leasedNanos = askedNanos;
       answered = true;
       // Others get what this node has given up only once the broker hears that it has.
-      gapNanos = share < request.holds() ? BUSY_GAP_NANOS / 2 : IDLE_GAP_NANOS;
+      gapNanos = share < request.holds() ? BUSY_GAP_NANOS / 2 : RateBroker.RENEWAL_NANOS;
     }
   }
 
