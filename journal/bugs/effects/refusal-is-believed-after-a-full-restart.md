@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** The key made the call safe to send, and so it was also judged as a first attempt.
 
-**Fix.** Such a refusal counts only if it is marked as a replay. The call is sent once more, to fetch one, and then waits for `release`.
+**Fix.** Such a refusal counts only if it is marked as a replay, or [cannot mean that the key was used before](decline-after-a-power-cut-needs-an-operator.md). After any other, the call is sent once more, to fetch a replay, and then waits for `release`.
 
-**Cost.** After a power cut, refused calls of earlier commands need that release if their provider marks no replay. Making them unknown would have needed an operator for each.
+**Cost.** After a power cut, those calls need that release. Making them unknown would have needed an operator for each.
 
-**Test.** `FullRestartTest.aRefusalNeedsAReplayOrAReleaseSinceALostHistoryMayHaveActed`.
+**Test.** `FullRestartTest.anyOtherRefusalNeedsAReplayOrAReleaseSinceALostHistoryMayHaveActed`.

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Rejected.** Adding `expand[]` would turn an ID that handlers read into an object. Stripe also refuses a key that returns with other parameters, as it would across the upgrade.
 
-**Cost.** One more request for each such call, which a declared rate does not count. The API key must be allowed to read invoices.
+**Cost.** One more request for each such call. The API key must be allowed to read invoices.
 
 **Test.** `StripeSubscriptionTest`, against a mock. It has not been run against Stripe.

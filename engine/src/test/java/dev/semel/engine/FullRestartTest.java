@@ -7,6 +7,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -15,7 +16,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every member restarts, after a power cut or on snapshots, and cannot tell which. */
 class FullRestartTest {
@@ -96,14 +99,38 @@ class FullRestartTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"402, false", "400, true"})
+  void aDeclineOrAPresetsRefusalNeedsNoOperator(int status, boolean hasPreset) {
+    var refusal =
+        new ReplyRules.PresetRule(
+            List.of(ReplyRules.Match.header("provider")), null, ReplyRules.Meaning.REFUSED);
+    ReplyRules bare = ReplyRules.HTTP_STATUS;
+    var preset =
+        new ReplyRules(List.of(), List.of(), List.of(refusal), List.of(), bare.operations(), false);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(100))
+                .withReplies(hasPreset ? preset : bare),
+            Destination.fenced("ship"));
+    group.newView();
+    int snapshot = orderInAnOutage();
+    pay.instead = _ -> FakeServices.response(status, "{}", "provider", "yes");
+    group.restartAll(snapshot);
+    group.runSeconds(40);
+    assertThat(pay.sent).hasSize(1);
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(group.report("pay").hold()).isNull();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRefusalNeedsAReplayOrAReleaseSinceALostHistoryMayHaveActed(boolean isReplayed) {
+  void anyOtherRefusalNeedsAReplayOrAReleaseSinceALostHistoryMayHaveActed(boolean isReplayed) {
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     int snapshot = orderInAnOutage();
     pay.instead =
         _ ->
             FakeServices.response(
-                402, "{}", "idempotent-replayed", "" + (isReplayed && pay.sent.size() > 1));
+                422, "{}", "idempotent-replayed", "" + (isReplayed && pay.sent.size() > 1));
     group.restartAll(snapshot);
     group.runSeconds(40);
     assertThat(pay.sent).hasSize(2);
@@ -116,10 +143,21 @@ class FullRestartTest {
   }
 
   @Test
+  @ExpectedToFail("Known issue: bare-refusal-waits-for-a-release")
+  void aBareRefusalNeedsNoOperatorAfterAPowerCut() {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    int op = orderInAnOutage();
+    pay.instead = _ -> FakeServices.response(422, "{}");
+    group.restartAll(op);
+    group.runSeconds(60);
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
   void aRefusedCallThatAwaitsTheReleaseIsNotSentAgainOnceItsKeyIsForgotten() {
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     int snapshot = orderInAnOutage();
-    pay.instead = _ -> FakeServices.response(402, "{}", "idempotent-replayed", "false");
+    pay.instead = _ -> FakeServices.response(422, "{}", "idempotent-replayed", "false");
     group.restartAll(snapshot);
     group.runSeconds(40);
 

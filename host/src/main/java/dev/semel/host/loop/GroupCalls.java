@@ -35,6 +35,16 @@ final class GroupCalls implements Sender {
       executor.dispatch(() -> pass(sequence, result));
     }
 
+    @Override
+    public void onFurtherRequest() {
+      executor.dispatch(
+          () -> {
+            if (listener != null) {
+              listener.onFurtherRequest();
+            }
+          });
+    }
+
     private void pass(long sequence, Result.OfSend result) {
       if (listener != null) {
         listener.accept(sequence, result);

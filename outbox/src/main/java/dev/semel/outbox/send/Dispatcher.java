@@ -431,6 +431,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
+  @Override
+  public void onFurtherRequest() {
+    permits.onSecondCall();
+  }
+
   private void onEnded(long sequence, Result.OfSend result) {
     if (result instanceof Result.WithBody response) {
       memory.addAnswer(response.body().length);

@@ -203,7 +203,14 @@ public final class ThirdPartyProtocol implements CallProtocol {
         effect.row().idempotencyKey(effect.id()),
         deadline,
         stop,
-        signingTime);
+        signingTime,
+        keySinceMillis(effect));
+  }
+
+  /** A mark does not date the attempts of other effects, or those from before a repeat. */
+  private long keySinceMillis(OpenEffect effect) {
+    boolean mayBeOlder = effect.sharesKey() || effect.row().repeats() > 0;
+    return markOf(effect).wallMillis() - (mayBeOlder ? destination.keyLifetime().toMillis() : 0);
   }
 
   /**
@@ -307,7 +314,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
     if (effect.isActionInDoubt() && !reading.replay()) {
       return beWary(effect, response);
-    } else if (!reading.replay() && restartCheck.mayHaveSent(effect)) {
+    } else if (!reading.replay() && !reading.isFamiliar() && restartCheck.mayHaveSent(effect)) {
+      // It may be this provider's way to say that a lost history has used the key.
       destinationState.onReply();
       effect.onUnprovenRefusal();
       return new Again(response + " came after a restart that may have lost an attempt", false, 0);

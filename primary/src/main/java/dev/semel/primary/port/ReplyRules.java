@@ -209,8 +209,10 @@ public record ReplyRules(
    *
    * @param fromService whether something in it shows that the service wrote it, and no gateway
    * @param replay whether it repeats the verdict on an earlier call
+   * @param isFamiliar whether a preset knows it, or it is a declined payment. If it is a refusal,
+   *     it then does not mean that the key is in use or was used before.
    */
-  public record Reading(Meaning meaning, boolean fromService, boolean replay) {}
+  public record Reading(Meaning meaning, boolean fromService, boolean replay, boolean isFamiliar) {}
 
   public ReplyRules withRules(List<Rule> others) {
     return new ReplyRules(List.copyOf(others), replays, preset, own, operations, trustsStatus);
@@ -239,14 +241,16 @@ public record ReplyRules(
     JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
     boolean replay = any(replays, match -> match.test(response, json));
     if (any(rules, rule -> rule.match().isContradicted(response, json))) {
-      return new Reading(Meaning.DOUBT, false, replay);
+      return new Reading(Meaning.DOUBT, false, replay, false);
     }
+    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
     Meaning specific = configured(true, response, json);
-    if (specific == null && !preset.isEmpty()) {
-      specific = byPreset(path, shape, response, json);
-    }
     if (specific != null) {
-      return new Reading(specific, true, replay);
+      return new Reading(specific, true, replay, isDecline);
+    }
+    Meaning known = preset.isEmpty() ? null : byPreset(path, shape, response, json);
+    if (known != null) {
+      return new Reading(known, true, replay, true);
     }
     Meaning listed = configured(false, response, json);
     if (listed == null && !trustsStatus) {
@@ -256,7 +260,8 @@ public record ReplyRules(
           response.status() / 100 == 2
               && (!json.isMissingNode() || response.body().length == 0)
               && any(own, match -> match.test(response, json));
-      return new Reading(isOwnSuccess ? Meaning.UNKNOWN : Meaning.DOUBT, isOwnSuccess, replay);
+      return new Reading(
+          isOwnSuccess ? Meaning.UNKNOWN : Meaning.DOUBT, isOwnSuccess, replay, false);
     }
     Meaning meaning = listed == null ? byStatus(response, json) : listed;
     boolean isVerdict =
@@ -267,8 +272,7 @@ public record ReplyRules(
       meaning = Meaning.DOUBT;
     }
     // A run of declined cards is ordinary, and must not open the breaker.
-    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
-    return new Reading(meaning, replay || isDecline, replay);
+    return new Reading(meaning, replay || isDecline, replay, isDecline);
   }
 
   /** Null if no such rule matches. Rules that disagree leave a doubt. */

@@ -5,21 +5,20 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.CallListener;
-import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.Result;
 import dev.semel.server.template.JsonDocument;
-import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads the invoice of a Stripe subscription, which is active whether its bank debit is paid or
- * pending. Expanding the invoice would change the call's parameters, which its key forbids, and the
- * reply that handlers read. So the finding is added as a header, for the preset's rules.
+ * Reads the invoice of a Stripe subscription, which is active or in its trial whether its bank
+ * debit is paid or pending. Expanding the invoice would change the call's parameters, which its key
+ * forbids, and the reply that handlers read. So the finding is added as a header, for the preset's
+ * rules.
  *
- * @param api the call's target up to {@code /subscriptions}
+ * @param api the call's target up to {@code /subscriptions}, or to the customer before that
  */
 record StripeInvoiceCheck(
     Endpoint endpoint, HttpClient client, String api, EffectCall.ThirdParty call, CallListener next)
@@ -27,7 +26,7 @@ record StripeInvoiceCheck(
   private static final String HEADER = "semel-invoice";
 
   private static final Pattern SUBSCRIPTION =
-      Pattern.compile("([^?]*)/subscriptions(/[^/?]+(/resume)?)?/?(\\?.*)?");
+      Pattern.compile("([^?]*?)(/customers/[^/?]+)?/subscriptions(/[^/?]+(/resume)?)?/?(\\?.*)?");
 
   /** The listener for a call to Stripe. */
   static CallListener around(
@@ -47,7 +46,8 @@ record StripeInvoiceCheck(
     if (result instanceof Result.Response reply && reply.status() == 200) {
       JsonDocument subscription = new JsonDocument(reply.body());
       String invoice = field(subscription, "latest_invoice");
-      if (field(subscription, "status").equals("active") && invoice.matches("\\w+")) {
+      if (field(subscription, "status").matches("active|trialing") && invoice.matches("\\w+")) {
+        next.onFurtherRequest();
         client.send(
             HttpRequest.get(api + "/invoices/" + invoice, headers()),
             endpoint.settings.timeoutMillis,
@@ -78,10 +78,12 @@ record StripeInvoiceCheck(
       return unread("HTTP " + found.status());
     }
     // An invoice from before Stripe acted is not this call's. The hour is for clock error.
-    Destination destination = endpoint.settings.destination;
-    Duration age =
-        ReplyRules.isSureReplay(reply) ? destination.keyLifetime() : destination.timeout();
-    long sinceSeconds = call.wallMillis().getAsLong() / 1000 - age.toSeconds() - 3600;
+    long sinceMillis = call.keySinceMillis();
+    if (ReplyRules.isSureReplay(reply)) { // A history that a restore has lost may have begun it.
+      long lifetimeMillis = endpoint.settings.destination.keyLifetime().toMillis();
+      sinceMillis = Math.min(sinceMillis, call.wallMillis().getAsLong() - lifetimeMillis);
+    }
+    long sinceSeconds = sinceMillis / 1000 - 3600;
     if (field(invoice, "status").matches("paid|draft")
         || field(invoice, "collection_method").equals("send_invoice")
         || Long.parseLong(invoice.text("created")) < sinceSeconds) {

@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.http.HttpResponse;
+import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.Result;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The Stripe preset against a service that shows a subscription's invoice only when asked for it.
@@ -20,8 +25,12 @@ class StripeSubscriptionTest {
   @TempDir Path folder;
   private int invoiceReply = 200;
   private boolean isReplay;
+  private String path = "/subscriptions";
+  private String status = "active";
+  private final AtomicInteger furtherRequests = new AtomicInteger();
   private String collection = "charge_automatically";
   private long createdSeconds = System.currentTimeMillis() / 1000;
+  private long keySinceMillis = System.currentTimeMillis();
 
   @Test
   void aPaidSubscriptionIsDone() throws IOException {
@@ -64,6 +73,13 @@ class StripeSubscriptionTest {
   }
 
   @Test
+  void soMayItBeARetrysWhoseMarkAGatewayHasStripped() throws IOException {
+    createdSeconds -= 6 * 3600;
+    keySinceMillis = createdSeconds * 1000;
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @Test
   void aDebitThatHasFailedMeanwhileIsNoSuccess() throws IOException {
     assertThat(subscribe("customer=1", "void")).isEqualTo(Meaning.UNKNOWN);
   }
@@ -72,6 +88,39 @@ class StripeSubscriptionTest {
   void anInvoiceThatCannotBeReadLeavesTheCallInDoubt() throws IOException {
     invoiceReply = 403;
     assertThat(subscribe("customer=1", "paid")).isEqualTo(Meaning.DOUBT);
+  }
+
+  @Test
+  void aTrialsPendingFeeIsUnknown() throws IOException {
+    status = "trialing";
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.UNKNOWN);
+    assertThat(subscribe("customer=1", "paid")).isEqualTo(Meaning.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/customers/cus_1/subscriptions", "/customers/cus_1/subscriptions/sub_1"})
+  void theInvoiceOfACustomersSubscriptionIsFound(String below) throws IOException {
+    path = below;
+    assertThat(subscribe("a=1", "paid")).isEqualTo(Meaning.DONE);
+    assertThat(subscribe("a=1", "open")).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @Test
+  void theReadOfAnInvoiceIsCounted() throws IOException {
+    subscribe("customer=1", "paid");
+    assertThat(furtherRequests).hasValue(1);
+  }
+
+  private record Counting(AtomicInteger requests, Consumer<Result> then) implements CallListener {
+    @Override
+    public void accept(long sequence, Result.OfSend result) {
+      then.accept(result);
+    }
+
+    @Override
+    public void onFurtherRequest() {
+      requests.incrementAndGet();
+    }
   }
 
   private Meaning subscribe(String form, String invoiceStatus) throws IOException {
@@ -95,8 +144,8 @@ class StripeSubscriptionTest {
                         ? "{'status':'" + invoiceStatus + "'}"
                         : "'in_1'";
                 String body =
-                    "{'id':'1','object':'subscription','status':'active','latest_invoice':%s}"
-                        .formatted(invoice)
+                    "{'id':'1','object':'subscription','status':'%s','latest_invoice':%s}"
+                        .formatted(status, invoice)
                         .replace('\'', '"');
                 responder.respond(
                     HttpResponse.json(200, body.getBytes(UTF_8))
@@ -106,22 +155,24 @@ class StripeSubscriptionTest {
       rig.start(
           "provider = 'stripe'", "headers.authorization = 'Bearer k'", "url = '" + url + "/v1'");
       var channel = rig.channel(0, 1, "");
+      var call =
+          new EffectCall.ThirdParty(
+              1,
+              path,
+              form.getBytes(UTF_8),
+              null,
+              "k",
+              () -> false,
+              CallStop.NEVER,
+              System::currentTimeMillis,
+              keySinceMillis);
       Result result =
-          rig.send(
-              channel,
-              new EffectCall.ThirdParty(
-                  1,
-                  "/subscriptions",
-                  form.getBytes(UTF_8),
-                  null,
-                  "k",
-                  () -> false,
-                  CallStop.NEVER,
-                  System::currentTimeMillis));
+          rig.<Result>call(
+              (sender, then) -> sender.send(channel, call, new Counting(furtherRequests, then)));
       if (!(result instanceof Result.Response reply)) {
         return ((Result.Failed) result).maybeTaken() ? Meaning.DOUBT : Meaning.RETRY;
       }
-      return channel.destination().replies().read("/subscriptions", null, reply).meaning();
+      return channel.destination().replies().read(path, null, reply).meaning();
     }
   }
 }
