@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** A holder [reports its verdict](../../decisions/effects/doubt-belongs-to-the-action.md). One that ends refused and free of doubt, also by `resolve`, holds the key no longer. An equal call after `key-lifetime` is therefore sent again too.
 
-**Test.** `SharedKeyTest.aCancelledEffectIsWithdrawnAfterTheOtherWasRefused`.
+**Test.** `SharedKeyWithdrawalTest.aCancelledEffectIsWithdrawnAfterTheOtherWasRefused`.

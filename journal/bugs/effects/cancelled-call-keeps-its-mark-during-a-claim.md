@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The mark goes with the cancellation, and the excuse is gone.
 
-**Test.** `SharedKeyTest.aCallThatIsCancelledWhileItsKeyIsClaimedIsNotSentByTheNextPrimary`.
+**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledWhileItsKeyIsClaimedIsNotSentByTheNextPrimary`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Rejected.** A report from the next primary can be lost too. Closing only after the report would make every outcome wait for another group.
 
-**Test.** `SharedKeyTest.aCancelledEffectEndsThoughTheOtherClosesUnderALaterPrimary`.
+**Test.** `SharedKeyWithdrawalTest.aCancelledEffectEndsThoughTheOtherClosesUnderALaterPrimary`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** A holder that closes with no answer to fetch, and may have acted, leaves the row and pins it. A cancelled effect that finds a pinned row with no holder and no answer becomes unknown. Storing "no report will help" in the row was rejected, because a live effect would then take a `duplicate` for a success. [A report that is lost](cancelled-call-waits-for-a-lost-report.md) causes the same wait, and is open.
 
-**Test.** `SharedKeyTest.aCancelledEffectIsUnknownOnceAnOperatorEndsTheOtherInDoubt` and `moreCancelledEffectsThanARowNamesDoNotWaitForEachOther`.
+**Test.** `SharedKeyWithdrawalTest.aCancelledEffectIsUnknownOnceAnOperatorEndsTheOtherInDoubt` and `moreCancelledEffectsThanARowNamesDoNotWaitForEachOther`.

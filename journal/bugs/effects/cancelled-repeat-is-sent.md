@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** It is stopped, and is unknown again. The row notes how many repeats preceded its cancellation, so a later repeat still overrules that.
 
-**Test.** `SharedKeyTest.aRepeatThatIsCancelledUnsentIsUnknownUntilItIsRepeatedAgain`.
+**Test.** `SharedKeyWithdrawalTest.aRepeatThatIsCancelledUnsentIsUnknownUntilItIsRepeatedAgain`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** It is claimed for every host of the destination, in one order. A claim under the destination's name would have missed stored claims, and other destinations at those hosts. Each host costs a commit.
 
-**Test.** `SharedKeyTest.itIsNotSentToAnotherOfTheDestinationsUrls`.
+**Test.** `SharedKeyAddressTest.itIsNotSentToAnotherOfTheDestinationsUrls`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The refusal is reported to the key's group first.
 
-**Test.** `SharedKeyTest.aCallThatIsWithdrawnAfterAnUnprovenRefusalLeavesItsKeySpent`.
+**Test.** `SharedKeyWithdrawalTest.aCallThatIsWithdrawnAfterAnUnprovenRefusalLeavesItsKeySpent`.

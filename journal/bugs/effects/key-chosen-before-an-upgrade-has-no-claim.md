@@ -12,4 +12,6 @@ Status: open.
 
 **Why no fix exists.** In one run the old build charges under `order-1`, and in another under `order-2`. Both effects close, and leave the same data. After the upgrade a refund uses `order-1`. It must be sent in the second run, so it is sent in the first, and both get an unmarked 200 whose body Semel cannot judge.
 
-**Test.** `SharedKeyTest.aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims`. Expected to fail: `norIsOneThatTheProviderDoesNotMark`.
+**Claims made by the upgrade would not close it.** A call that is still open claims its key at its next attempt. One that has closed has left no key to claim, and that is the case above.
+
+**Test.** `SharedKeyUpgradeTest.aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims`. Expected to fail: `norIsOneThatTheProviderDoesNotMark`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** Withdrawing a call that never claimed its key now takes a commit at the key's group.
 
-**Test.** `SharedKeyTest.aLateCopyOfAWithdrawnEffectsClaimLeavesTheKeyFree`.
+**Test.** `SharedKeyWithdrawalTest.aLateCopyOfAWithdrawnEffectsClaimLeavesTheKeyFree`.

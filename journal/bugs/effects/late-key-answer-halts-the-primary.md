@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** Nothing is logged for a closed effect.
 
-**Test.** `SharedKeyTest.aLateAnswerAboutItsKeyLeavesAClosedEffectAlone`.
+**Test.** `SharedKeyWithdrawalTest.aLateAnswerAboutItsKeyLeavesAClosedEffectAlone`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** If the other call may have acted, this one is pending until that closes or `key-lifetime` ends, where it was unknown at once. Each attempt under a shared key rewrites the row.
 
-**Test.** `SharedKeyTest.equalCallsThatReachedNobodyFollowTheirDestination`, `noneFollowsIfOneMayHaveActed` and `aLateClaimFromAnotherAccountDoesNotStrikeOffAHolder`.
+**Test.** `SharedKeyAddressTest.equalCallsThatReachedNobodyFollowTheirDestination`, `noneFollowsIfOneMayHaveActed` and `aLateClaimFromAnotherAccountDoesNotStrikeOffAHolder`.

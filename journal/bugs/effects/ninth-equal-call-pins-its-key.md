@@ -6,6 +6,8 @@ Status: open.
 
 **Cause.** A key's row names eight holders. A ninth pins it, and no release lifts a pin.
 
-**Options, none built.** A longer list only moves the limit. A count cannot tell a repeated claim from a new one. The ninth could wait for a place, but must then learn of holders that are unknown or have closed.
+**Tried and taken back.** The key's group left a ninth claim unanswered while eight holders had yet to report. The test passed, but beside eight holders that had closed with their reports lost, a ninth call was not sent until the claims ended, where it now succeeds at once. It would have to learn who holds the key and ask about each, which needs a new kind of answer.
 
-**Test.** `SharedKeyTest.nineCancelledEffectsThatReachedNobodyAreWithdrawn` is expected to fail.
+A longer list only moves the limit. A count cannot tell a repeated claim from a new one.
+
+**Test.** `SharedKeyWithdrawalTest.nineCancelledEffectsThatReachedNobodyAreWithdrawn` is expected to fail.

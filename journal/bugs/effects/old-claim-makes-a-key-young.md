@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The old form is used only beside a peer that is known to need it. The key's group dates such a claim itself, and a row with no time counts as expired for a newcomer.
 
-**Test.** `SharedKeyTest.itsAgeCountsFromAClaimOfTheOldFormToo`, and `SharedKeysRun`.
+**Test.** `SharedKeyAgeTest.itsAgeCountsFromAClaimOfTheOldFormToo`, and `SharedKeysRun`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The key's row also has a hash of the call without its address, which decides whether the action may be done. The answer cannot be fetched from elsewhere, so the effect becomes unknown.
 
-**Test.** `SharedKeyTest.norIsOneThatWasDoneElsewhere`.
+**Test.** `SharedKeyAddressTest.anActionThatWasDoneElsewhereIsNotWithdrawn`.

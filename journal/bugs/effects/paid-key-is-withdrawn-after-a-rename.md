@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** An effect logs its destination's host [as of its emission](../../decisions/effects/keys-as-of-emission.md), and always asks there too. That also covers a destination whose URL moves to another host, where a waiting call would have acted again.
 
-**Test.** `SharedKeyTest.norIsOneWhoseDestinationWasRenamed` and `aWaitingEffectKnowsWhatWasDoneAtItsFormerHost`.
+**Test.** `SharedKeyAddressTest.norIsOneWhoseDestinationWasRenamed` and `aWaitingEffectKnowsWhatWasDoneAtItsFormerHost`.

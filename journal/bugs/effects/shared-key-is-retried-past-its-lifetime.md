@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** [The key's row](../../decisions/effects/doubt-belongs-to-the-action.md) has its first time. An effect that outlasts it is unknown, and so is one that uses the key again while its claim lasts.
 
-**Test.** `SharedKeyTest.itsAgeCountsFromTheFirstEffectUntilAnOperatorRepeatsIt`.
+**Test.** `SharedKeyAgeTest.itsAgeCountsFromTheFirstEffectUntilAnOperatorRepeatsIt`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** [The key's row](../../decisions/effects/doubt-belongs-to-the-action.md) has the account, and the later effect is not sent.
 
-**Test.** `SharedKeyTest.itIsNotSentToAnotherAccount`.
+**Test.** `SharedKeyAddressTest.itIsNotSentToAnotherAccount`.

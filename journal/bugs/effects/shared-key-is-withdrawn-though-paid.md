@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** [The key's row](../../decisions/effects/doubt-belongs-to-the-action.md) is asked before a withdrawal. If another effect has had its answer under the key, this one is sent, and gets that answer.
 
-**Test.** `SharedKeyTest.anActionThatWasDoneIsNotWithdrawn`.
+**Test.** `SharedKeyWithdrawalTest.anActionThatWasDoneIsNotWithdrawn`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** A cancelled effect [waits for the other holder's report](../../decisions/effects/doubt-belongs-to-the-action.md), and takes no key.
 
-**Test.** `SharedKeyTest.aCancelledEffectEndsAsTheOtherDoesAfterAnOutage`.
+**Test.** `SharedKeyWithdrawalTest.aCancelledEffectEndsAsTheOtherDoesAfterAnOutage`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** Such a withdrawal waits for level 8. Withdrawing unasked, as level 7 did, would call a paid action undone. A claim from below level 8 says nothing of how its call ended, so a cancelled effect that meets one becomes unknown. `anActionThatWasDoneIsNotWithdrawn` had expected a call in both cases, and now expects the wait and the unknown.
 
-**Test.** `SharedKeyTest.aCancellationDuringAnUpgradeClaimsNothing`.
+**Test.** `SharedKeyUpgradeTest.aCancellationDuringAnUpgradeClaimsNothing`.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** The row is kept for 14 days after its claims end, and an effect is judged [as of its emission](../../decisions/effects/keys-as-of-emission.md). One that has waited even longer becomes unknown.
 
-**Test.** `SharedKeyTest.norIsOneThatTheOtherHasOvertaken` and the three after it, and the simulator's `SharedKeysRun`.
+**Test.** `SharedKeyAgeTest.norIsOneThatTheOtherHasOvertaken` and the three after it, and the simulator's `SharedKeysRun`.

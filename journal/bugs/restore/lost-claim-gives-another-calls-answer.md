@@ -8,7 +8,9 @@ Status: open.
 
 **Cause.** A key is claimed only just before a call. The claim was in the lost end, and a key with no claim counts as free.
 
-**Fix.** None has been tried. Holding every call with a chosen key would leave an operator with calls that are nearly all safe. A narrower fix is for every doubted call to register its key before the release, and to hold both calls where two differ. A key's claim may be in any group, so the release would have to wait for all of them. That would not cover a call whose command is lost and never retried.
+**Tried and taken back.** An incomplete restore made every open call with a chosen key unknown. The test then passed, but `NewHistoryTest.aChainWithChosenKeysNeedsNoOperatorEvenIfTheArchiveIsIncomplete` and one of `ChosenKeyTest` failed. Every application that uses its keys rightly would lose the reason to choose them, and follow-ons and retried commands would still be exposed.
+
+**Not built.** Every doubted call could register its key before the release, and both calls be held where two differ. That needs a new kind of claim, a pass over the effects on disk, and a release that waits for every group. The restore cannot compare them itself, since a node restores only its own groups. Neither would cover a call whose command is lost and never retried.
 
 **That last case has no fix.** In one run the lost end holds a command whose call used the key, and its client never retries. In the other there is no such command. The archives are equal, a later call with that key must be sent in the second, and the provider answers alike. The case of two restored calls can be fixed, and has not been.
 

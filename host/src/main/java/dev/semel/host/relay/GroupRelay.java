@@ -84,6 +84,11 @@ public final class GroupRelay {
         new Parcel(tasks.group(), onlySelf, rest(route), wantsDetour, content));
   }
 
+  /** Has this node hear a group's nodes for a moment, even if it shares no group with them. */
+  void askToSpeak(int group) {
+    cluster.nodesOf(group).forEach(cluster::hears);
+  }
+
   /** Takes a parcel for this group, whether or not its primary is on this node. */
   public void receive(Parcel parcel) {
     int serving = owner.servingNode();

@@ -5,6 +5,7 @@ import dev.semel.host.wire.Parcel;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.NotPrimary;
 import dev.semel.primary.request.GroupRequest.Claim;
+import dev.semel.primary.request.GroupRequest.ClaimKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,9 @@ public final class OpenClaims {
   private void send(long nonce, Open asked, boolean unanswered) {
     asked.sentNanos = tasks.nanos();
     int group = asked.claim.groupAmong(groupCount);
+    if (unanswered && asked.claim instanceof ClaimKey) {
+      relay.askToSpeak(group); // Their feature level decides the form of the claim.
+    }
     relay.send(group, new Parcel.Claim(nonce, asked.claim), unanswered);
   }
 }

@@ -310,62 +310,39 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   /**
-   * The key's group may be on nodes of an earlier release that this one does not hear. They read
-   * only the old form, which claims the key, and whose answer lacks the time that a shared key
-   * needs.
+   * Nodes that share no group hear each other only once a claim has gone unanswered. If that shows
+   * a node which needs the old form, the claim is sent again at once, while the node is heard.
    */
   private void send(ClaimKey claim, Consumer<@Nullable Claimed> then) {
-    Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
-    int peersLevel = ports.peersLevel(); // It is 0 until a new process has first looked.
-    boolean givesBack = purpose == Purpose.RELEASE || purpose == Purpose.REFUSED;
-    boolean withUse = givesBack || peersLevel == 0 || peersLevel >= FeatureLevel.RECORDED_DOUBTS;
+    boolean isOldForm = needsOldForm(claim);
     ports.claim(
-        withUse ? claim : oldForm(claim),
+        isOldForm ? oldForm(claim) : claim,
         reply -> {
           if (log.isStopped()) {
             return;
           } else if (reply instanceof Claimed claimed) {
             then.accept(claimed);
-          } else if (withUse && !givesBack && !hasOutwaitedRows(claim)) {
-            ports.claim(
-                oldForm(claim),
-                answer -> {
-                  if (log.isStopped()) {
-                    return;
-                  } else if (answer instanceof Claimed old) {
-                    sendAgain(claim, old, then);
-                  } else {
-                    then.accept(null);
-                  }
-                });
+          } else if (!isOldForm && needsOldForm(claim)) {
+            send(claim, then);
           } else {
             then.accept(null);
           }
         });
   }
 
-  /** The old form has no age, so it would take a key whose row is gone for a new one. */
-  private boolean hasOutwaitedRows(ClaimKey claim) {
-    return claim.seconds() - oldForm(claim).seconds() > ClaimKey.LONGEST_WAIT.toSeconds();
+  /** A node below level 8 reads no other form. That one always claims the key, and has no age. */
+  private boolean needsOldForm(ClaimKey claim) {
+    Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
+    int peersLevel = ports.peersLevel(); // It is 0 until a new process has first looked.
+    return peersLevel > 0
+        && peersLevel < FeatureLevel.RECORDED_DOUBTS
+        && purpose != Purpose.RELEASE
+        && purpose != Purpose.REFUSED;
   }
 
   private ClaimKey oldForm(ClaimKey claim) {
     long seconds = destinationState.channel().destination().keyMemory().toSeconds();
     return new ClaimKey(claim.key(), claim.call(), claim.effect(), seconds);
-  }
-
-  /** The group has answered the old form, and may only have been down before. */
-  private void sendAgain(ClaimKey claim, Claimed old, Consumer<@Nullable Claimed> then) {
-    ports.claim(
-        claim,
-        reply -> {
-          if (!log.isStopped()) {
-            then.accept(
-                reply instanceof Claimed claimed
-                    ? claimed
-                    : old.standing() == Standing.SHARED ? null : old);
-          }
-        });
   }
 
   private List<ClaimKey> claims(OpenEffect effect, Purpose purpose) {
