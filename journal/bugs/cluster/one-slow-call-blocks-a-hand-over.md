@@ -9,3 +9,5 @@ Status: fixed.
 **Fix.** A new wait begins only after the calls had ended, or after a second with no question.
 
 **Test.** `CallDrainTest` asks again, as the seal does.
+
+**The same cause, worse.** When another program had filled a primary's disk, one third party's answer could not be logged. The group was then never handed over, and refused all commands, though its peers had room.

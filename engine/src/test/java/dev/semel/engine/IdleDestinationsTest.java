@@ -37,6 +37,7 @@ class IdleDestinationsTest {
   private static Duration sleepOfIdleGroup(Destination destination) {
     TestGroup idle = new TestGroup(1);
     idle.destinations = List.of(destination);
+    idle.claimsFail = true; // Or it would be its own broker, which requests keep awake.
     idle.newView().runSeconds(60);
     return Duration.ofNanos(idle.primary.sleepNanos());
   }
