@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** A restore now gives out the new history's destination numbers itself, so its first metadata, which is archived before any node starts, names them. Later restores ask about all of them. If the archive is incomplete, every history that was begun beside the restored one must have inherited an open effect.
 
-**Test.** `RestoreWitnessesTest.theReceiverIsAskedAboutAHistoryOfWhichOnlyTheStartIsLeft` and `aHistoryThatAnIncompleteArchiveHasLostMayHaveFiredATimerAgain`.
+**Test.** `RestoreWitnessesTest.theReceiverIsAskedAboutADiscardedHistoryToo` and `aHistoryThatAnIncompleteArchiveHasLostMayHaveFiredATimerAgain`.

@@ -1,5 +1,6 @@
 package dev.semel.cli;
 
+import org.awaitility.Awaitility;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -48,6 +49,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * other.
  */
 class RestoreCommandTest extends ProcessTest {
+  private static final String NOT_ARCHIVED = "the archive does not have it yet";
+
   private final EventLoopGroup loops = Transport.loops("services", 1);
   private final List<String> actions = new CopyOnWriteArrayList<>();
   private final AtomicInteger requests = new AtomicInteger();
@@ -106,18 +109,18 @@ class RestoreCommandTest extends ProcessTest {
     order(cluster, "a");
     awaitActions("a");
     semel(cluster, "nodes", "drain", "3").succeeded();
-    semel(cluster, "destinations", "pause", "pay").succeeded();
+    changeDestinations(cluster, "pause", "pay");
     order(cluster, "b");
-    semel(cluster, "destinations", "pause", "pay").succeeded(); // It ends once "b" is archived.
+    changeDestinations(cluster, "pause", "pay"); // It ends once "b" is archived.
 
     LocalCluster next = restore("--take-over");
     eventually(
         () -> assertThat(semel(cluster, "status").exitedWith(1).out()).contains("taken over"));
     cluster.close();
     assertThat(next.startAll().map().cluster()).isNotEqualTo(first);
-    semel(next, "destinations", "resume", "pay").succeeded();
+    changeDestinations(next, "resume", "pay");
     assertThat(semel(next, "status").exitedWith(3).out()).contains("restored");
-    semel(next, "destinations", "release", "--all").succeeded();
+    changeDestinations(next, "release", "--all");
     for (String name : List.of("a", "b", "c")) {
       order(next, name);
     }
@@ -157,23 +160,23 @@ class RestoreCommandTest extends ProcessTest {
       throws Exception {
     cluster.startAll();
     eventually(() -> semel(cluster, "backup", "status").succeeded());
-    semel(cluster, "destinations", "pause", "pay").succeeded();
+    changeDestinations(cluster, "pause", "pay");
     order(cluster, "open");
     String time = Instant.now().toString();
-    semel(cluster, "destinations", "resume", "pay").succeeded();
+    changeDestinations(cluster, "resume", "pay");
     order(cluster, "later");
     awaitActions("open", "later");
     cluster.close();
     LocalCluster second = restore("--take-over");
     second.startAll();
-    semel(second, "destinations", "release", "--all").succeeded();
+    changeDestinations(second, "release", "--all");
     order(second, "latest");
     awaitActions("open", "later", "latest");
     second.close();
 
     LocalCluster third = restore("--take-over", "--at", time);
     third.startAll();
-    semel(third, "destinations", "release", "--all").succeeded();
+    changeDestinations(third, "release", "--all");
 
     assertThat(List.of(order(third, "later"), order(third, "latest"))).containsOnly(409);
     assertThat(third.data(1).resolve("restore-findings.jsonl"))
@@ -283,7 +286,7 @@ class RestoreCommandTest extends ProcessTest {
     assertThat(semel(last, "destinations", "release", "--all").exitedWith(2).err())
         .contains("--retries-over");
     order(last, "b");
-    semel(last, "destinations", "release", "--all", "--retries-over").succeeded();
+    changeDestinations(last, "release", "--all", "--retries-over");
     order(last, "c");
     awaitActions("a", "b", "c");
     assertThat(semel(last, "status").out()).doesNotContain("halted");
@@ -321,13 +324,13 @@ class RestoreCommandTest extends ProcessTest {
                 .doesNotThrowAnyException());
 
     CompletableFuture<Run> release =
-        CompletableFuture.supplyAsync(() -> semel(next, "destinations", "release", "--all"));
+        CompletableFuture.supplyAsync(() -> changeDestinations(next, "release", "--all"));
     // These take as long as the command's own first attempt.
     assertThat(List.of(post(next, "/v1/groups/0/release"), post(next, "/v1/groups/1/release")))
         .containsOnly(503);
     next.start(2);
     next.start(3);
-    release.join().succeeded();
+    var _ = release.join();
     order(next, "a");
     awaitActions("a");
   }
@@ -440,10 +443,10 @@ class RestoreCommandTest extends ProcessTest {
             assertThat(semel(next, "status", "--json").exitedWith(3).out())
                 .containsIgnoringCase("elsewhere"));
     assertThat(semel(next, "destinations", "resume", "pay").exitedWith(1).out())
-        .contains("the archive does not have it yet");
+        .contains(NOT_ARCHIVED);
     semel(next, "backup", "detach").succeeded();
     order(next, "a");
-    semel(next, "destinations", "release", "--all").succeeded();
+    changeDestinations(next, "release", "--all");
     awaitActions("a");
   }
 
@@ -468,8 +471,7 @@ class RestoreCommandTest extends ProcessTest {
     assertThat(semel(next, "destinations", "release", "--all").exitedWith(2).err())
         .contains("[cards]");
     eventually(() -> assertThat(post(next, "/v1/groups/0/release")).isEqualTo(409));
-    semel(next, "destinations", "release", "--all", "--addresses-checked", "--retries-over")
-        .succeeded();
+    changeDestinations(next, "release", "--all", "--addresses-checked", "--retries-over");
   }
 
   @ParameterizedTest
@@ -520,6 +522,17 @@ class RestoreCommandTest extends ProcessTest {
     return Run.of(
         Stream.concat(Stream.of(arguments), Stream.of("--config=" + on.config()))
             .toArray(String[]::new));
+  }
+
+  /** A change is confirmed only if the archive has it within 2 s, so a busy machine needs more tries. */
+  private static Run changeDestinations(LocalCluster on, String... arguments) {
+    String[] command =
+        Stream.concat(Stream.of("destinations"), Stream.of(arguments)).toArray(String[]::new);
+    return Awaitility.await()
+        .atMost(LocalCluster.PATIENCE)
+        .pollInSameThread()
+        .until(() -> semel(on, command), run -> !(run.out() + run.err()).contains(NOT_ARCHIVED))
+        .succeeded();
   }
 
   private static int post(LocalCluster on, String target) throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.ArchiveProgress;
@@ -68,6 +69,63 @@ class RepeatedRestoresTest extends RestoreFixture {
     theUnknown();
   }
 
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aTimersFollowOnIsHeldIfALaterHistoryHasFiredThatTimerAgain(DestinationKind kind) {
+    start(kind);
+    app.onOutcome =
+        (tx, _) -> {
+          pay.down = true;
+          tx.emit(call(2));
+        };
+    group.ask(timer(3, tx -> tx.emit(call(1).then(Scripted.OUTCOME, ""))));
+    long unfired = moment();
+    group.runSeconds(5);
+    assertThat(pay.actions).containsExactly("1");
+    TestRestore first = archive();
+    pay.down = false;
+    app.onOutcome = (tx, _) -> tx.emit(call(2));
+    archive().at(unfired).run();
+    resume();
+    resolveTheUnknownAsSucceeded();
+    repeatTheUnknown();
+
+    first.followedBy(log()).run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1", "2");
+    theUnknown();
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aWithdrawalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall(DestinationKind kind) {
+    start(kind);
+    app.onOutcome = (tx, outcome) -> tx.put("withdrawn", outcome.withdrawn());
+    pay.down = true;
+    group.ask(
+        timer(
+            3,
+            tx -> tx.emit(call(1).notAfter(tx.now().plusSeconds(80)).then(Scripted.OUTCOME, ""))));
+    long unfired = moment();
+    group.runSeconds(5);
+    long open = moment();
+    group.runSeconds(80);
+    pay.down = false;
+    group.runSeconds(60);
+    assertThat(app.read("withdrawn")).isEqualTo("true");
+    TestRestore first = archive();
+    archive().at(unfired).run();
+    resume();
+    repeatTheUnknown();
+    assertThat(pay.actions).containsExactly("1");
+
+    first.at(open).followedBy(log()).run();
+    resume();
+
+    theUnknown();
+  }
+
   @Test
   void aGroupThatLoggedNothingAfterTheCutHasDoubtsAllTheSame() {
     start(DestinationKind.FENCED);
@@ -119,6 +177,40 @@ class RepeatedRestoresTest extends RestoreFixture {
   }
 
   @Test
+  void anUnknownCallThatTakesItsOutcomeFromTheLedgerIsNoLongerCounted() {
+    start(DestinationKind.AT_MOST_ONCE);
+    archive().incomplete().run();
+    app.run(tx -> tx.emit(call(1)));
+    resume();
+    long unknown = moment();
+    repeatTheUnknown();
+
+    archive().at(unknown).run();
+    group.runSeconds(5);
+
+    assertThat(group.unknownEffects()).isZero();
+  }
+
+  @Test
+  void aReceiverIsAskedAgainByAPrimaryThatHasOnlyALeaseToWaitFor() {
+    start(DestinationKind.FENCED);
+    archive().incomplete().run();
+    app.run(tx -> tx.emit(call(1)));
+    resume();
+    resolveTheUnknownAsSucceeded();
+    group.runSeconds(20);
+    archive().run();
+    group.runSeconds(1);
+
+    group.newView();
+
+    assertThat(group.primary.report().destinations())
+        .filteredOn(it -> Hold.RECEIVER_CONFIRMS.equals(it.hold()))
+        .isNotEmpty()
+        .allMatch(it -> it.fencedView() >= 0);
+  }
+
+  @Test
   void aTwinCannotBeRepeatedWhileTheOldClustersCallMayRun() {
     start(DestinationKind.AT_MOST_ONCE);
     archive().incomplete().run();
@@ -147,8 +239,9 @@ class RepeatedRestoresTest extends RestoreFixture {
     assertThat(pay.actions).containsExactly("1");
   }
 
-  @Test
-  void aClusterThatCannotArchiveDoesNotLiftItsView() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterThatCannotArchiveDoesNotLiftItsView(boolean failsOver) {
     start(DestinationKind.FENCED);
     AtomicInteger sealedOp = new AtomicInteger(Integer.MAX_VALUE);
     group.archive =
@@ -170,6 +263,9 @@ class RepeatedRestoresTest extends RestoreFixture {
 
     pay.down = false;
     group.runSeconds(20);
+    if (failsOver) {
+      group.newView().runSeconds(20);
+    }
 
     assertThat(pay.fence).isEqualTo(successorsView);
   }

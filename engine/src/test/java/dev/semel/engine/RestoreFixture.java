@@ -82,6 +82,13 @@ abstract class RestoreFixture {
     group.runSeconds(5);
   }
 
+  void resolveTheUnknownAsSucceeded() {
+    group.ask(
+        new GroupRequest.ResolveEffect(
+            theUnknown(), FakeServices.OK, EffectReport.State.UNKNOWN, 0));
+    group.runSeconds(5);
+  }
+
   static String describe(Finding it) {
     return it.id().sequence() + " " + it.kind() + " " + new String(it.row().intent().body(), UTF_8);
   }

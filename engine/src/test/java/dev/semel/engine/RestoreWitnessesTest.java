@@ -3,14 +3,18 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a fenced receiver is asked after a restore. */
+/** What fenced receivers and new primaries tell of an archive that may have lost its end. */
 class RestoreWitnessesTest extends RestoreFixture {
   private void assertThatTheReceiverAccuses() {
     assertThat(group.primary.report().destinations())
@@ -40,13 +44,19 @@ class RestoreWitnessesTest extends RestoreFixture {
     }
   }
 
-  @Test
-  void theReceiverIsAskedAboutADiscardedHistoryToo() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theReceiverIsAskedAboutADiscardedHistoryToo(boolean isOnlyItsStartLeft) {
     start(DestinationKind.FENCED);
     TestRestore first = archive();
     archive().run();
+    List<Entry> start = log();
     resume();
-    first.followedBy(log());
+    if (isOnlyItsStartLeft) {
+      first.withIdleHistory(start);
+    } else {
+      first.followedBy(log());
+    }
     GroupRequest.Command order = command(tx -> tx.emit(call(1)));
     group.ask(order);
 
@@ -79,6 +89,28 @@ class RestoreWitnessesTest extends RestoreFixture {
   }
 
   @Test
+  void aNewPrimaryMissesOnlyEntriesThatAnEarlierOneCouldHaveActedOn() {
+    start(DestinationKind.FENCED);
+    group.isArchived = false;
+    AtomicInteger lastOp = new AtomicInteger(Integer.MAX_VALUE);
+    group.archive =
+        () ->
+            new ArchiveProgress(
+                ArchiveProgress.Use.EFFECTS_WAIT,
+                1,
+                true,
+                Math.min(group.commit, lastOp.get()),
+                false,
+                false);
+    group.runSeconds(5);
+    lastOp.set(group.commit);
+
+    group.newView();
+
+    assertThat(group.primary.attachment().sighting().archivedOp()).isEqualTo(lastOp.get());
+  }
+
+  @Test
   void aStoreThatWasAcceptedSinceAnEarlierRestoreRaisesNoAlarm() {
     start(DestinationKind.FENCED);
     app.run(tx -> tx.emit(call(1)));
@@ -98,23 +130,6 @@ class RestoreWitnessesTest extends RestoreFixture {
 
     assertThat(pay.actions).containsExactly("1", "2", "3");
     assertThat(group.primary.report().destinations()).allMatch(it -> it.alarm() == null);
-  }
-
-  @Test
-  void theReceiverIsAskedAboutAHistoryOfWhichOnlyTheStartIsLeft() {
-    start(DestinationKind.FENCED);
-    TestRestore first = archive();
-    archive().run();
-    first.withIdleHistory(log());
-    resume();
-    GroupRequest.Command order = command(tx -> tx.emit(call(1)));
-    group.ask(order);
-
-    first.run();
-    group.ask(order);
-    resume();
-
-    assertThat(pay.actions).containsExactly("1");
   }
 
   @ParameterizedTest

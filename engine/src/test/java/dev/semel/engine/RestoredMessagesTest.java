@@ -9,9 +9,11 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ChangeMessage;
 import dev.semel.primary.request.GroupRequest.ChangeMessage.Verb;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -57,6 +59,39 @@ class RestoredMessagesTest extends ThreeGroups {
     run(15_000);
     assertThat(groups).flatMap(it -> keysSentBy(it)).hasSize(1);
     assertThat(groups.stream().mapToLong(TestGroup::unknownEffects).sum()).isEqualTo(1);
+  }
+
+  @Test
+  void aMessagesCallIsHeldIfALaterHistoryHasRunThatMessageAgain() {
+    groups.forEach(it -> it.startWithPay(DestinationKind.FENCED));
+    TestGroup target = groups.get(1);
+    FakeServices.Service pay = target.services.get("pay");
+    deaf.add(1);
+    send("pay", 1);
+    long unrunMillis = target.wallMillis;
+    run(1000);
+    pay.down = true;
+    deaf.clear();
+    run(5000);
+    assertThat(target.openEffects()).isEqualTo(1);
+    MessageCut whole = new MessageCut(Collections.nCopies(groups.size(), Long.MAX_VALUE));
+    List<TestRestore> first =
+        groups.stream().map(it -> new TestRestore(it, it.log).among(whole)).toList();
+    pay.down = false;
+    groups.forEach(it -> new TestRestore(it, it.log).among(whole).at(unrunMillis).run());
+    groups.forEach(TestGroup::release);
+    run(60_000);
+    var held = (GroupReply.Effects) target.ask(new GroupRequest.ListEffects(null, true, null, 10));
+    target.ask(new GroupRequest.RepeatEffect(held.effects().getFirst().id(), 0));
+    run(5000);
+    assertThat(pay.actions).hasSize(1);
+
+    groups.forEach(it -> first.get(it.number).followedBy(it.log).run());
+    groups.forEach(TestGroup::release);
+    run(60_000);
+
+    assertThat(pay.actions).hasSize(1);
+    assertThat(target.unknownEffects()).isEqualTo(1);
   }
 
   @Test

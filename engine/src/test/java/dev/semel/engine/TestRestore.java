@@ -22,6 +22,7 @@ final class TestRestore {
   private boolean complete = true;
   private boolean drill;
   private final List<List<Entry>> idle = new ArrayList<>();
+  private List<Entry> logWithGap;
   private int gapAfterOp;
   private int gapThroughOp;
   private Cut.Parting parting;
@@ -53,8 +54,11 @@ final class TestRestore {
     return incomplete();
   }
 
-  /** Leaves these entries out, and has a checkpoint after them. */
+  /**
+   * Leaves these entries out of the history that was added last, and has a checkpoint after them.
+   */
   TestRestore withGap(int afterOp, int throughOp) {
+    logWithGap = later.isEmpty() ? source : later.getLast();
     gapAfterOp = afterOp;
     gapThroughOp = throughOp;
     return incomplete();
@@ -111,22 +115,27 @@ final class TestRestore {
               first.addAll(entries);
             },
             findings::add);
-    if (gapThroughOp > 0) {
-      restore.add(source.subList(0, gapAfterOp));
-      MemoryRows checkpoint = new MemoryRows();
-      checkpoint.apply(source.subList(0, gapThroughOp));
-      restore.bridgeGap(checkpoint);
-    }
-    restore.add(source.subList(gapThroughOp, source.size()));
+    add(restore, source, 0);
     for (List<Entry> log : later) {
       long start = restore.beginLaterHistory(group.historyOf(log.getLast()), startOf(log).encode());
-      restore.add(log.subList((int) start, log.size()));
+      add(restore, log, (int) start);
     }
     idle.forEach(
         log -> restore.addIdleHistory(group.historyOf(log.getLast()), startOf(log).encode()));
     restore.finish();
     group.found(first);
     return findings;
+  }
+
+  private void add(GroupRestore restore, List<Entry> log, int afterOp) {
+    boolean hasGap = log.equals(logWithGap);
+    if (hasGap) {
+      restore.add(log.subList(afterOp, gapAfterOp));
+      MemoryRows checkpoint = new MemoryRows();
+      checkpoint.apply(log.subList(0, gapThroughOp));
+      restore.bridgeGap(checkpoint);
+    }
+    restore.add(log.subList(hasGap ? gapThroughOp : afterOp, log.size()));
   }
 
   private static GroupMetadata startOf(List<Entry> log) {

@@ -99,6 +99,28 @@ public final class ArchivedHistory {
   }
 
   /**
+   * Takes back each stream's last segment if it is damaged, since no writer could open beside it,
+   * and returns their names. It may have held any group's end, so a note has each group go further.
+   */
+  public List<String> takeBackDamagedEnds(int groups) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (int stream : isSealed() || isImported() ? List.<Integer>of() : streams()) {
+      long last = stream(stream).last();
+      if (vault.isDamaged(stream(stream).nameOf(last))) {
+        List<Long> held =
+            HeldOps.read(new ArchivedHistory(vault, folder, /* skipsBadObjects= */ true), groups)
+                .highest();
+        note(
+            "damaged-" + stream + "-" + last,
+            Shortfall.ofLoss(held.stream().map(op -> op + 1).toList()));
+        takeBack(stream, last);
+        names.add(stream(stream).nameOf(last));
+      }
+    }
+    return names;
+  }
+
+  /**
    * The segments up to this one, and in its folder, that are gone although retention keeps them.
    */
   public List<Long> lostSegmentsBeside(int stream, long segment) throws IOException {

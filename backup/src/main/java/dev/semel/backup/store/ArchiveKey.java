@@ -14,6 +14,7 @@ import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encrypts objects in the SIV way: an HMAC of an object's name and contents both authenticates it
@@ -60,15 +61,28 @@ public final class ArchiveKey {
     return out.putInt(end, ChecksummedFile.checksum(out.array(), 0, end)).array();
   }
 
-  /** The checksum needs no key, which tells damage from a wrong key and from a wrong name. */
-  byte[] decrypt(String name, byte[] stored) throws IOException {
+  /**
+   * How an object is damaged, or null. The checksum needs no key, which tells damage from a wrong
+   * key, a wrong name and a newer format.
+   */
+  static @Nullable String damageOf(byte[] stored) {
     ByteBuffer in = ByteBuffer.wrap(stored);
     int end = stored.length - Integer.BYTES;
     if (end < HEADER_BYTES || in.getInt() != MAGIC) {
-      throw BadArchive.object(name, "is damaged, or was not written by Semel");
-    } else if (in.getInt(end) != ChecksummedFile.checksum(stored, 0, end)) {
-      throw BadArchive.object(name, "is damaged: it fails its checksum");
+      return "is damaged, or was not written by Semel";
     }
+    return in.getInt(end) == ChecksummedFile.checksum(stored, 0, end)
+        ? null
+        : "is damaged: it fails its checksum";
+  }
+
+  byte[] decrypt(String name, byte[] stored) throws IOException {
+    String damage = damageOf(stored);
+    if (damage != null) {
+      throw BadArchive.object(name, damage);
+    }
+    ByteBuffer in = ByteBuffer.wrap(stored).position(Integer.BYTES);
+    int end = stored.length - Integer.BYTES;
     int version = Byte.toUnsignedInt(in.get());
     if (version > VERSION) {
       throw BadArchive.object(

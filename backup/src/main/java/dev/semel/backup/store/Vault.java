@@ -32,6 +32,12 @@ public final class Vault {
     return stored == null ? null : key.decrypt(name, stored);
   }
 
+  /** Whether the object is there, and no key or release could read it. */
+  public boolean isDamaged(String name) throws IOException {
+    byte[] stored = store.get(name);
+    return stored != null && ArchiveKey.damageOf(stored) != null;
+  }
+
   public boolean has(String name) throws IOException {
     return store.has(name);
   }

@@ -7,6 +7,7 @@ import dev.semel.format.Range;
 import dev.semel.format.destination.CallRecord;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
+import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Holds;
 import dev.semel.format.destination.ReceiverRecord;
@@ -247,6 +248,7 @@ final class HistoryStart {
   private DestinationRecord settle(int number, DestinationRecord record, RestoreLedger ledger) {
     ReceiverRecord receiver = record.receiver();
     long forgiven = receiver.forgivenThrough();
+    long unknown = 0;
     // Storing an entry rewrites pages, so each page gets a new cursor.
     long from = 1;
     for (EffectPage page; (page = new PageCursor(rows, number).seek(from)) != null; ) {
@@ -255,6 +257,7 @@ final class HistoryStart {
         long sequence = effect.sequence();
         EffectId id = new EffectId(record.history(cut.history()), cut.group(), number, sequence);
         EffectProgress fate = ledger.fateOf(id, record.name(), effect.row());
+        unknown += sequence >= from && fate instanceof EffectProgress.Unknown ? 1 : 0;
         if (sequence >= from && !fate.equals(effect.row().progress())) {
           entry().amend(number, sequence, effect.row().with(fate));
           if (record.kind() == DestinationKind.FENCED && fate instanceof EffectProgress.Answered) {
@@ -266,9 +269,13 @@ final class HistoryStart {
       }
       from = page.through() + 1;
     }
-    return record.withReceiver(
-        new ReceiverRecord(
-            receiver.store(), forgiven, receiver.highest(), receiver.reservations()));
+    // Loading the rows corrects only a count that is too low.
+    Stuck stuck = record.stuck();
+    return record
+        .withStuck(new Stuck(unknown, stuck.pendingOutcomes(), stuck.refusals()))
+        .withReceiver(
+            new ReceiverRecord(
+                receiver.store(), forgiven, receiver.highest(), receiver.reservations()));
   }
 
   private EntryWriter entry() {

@@ -72,8 +72,8 @@ final class RestoreLedger {
     boolean isMoved;
 
     /**
-     * Whether another history may have made it under another ID, so that an operator gave its
-     * answer.
+     * Whether another history may have made it under another ID, so that a success is only an
+     * operator's word on that copy.
      */
     boolean mayBeCopied;
 
@@ -152,7 +152,8 @@ final class RestoreLedger {
     history = next;
     otherStarts.add(start);
     for (Call call : calls.values()) {
-      call.mayBeCopied |= !isSuccess(call.progress) && !call.closed && !inherits(start, call.id);
+      // Even a call that has closed is open again in a history that begins from before that.
+      call.mayBeCopied |= !isSuccess(call.progress) && !inherits(start, call.id);
     }
     if (start != null) {
       lastSharedCommandId = Math.min(lastKeptCommandId, start.lastCommandId());
@@ -208,12 +209,13 @@ final class RestoreLedger {
       long from = 1;
       LongSet stillOpen = new LongOpenHashSet();
       EffectId last = idOf(record, number, destination.sequences().issued());
-      closedByGaps.add(
+      Predicate<EffectId> isClosed =
           id ->
               id.cluster() == last.cluster()
                   && id.destination() == last.destination()
                   && id.sequence() <= last.sequence()
-                  && !stillOpen.contains(id.sequence()));
+                  && !stillOpen.contains(id.sequence());
+      closedByGaps.add(isClosed);
       PageCursor open = new PageCursor(checkpoint, number);
       for (EffectPage page; (page = open.seek(from)) != null; from = page.through() + 1) {
         for (int i = 0; i < page.sequences().length; i++) {
@@ -233,6 +235,32 @@ final class RestoreLedger {
         }
       }
       reportUnseen(record, number, next, destination.sequences().issued() + 1);
+      long stayedOpen = stillOpen.longStream().filter(it -> it <= known).count();
+      if (known > 0 && stayedOpen < before.get(number - 1).sequences().open()) {
+        reportUnseenRepeats(record, number, isClosed);
+      }
+    }
+  }
+
+  /**
+   * An effect that was open before a gap has closed in it, perhaps after an operator's repeat. The
+   * ledger cannot tell which effects a later history inherited open, so the sequence 0 stands for
+   * those that have ended in the restored state.
+   */
+  private void reportUnseenRepeats(
+      DestinationRecord record, int number, Predicate<EffectId> isClosed) {
+    boolean isInherited = history != cut.history() && record.history(history) != history;
+    for (Call call : calls.values()) {
+      boolean hadEnded = isInherited ? isSuccess(call.progress) : call.end(true) != null;
+      if (call.kind != null && !hadEnded && isClosed.test(call.id)) {
+        call.progress = EffectProgress.PLAIN;
+        call.closed = false;
+        call.mayHaveLeft = true;
+      }
+    }
+    if (isInherited
+        && requireNonNull(otherStarts.getLast()).time().hybrid() < restored.time().hybrid()) {
+      reportUnseen(record, number, 0, 1);
     }
   }
 
@@ -260,11 +288,7 @@ final class RestoreLedger {
         call.progress = new EffectProgress.Answered(step.answer());
       }
       // A later history may inherit a call that has not succeeded, and send it after all.
-      boolean isFinal =
-          !cut.hasLaterHistories()
-              || !(call.progress instanceof EffectProgress.Answered)
-              || isSuccess(call.progress);
-      if (call.kind != null && isFinal) {
+      if (call.kind != null && !(cut.hasLaterHistories() && isRefusal(call.progress))) {
         calls.remove(call.id);
         report(call);
       }
@@ -309,7 +333,7 @@ final class RestoreLedger {
       return; // It is listed under its new ID.
     }
     EffectProgress fate = call.progress;
-    if (!call.mayHaveLeft || call.mayBeCopied) {
+    if (!call.mayHaveLeft || (call.mayBeCopied && !isRefusal(fate))) {
       fate = NOT_INHERITED;
     } else if (call.closed && !(fate instanceof EffectProgress.Answered)) {
       fate = null;
@@ -406,6 +430,10 @@ final class RestoreLedger {
 
   private static boolean isSuccess(@Nullable EffectProgress fate) {
     return fate instanceof EffectProgress.Answered(ServiceAnswer answer) && answer.succeeded();
+  }
+
+  private static boolean isRefusal(@Nullable EffectProgress fate) {
+    return fate instanceof EffectProgress.Answered && !isSuccess(fate);
   }
 
   private static boolean isSendable(EffectProgress progress) {

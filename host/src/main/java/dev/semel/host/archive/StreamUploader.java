@@ -9,6 +9,7 @@ import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamWriter;
+import dev.semel.backup.store.BadArchive;
 import dev.semel.base.Backoff;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.HostPorts;
@@ -195,6 +196,18 @@ final class StreamUploader {
     if (before != null && before.id == id) {
       losses.noteAnyLoss(before, random);
     }
+    try {
+      return openIn(id);
+    } catch (BadArchive fault) {
+      // Only this second reading lets a segment be deleted. The next attempt gets past it.
+      for (String name : history.takeBackDamagedEnds(cluster.groupCount())) {
+        LOG.warn("the archive's object {} was damaged, so new checkpoints will replace it", name);
+      }
+      throw fault;
+    }
+  }
+
+  private Opened openIn(long id) throws IOException {
     long fingerprint = losses.fingerprint();
     StreamWriter opened = new StreamWriter(history, cluster.self.node());
     if (history.manifests().last() == 0) {

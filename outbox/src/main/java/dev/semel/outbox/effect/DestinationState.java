@@ -75,6 +75,9 @@ public final class DestinationState {
     this.channel = channel;
     this.keyScope = channel.address();
     this.time = new OutsideTime(ports);
+    // The view that logged a lift may have ended before the archive had it.
+    boolean isLifted = record.fields().number(DestinationField.VIEW_LIFT) != 0;
+    liftOp = isLifted && record.restore().isPending() ? log.tipOp() : 0;
   }
 
   public StoppedCalls stoppedCalls() {

@@ -69,8 +69,8 @@ public final class ArchiveGate {
     attachment = Attachment.of(metadata.fields());
     Sighting seen = attachment.sighting();
     if (!seen.held() && seen.archivedOp() >= 0) {
-      // The last primary may have archived any of its entries, and let it leave.
-      attachment = attachment.with(seen.reaching(viewStartOp, false));
+      // The last primary may have archived any entry before this view's first, and let it leave.
+      attachment = attachment.with(seen.reaching(viewStartOp - 1, false));
     }
     boolean isNew = metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty();
     if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {

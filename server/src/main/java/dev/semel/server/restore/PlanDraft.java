@@ -2,6 +2,7 @@ package dev.semel.server.restore;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.HistoryManifest;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
@@ -15,6 +16,7 @@ import dev.semel.server.restore.RestoreRequest.Trust;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -89,6 +91,24 @@ public final class PlanDraft {
         nowMillis,
         whyIncomplete,
         groups);
+  }
+
+  /**
+   * Whether a plan's ledger has no gap that an earlier plan's lacked. The parent may have gone on
+   * beyond one, or pruned its first entries, which a plan reads if its source is older.
+   */
+  boolean hasNoNewGap(RestorePlan earlier, RestorePlan plan) throws IOException {
+    HistoryManifest manifest = archive.history(plan.parent()).manifests().latest();
+    if (manifest != null
+        && manifest.streams().values().stream().anyMatch(it -> it.first() > 1)
+        && plan.groups().stream()
+            .anyMatch(it -> it.complete() && !it.source().history().equals(plan.parent()))) {
+      return false;
+    }
+    long[] after = earlier.parentsEndOps();
+    long[] through = plan.parentsEndOps();
+    return Arrays.equals(after, through)
+        || Arrays.equals(reader(plan.parent()).replayAvailable(after, through, _ -> {}), through);
   }
 
   private List<Group> groups(List<Step> line, List<Shortfall> heard) throws IOException {

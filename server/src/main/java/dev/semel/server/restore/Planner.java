@@ -49,7 +49,7 @@ public final class Planner {
     void run(RestorePlan plan) throws IOException;
   }
 
-  /** A busy cluster may upload a checkpoint during every trial. */
+  /** A cluster with a slow link may leave another gap during every trial. */
   private static final int MOST_TRIALS = 3;
 
   private final Archive archive;
@@ -114,38 +114,32 @@ public final class Planner {
       Map<Integer, String> addresses =
           manifest == null ? Map.of() : survivors.withAdded(parent, manifest.description().nodes());
       List<Shortfall> heard = survivors.ask(parent, addresses);
-      int groups = manifest == null ? 0 : manifest.description().groups();
-      long checkpoints = checkpointsOf(last, groups);
       RestorePlan plan =
           new PlanDraft(archive, url, request).plan(line, heard, wallMillis.getAsLong(), random);
       if (request.takeOver()) {
-        trial.run(plan);
         // Nodes that write to another archive can add nothing to this one, and would forget its
         // seal.
         boolean isTheirs =
             manifest == null
                 || request.trust() == RestoreRequest.Trust.MOVED
                 || archive.isAt(manifest.description().place(), url);
-        if (isTheirs) {
-          survivors.drain(parent, addresses);
-          // A new checkpoint may bridge a gap, which the trial has not met and a ledger must cross.
-          for (int trials = 1;
-              trials < MOST_TRIALS
-                  && plan.hasLedger()
-                  && checkpointsOf(last, groups) != checkpoints;
-              trials++) {
-            checkpoints = checkpointsOf(last, groups);
-            trial.run(
-                new PlanDraft(archive, url, request)
-                    .plan(line, heard, wallMillis.getAsLong(), random));
+        // A trial takes time, in which a witness may learn more or die, and the archive may gain a
+        // gap or prune a checkpoint.
+        boolean isTried = false;
+        for (int trials = 0; !isTried && trials < MOST_TRIALS; trials++) {
+          trial.run(plan);
+          if (isTheirs) {
             survivors.drain(parent, addresses);
           }
+          heard =
+              Stream.concat(heard.stream(), survivors.ask(parent, addresses).stream())
+                  .distinct()
+                  .toList();
+          PlanDraft draft = new PlanDraft(archive, url, request);
+          RestorePlan tried = plan;
+          plan = draft.plan(line, heard, wallMillis.getAsLong(), random);
+          isTried = !plan.hasLedger() || draft.hasNoNewGap(tried, plan);
         }
-        // The trial takes time, in which a witness may learn more, or die.
-        heard =
-            Stream.concat(heard.stream(), survivors.ask(parent, addresses).stream())
-                .distinct()
-                .toList();
         // A node that has seen the seal tells less, so an interruption must not lose these.
         for (Shortfall each : heard) {
           last.note(HexFormat.of().toHexDigits(random.nextLong()), each);
@@ -184,14 +178,6 @@ public final class Planner {
   /** Whether a plan was made for the same request. */
   boolean isFor(RestorePlan plan) {
     return plan.request().equals(request);
-  }
-
-  private static long checkpointsOf(ArchivedHistory history, int groups) throws IOException {
-    long count = 0;
-    for (int group = 0; group < groups; group++) {
-      count += history.checkpoints(group).series().last();
-    }
-    return count;
   }
 
   private boolean awaits(RestorePlan plan, int node) throws IOException {

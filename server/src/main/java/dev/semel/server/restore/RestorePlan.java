@@ -81,6 +81,11 @@ public record RestorePlan(
   /** A group's entries in one history. {@code endOp} is 0 if it has archived no checkpoint. */
   public record Log(String history, long endOp) {}
 
+  /** The last op that each group reads of the one history that may still grow, or 0. */
+  long[] parentsEndOps() {
+    return groups.stream().mapToLong(it -> Math.max(0, it.endOpOf(parent))).toArray();
+  }
+
   /** How the other groups' restored logs fit this one's. */
   MessageCut messageCutOf(int group) {
     String history = groups.get(group).source().history();

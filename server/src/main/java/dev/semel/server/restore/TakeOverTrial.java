@@ -9,6 +9,7 @@ import dev.semel.rows.Rows;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,7 +32,7 @@ public record TakeOverTrial(
 
   @Override
   public void run(RestorePlan plan) throws IOException {
-    if (plan.hasLedger() || stores.lend(plan, store -> mayLackMessages(plan, store.rows(0)))) {
+    if (plan.hasLedger() || stores.lend(plan, store -> mayLackEntries(plan, store.rows(0)))) {
       buildAll(plan);
     }
   }
@@ -55,9 +56,10 @@ public record TakeOverTrial(
 
   /**
    * A restore to the end follows a disaster, so it builds twice only if it may be refused. This
-   * reads all that it needs, and returns whether a group has heard of entries that the plan lacks.
+   * reads all that it needs, and returns whether an entry is missing, or a group has heard of one
+   * that the plan lacks.
    */
-  private boolean mayLackMessages(RestorePlan plan, Rows empty) throws IOException {
+  private boolean mayLackEntries(RestorePlan plan, Rows empty) throws IOException {
     List<HeardOps> heard = plan.groups().stream().map(_ -> new HeardOps(empty)).toList();
     // An incomplete archive may lack messages, and its entries may be too old to scan.
     boolean isChecked = plan.groups().stream().anyMatch(RestorePlan.Group::complete);
@@ -86,9 +88,13 @@ public record TakeOverTrial(
       IoTasks.await(CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)));
       EntryBatches scans =
           new EntryBatches(workers, (group, entries) -> heard.get(group).addEntries(entries));
-      new HistoryReader(archive.history(name))
-          .replay(after, through, readers, isChecked ? scans::add : _ -> {});
+      long[] reached =
+          new HistoryReader(archive.history(name))
+              .replayAvailable(after, through, readers, isChecked ? scans::add : _ -> {});
       scans.flush();
+      if (Arrays.compare(reached, through) < 0) {
+        return true;
+      }
     }
     return isChecked && heard.stream().anyMatch(it -> it.goesBeyond(plan));
   }

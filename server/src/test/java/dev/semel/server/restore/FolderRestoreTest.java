@@ -2,17 +2,20 @@ package dev.semel.server.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.Retention;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamWriter;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.MemoryStore;
+import dev.semel.backup.store.ObjectStore;
 import dev.semel.backup.store.Vault;
 import dev.semel.engine.Engine;
 import dev.semel.format.FeatureLevel;
@@ -34,6 +37,8 @@ import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -116,6 +121,55 @@ class FolderRestoreTest {
   }
 
   @Test
+  void aTakeOverSealsNothingIfItsCheckpointExpiresDuringTheDrain() throws IOException {
+    archive(1, decide(1, 10));
+    checkpoint(1, 10);
+    Description description = history.manifests().latest().description();
+    Planner.Survivors pruning =
+        new Planner.Survivors() {
+          @Override
+          public List<Shortfall> ask(String name, Map<Integer, String> addresses) {
+            return List.of();
+          }
+
+          @Override
+          public void drain(String name, Map<Integer, String> addresses) throws IOException {
+            var _ = Retention.prune(history, description, millis(80), millis(20));
+          }
+        };
+
+    assertThatThrownBy(() -> restore(planner(true, millis(5), Trust.AS_FOUND, "here", pruning)))
+        .hasMessageContaining("holds group 1 only from");
+    assertThat(history.isSealed()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: drain-adds-a-gap-after-the-trial")
+  void aGapThatArrivesWithTheSealIsRefusedBeforeIt() throws IOException {
+    archive(1, decide(1, 10));
+    InvocationHandler lateUpload =
+        (_, method, arguments) -> {
+          if (method.getName().equals("putIfAbsent")
+              && arguments[0].toString().endsWith("/sealed")) {
+            decide(1, 30);
+            checkpoint(1, 40);
+          }
+          return method.invoke(objects, arguments);
+        };
+    Object racing =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, lateUpload);
+    Vault vault = archive.vault().on((ObjectStore) racing);
+    RestoreRequest request =
+        new RestoreRequest(NODES, true, null, millis(5), Trust.AS_FOUND, true, 60, null);
+    Planner planner = new Planner(new Archive(vault), "here", vault, request, (_, _) -> List.of());
+
+    boolean isRefused = catchThrowable(() -> restore(planner)) != null;
+
+    assertThat(isRefused && history.isSealed()).as("refused after the seal").isFalse();
+  }
+
+  @Test
   void aCutIsRefusedWhileTheHybridClockIsAhead() throws IOException {
     for (int second : new int[] {10, 3600, 30, 60, 3700}) {
       archive(0, decide(0, second));
@@ -160,13 +214,13 @@ class FolderRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: bad-middle-segment-names-no-time")
   void aTakeOverThatMeetsAHoleNamesATimeThatWorks() throws IOException {
     decide(1, 10);
     archive(1, decide(1, 20));
 
     assertThatThrownBy(() -> restore(planner(true, null, Trust.INCOMPLETE)))
         .hasMessageContaining("--at can restore a time up to");
+    assertThat(history.isSealed()).isFalse();
   }
 
   @Test

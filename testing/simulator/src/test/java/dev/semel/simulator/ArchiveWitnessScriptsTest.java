@@ -16,11 +16,11 @@ import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.FakeArchive.Trouble;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes remember of a loss, a seal or a detachment that they cannot read from the archive. */
 class ArchiveWitnessScriptsTest {
@@ -76,17 +76,31 @@ class ArchiveWitnessScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: bad-segment-stops-live-calls")
   void restartedNodesGetPastADamagedLastSegment() throws IOException {
-    var stream = history.stream(semel.primary(0).node());
-    String last = stream.nameOf(stream.last());
+    String last = lastSegment();
     semel.cluster.machines().forEach(Machine::kill);
-    archive.direct().vault().delete(last);
-    archive.direct().vault().put(last, new byte[0]);
+    archive.damage(last);
     restartAll();
     serve(45);
 
     archiveAChange();
+    long checkpointOp = end().latest().op();
+    assertThat(history.shortfalls(List.of()))
+        .isNotEmpty()
+        .noneMatch(it -> it.standsAt(0, checkpointOp));
+    assertThat(end().complete()).isTrue();
+  }
+
+  @Test
+  void aLastSegmentThatANewerReleaseMayHaveWrittenIsKept() throws IOException {
+    String last = lastSegment();
+    semel.cluster.machines().forEach(Machine::kill);
+    archive.direct().vault().delete(last);
+    archive.direct().vault().put(last, new byte[0]);
+    restartAll();
+    serve(5);
+
+    assertThat(archive.direct().vault().find(last)).isEmpty();
   }
 
   @Test
@@ -127,6 +141,11 @@ class ArchiveWitnessScriptsTest {
     semel.store(0, 10);
     assertThat(semel.ask(semel.primary(0), 0, new GroupRequest.SetTimersPaused(true)))
         .isInstanceOf(GroupReply.TimerList.class);
+  }
+
+  private String lastSegment() throws IOException {
+    var stream = history.stream(semel.primary(0).node());
+    return stream.nameOf(stream.last());
   }
 
   private GroupEnd end() throws IOException {

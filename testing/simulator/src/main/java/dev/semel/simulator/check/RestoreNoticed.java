@@ -1,6 +1,5 @@
 package dev.semel.simulator.check;
 
-import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
@@ -26,7 +25,7 @@ public final class RestoreNoticed implements Checker {
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
   private final List<ObservedCall> lost = new ArrayList<>();
   private final Set<GroupDestination> alarmed = new HashSet<>();
-  private final Set<EffectId> resolved = new HashSet<>();
+  private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
 
   private final Set<Provider> backedUp = EnumSet.noneOf(Provider.class);
   private final Set<Integer> reserved = new HashSet<>();
@@ -37,6 +36,7 @@ public final class RestoreNoticed implements Checker {
 
   @Override
   public void observe(Event event) {
+    resolved.observe(event);
     switch (event) {
       case Event.Restored(Provider provider, List<ObservedCall> calls) -> {
         restored.add(provider);
@@ -56,7 +56,6 @@ public final class RestoreNoticed implements Checker {
               && !reserved.contains(outcome.intent().number()) ->
           lost.removeIf(call -> call.intent() == outcome.intent().number());
       case Event.Acted acted -> onActed(acted.call());
-      case Event.Deciding(int _, GroupRequest.ResolveEffect resolve) -> resolved.add(resolve.id());
       case Event.Alarmed(Provider provider, int group, String _) -> {
         if (!restored.contains(provider)) {
           throw new Violation("there is no alarm without a restore", event.toString());
@@ -71,7 +70,7 @@ public final class RestoreNoticed implements Checker {
   public @Nullable String unfinished() {
     return lost.stream()
         .filter(call -> !isAlarmed(call))
-        .filter(call -> !resolved.contains(call.id()))
+        .filter(call -> !resolved.mayHaveChanged(call.intent()))
         .findFirst()
         .map(call -> "no alarm follows the loss of " + call)
         .orElse(null);

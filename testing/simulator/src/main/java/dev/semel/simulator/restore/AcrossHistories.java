@@ -97,8 +97,7 @@ final class AcrossHistories implements Checker {
   private @Nullable String brokenRule(Order order, int step) {
     int intent = order.calls.get(step).number();
     EffectId success = successOf(intent);
-    boolean isAccounted =
-        success == null || listed.contains(success) || losses.isUnrecorded(success);
+    boolean isAccounted = success == null || isListed(success) || losses.isUnrecorded(success);
     if (order.state != Order.State.SETTLED) {
       return isAccounted || listedIntents.contains(intent)
           ? null
@@ -111,6 +110,12 @@ final class AcrossHistories implements Checker {
             ? success != null
             : success == null || (isAccounted && !failedAfterActing.contains(intent));
     return isTrue ? null : "true outcomes across histories";
+  }
+
+  /** The sequence 0 stands for the inherited effects that closed inside a gap. */
+  private boolean isListed(EffectId id) {
+    return listed.contains(id)
+        || listed.contains(new EffectId(id.cluster(), id.group(), id.destination(), 0));
   }
 
   private @Nullable EffectId successOf(int intent) {

@@ -7,7 +7,6 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.restore.Releases.Manner;
 import dev.semel.simulator.restore.RestoreRun.OldCluster;
-import dev.semel.simulator.restore.RestoreRun.Options;
 import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
@@ -104,7 +103,7 @@ public final class Disasters {
 
   /** Now and then the operator starts only some of the new nodes, or none. */
   private void restore(OldCluster fate) {
-    Options options = anyOptions();
+    RestoreOptions options = anyOptions();
     run.takeOver(prng.chance(0.05) ? options.asIncomplete() : options, fate, anyManner());
     isDetached = false;
     (prng.chance(0.85) ? machines() : someOf(machines(), 0)).forEach(Machine::start);
@@ -246,15 +245,15 @@ public final class Disasters {
       run.start();
       run.load(prng.between(2, 40));
     }
-    run.takeOver(Options.NONE.asIncomplete(), OldCluster.DESTROYED, anyManner());
+    run.takeOver(RestoreOptions.NONE.asIncomplete(), OldCluster.DESTROYED, anyManner());
     mend.run();
     isDetached = false;
     run.start();
   }
 
-  private Options anyOptions() {
-    return new Options(
-        prng.chance(0.55) ? run.anyEventMillis() : null,
+  private RestoreOptions anyOptions() {
+    return new RestoreOptions(
+        prng.chance(0.55) ? run.times.anyEventMillis() : null,
         prng.chance(0.15) ? prng.pick(run.histories()) : null,
         Trust.AS_FOUND);
   }

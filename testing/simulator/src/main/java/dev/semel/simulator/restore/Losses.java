@@ -5,6 +5,7 @@ import static java.util.function.BinaryOperator.maxBy;
 import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HeldOps;
+import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Series;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.format.effect.EffectId;
@@ -156,7 +157,10 @@ final class Losses implements Checker {
         .allMatch(op -> stored.contains(new Position(exposure.call.id().group(), op)));
   }
 
-  /** Entries beyond a hole cannot be read until a checkpoint has bridged it. */
+  /**
+   * Entries beyond a hole cannot be read until a checkpoint has bridged it, and those beyond that
+   * checkpoint not until a later segment says that they follow it.
+   */
   private static Set<Position> entriesIn(ArchivedHistory history, int groups) throws IOException {
     Set<Position> stored = new HashSet<>();
     for (int stream : history.streamEnds().keySet()) {
@@ -174,7 +178,13 @@ final class Losses implements Checker {
               .filter(op -> !stored.contains(new Position(group, op)))
               .findFirst()
               .orElseThrow();
-      stored.removeIf(it -> it.group == group && it.op > hole);
+      long joinedOp =
+          history.streamEnds().values().stream()
+              .flatMap(end -> end.marks().stream())
+              .filter(mark -> mark.group() == group)
+              .mapToLong(Mark::archivedOp)
+              .reduce(latest == null ? 0 : latest.op(), Math::max);
+      stored.removeIf(it -> it.group == group && it.op > Math.min(hole, joinedOp));
     }
     return stored;
   }

@@ -2,7 +2,6 @@ package dev.semel.simulator.restore;
 
 import dev.semel.api.Application;
 import dev.semel.engine.Engine;
-import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.restore.PlanDraft;
@@ -14,7 +13,6 @@ import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.EmittedEffect;
-import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.restore.Order.State;
@@ -27,13 +25,10 @@ import dev.semel.simulator.world.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,20 +41,6 @@ public final class RestoreRun {
   private static final long POLL_NANOS = 250 * World.MILLI;
   private static final int MOST_POLLS = 720;
 
-  /** What an operator adds to {@code semel restore}. */
-  record Options(@Nullable Long atMillis, @Nullable String history, Trust trust) {
-    static final Options NONE = new Options(null, null, Trust.AS_FOUND);
-
-    Options asIncomplete() {
-      return new Options(atMillis, history, Trust.INCOMPLETE);
-    }
-
-    /** No command from before this time may be dropped. */
-    long cutMillis() {
-      return history != null ? 0 : Objects.requireNonNullElse(atMillis, Long.MAX_VALUE);
-    }
-  }
-
   /** What becomes of the old nodes that still run when a take-over begins. */
   enum OldCluster {
     DESTROYED,
@@ -71,6 +52,7 @@ public final class RestoreRun {
 
   final FakeArchive archive;
   final Losses losses = new Losses();
+  final CallTimes times;
 
   private final World world;
   private final Prng prng;
@@ -102,9 +84,6 @@ public final class RestoreRun {
   private final boolean retries;
 
   private final List<RestorePlan> plans = new ArrayList<>();
-
-  private final List<Long> eventMillis = new ArrayList<>();
-  private final Map<Integer, Long> firstSentMillis = new HashMap<>();
 
   /** The cluster file's {@code detached} line. */
   @Nullable String detachedLine;
@@ -156,16 +135,8 @@ public final class RestoreRun {
     }
     users = new Users(world, history, cluster, services.ledger(), orders, retries, isExact);
     releases = new Releases(world, history, cluster, losses, Releases.Manner.CAREFUL, true);
-    eventMillis.add(tool.nowMillis());
-    history.add(
-        event -> {
-          if (event instanceof Event.Sent(ObservedCall call)) {
-            firstSentMillis.putIfAbsent(call.intent(), tool.nowMillis());
-          }
-          if (event instanceof Event.Sent || event instanceof Event.Acted) {
-            eventMillis.add(tool.nowMillis());
-          }
-        });
+    times = new CallTimes(prng, tool::nowMillis);
+    history.add(times);
   }
 
   /** Restores up to three times, to the end or to any time, and now and then as a drill. */
@@ -177,10 +148,9 @@ public final class RestoreRun {
       if (prng.chance(0.2)) {
         drill();
       }
-      Long atMillis =
-          prng.nextBoolean() ? null : prng.nextLong(eventMillis.getFirst(), tool.nowMillis());
+      Long atMillis = prng.nextBoolean() ? null : times.anyMillis();
       takeOver(
-          new Options(atMillis, null, Trust.AS_FOUND),
+          new RestoreOptions(atMillis, null, Trust.AS_FOUND),
           prng.oneOf(OldCluster.values()),
           Releases.Manner.CAREFUL);
       start();
@@ -212,16 +182,6 @@ public final class RestoreRun {
     cluster.machines().forEach(Machine::start);
   }
 
-  /** A time just before or after some call left or acted. Recent ones are likelier. */
-  long anyEventMillis() {
-    int back =
-        prng.nextBoolean()
-            ? prng.between(1, eventMillis.size())
-            : (int) prng.scaled(1, eventMillis.size());
-    return Math.min(
-        tool.nowMillis(), eventMillis.get(eventMillis.size() - back) + prng.between(-100, 100));
-  }
-
   /** Waits for {@code semel backup status}, as the manual has an operator do. */
   void awaitArchive() {
     await(
@@ -247,16 +207,7 @@ public final class RestoreRun {
                 .map(it -> it.number)
                 .toList());
     checker.compare(orders);
-    for (Order order : orders) {
-      long calledMillis =
-          firstSentMillis.getOrDefault(order.calls.getFirst().number(), tool.nowMillis());
-      if (order.state == State.DROPPED
-          && !order.mayBeLost
-          && calledMillis < order.earliestCutMillis) {
-        throw new Violation(
-            "an archived command before every cut is kept", "order " + order.number);
-      }
-    }
+    orders.forEach(times::checkKept);
     if (messages) {
       // Keys are read at different moments, so only readings that never come to fit prove a fault.
       await("each message runs, and its sender hears the answer", () -> errands.outstanding(users));
@@ -357,33 +308,8 @@ public final class RestoreRun {
   }
 
   void drill() {
-    History own = new History(world);
-    own.add(
-        event -> {
-          if (event instanceof Event.Sent || event instanceof Event.Admitted) {
-            throw new Violation("a drill calls nobody", event.toString());
-          }
-        });
-    FakeServices nobody = new FakeServices(world, own, catalogues);
-    RestoreTool.Result result =
-        tool.run(
-            requestOf(false, Options.NONE),
-            (_, _) -> List.of(),
-            map -> new Cluster(world, own, shape, this::newEngine, nobody, map));
-    if (!(result instanceof RestoreTool.Restored(Cluster drill, var _, var _))) {
-      throw new Violation("a drill to the archive's end is not refused", result.toString());
-    }
-    world.reached(Rare.DRILL_RUN);
-    drill.machines().forEach(Machine::start);
-    Users testers = new Users(world, own, drill, services.ledger(), List.of(), false, false);
-    for (int poll = 0; poll < 12; poll++) {
-      IntStream.range(0, shape.groups())
-          .forEach(group -> testers.ask(group, new GroupRequest.Release(null), _ -> {}));
-      testers.operate();
-      load(1);
-      own.throwIfViolated();
-    }
-    drill.machines().forEach(Machine::destroy);
+    new Drill(tool, catalogues, this::newEngine)
+        .play(requestOf(false, RestoreOptions.NONE), services.ledger(), () -> load(1));
   }
 
   /**
@@ -392,7 +318,7 @@ public final class RestoreRun {
    *
    * @return the old cluster's calls that the storage lacks, unless the operator has said so
    */
-  List<ObservedCall> takeOver(Options wanted, OldCluster fate, Releases.Manner manner) {
+  List<ObservedCall> takeOver(RestoreOptions wanted, OldCluster fate, Releases.Manner manner) {
     // An archive that calls do not wait for shuts nobody out, so the operator must.
     boolean survives =
         fate == OldCluster.REACHED || (fate == OldCluster.OUT_OF_REACH && losses.isGated());
@@ -432,49 +358,19 @@ public final class RestoreRun {
     }
   }
 
-  private RestoreTool.Restored restore(Options options, OldNodes reached) {
+  private RestoreTool.Restored restore(RestoreOptions options, OldNodes reached) {
     return switch (tool.run(requestOf(true, options), reached, this::newCluster)) {
       case RestoreTool.Restored restored -> restored;
-      case RestoreTool.Refused(String why) -> {
-        boolean isToEnd = options.cutMillis() == Long.MAX_VALUE;
-        if (why.contains("--incomplete")
-            && options.trust() != Trust.INCOMPLETE
-            && !(isToEnd && isIntact)) {
-          yield restore(options.asIncomplete(), reached);
-        } else if (isToEnd
-            || !(why.contains("the times that can be restored")
-                || why.contains("--at can restore a time")
-                || archive.hasPruned())) {
-          throw new Violation(
-              "a restore is refused only for what the archive lacks", options + ": " + why);
-        }
-        yield restore(new Options(null, null, options.trust()), reached);
-      }
+      case RestoreTool.Refused(String why) ->
+          restore(options.after(why, isIntact, archive.hasPruned()), reached);
     };
   }
 
   private void goOnWith(RestoreTool.Restored restored, Releases.Manner manner) {
     RestorePlan plan = restored.plan();
-    Options options =
-        new Options(plan.request().atMillis(), plan.request().history(), plan.request().trust());
-    world.trace(
-        () -> "RESTORE as " + plan.map().cluster() + " with " + options + ": " + plan.groups());
-    restored
-        .findings()
-        .forEach(
-            it ->
-                world.trace(
-                    () ->
-                        "listed: "
-                            + it.kind()
-                            + " "
-                            + it.id()
-                            + " "
-                            + it.row().intent().path()
-                            + " "
-                            + it.fate()));
+    RestoreOptions options = RestoreOptions.of(plan.request());
     isIntact &= options.trust() == Trust.AS_FOUND;
-    isExact &= isIntact && options.equals(Options.NONE);
+    isExact &= isIntact && options.equals(RestoreOptions.NONE);
     if (isIntact && plan.whyIncomplete() != null) {
       throw new Violation("an archive that effects wait for is complete", plan.whyIncomplete());
     }
@@ -491,7 +387,7 @@ public final class RestoreRun {
     releases = new Releases(world, history, cluster, losses, manner, isIntact);
   }
 
-  private RestoreRequest requestOf(boolean takeOver, Options options) {
+  private RestoreRequest requestOf(boolean takeOver, RestoreOptions options) {
     return new RestoreRequest(
         cluster.nodes(),
         takeOver,

@@ -42,15 +42,10 @@ record RestoreTool(World world, FakeArchive storage, ClusterShape shape)
       RestoreRequest request, Planner.Survivors survivors, Function<ClusterMap, Cluster> machines) {
     Archive archive = new Archive(storage.direct().vault(), request.trust() == Trust.INCOMPLETE);
     Planner planner = new Planner(archive, FakeArchive.URL, archive.vault(), request, survivors);
-    List<RestorePlan> tried = new ArrayList<>();
+    long seals = seals();
     List<Finding> findings = new ArrayList<>();
     try {
-      Planner.Trial trial =
-          plan -> {
-            tried.clear();
-            new TakeOverTrial(archive, 1, this, Runnable::run, Runnable::run).run(plan);
-            tried.add(plan);
-          };
+      Planner.Trial trial = new TakeOverTrial(archive, 1, this, Runnable::run, Runnable::run);
       RestorePlan first = planner.planFor(1, true, this::nowMillis, world.prng(), trial);
       Cluster next = machines.apply(first.map());
       for (int node = 1; node <= shape.nodes(); node++) {
@@ -65,12 +60,26 @@ record RestoreTool(World world, FakeArchive storage, ClusterShape shape)
                         .build());
         planner.claim(plan, node, new byte[0]);
       }
+      world.trace(
+          () ->
+              "RESTORE as "
+                  + first.map().cluster()
+                  + " with "
+                  + RestoreOptions.of(request)
+                  + ": "
+                  + first.groups());
+      for (Finding it : findings) {
+        world.trace(
+            () ->
+                "listed: %s %s %s %s"
+                    .formatted(it.kind(), it.id(), it.row().intent().path(), it.fate()));
+      }
       return new Restored(next, first, findings);
     } catch (BadArchive | IllegalArgumentException refusal) {
       world.trace(() -> "OPERATOR is refused a restore: " + refusal);
-      if (!tried.isEmpty()) {
+      if (seals() > seals) {
         throw new Violation(
-            "a take-over that has passed its trial is not refused", refusal.toString());
+            "a take-over that has sealed a history is not refused", refusal.toString());
       }
       return new Refused(String.valueOf(refusal.getMessage()));
     } catch (IOException failure) {
@@ -85,6 +94,10 @@ record RestoreTool(World world, FakeArchive storage, ClusterShape shape)
 
   long nowMillis() {
     return Machine.WALL_ORIGIN_MILLIS + world.now() / World.MILLI;
+  }
+
+  private long seals() {
+    return storage.names().stream().filter(it -> it.endsWith("/sealed")).count();
   }
 
   private <T> T in(FakeStore files, TakeOverTrial.StoreWork<T> work) throws IOException {

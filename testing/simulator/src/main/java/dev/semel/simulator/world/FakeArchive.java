@@ -11,6 +11,7 @@ import dev.semel.server.restore.Planner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,6 +64,11 @@ public final class FakeArchive {
     return new Archive(new Vault(store, KEY));
   }
 
+  /** The names of all objects. */
+  public List<String> names() {
+    return List.copyOf(store.objects().keySet());
+  }
+
   /** The names that nodes have asked to delete. A copy of such a request may yet arrive. */
   public List<String> deleted() {
     return deleted;
@@ -101,6 +107,11 @@ public final class FakeArchive {
   /** Has a node reach the same storage by another way, which gives it another origin. */
   public void reroute(int node, String origin) {
     copies.put(node, new Copy(store, origin));
+  }
+
+  /** Cuts an object short. */
+  public void damage(String name) {
+    store.objects().computeIfPresent(name, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
   }
 
   /** Lets no checkpoint arrive, as a slow link may for long, and returns what ends that. */

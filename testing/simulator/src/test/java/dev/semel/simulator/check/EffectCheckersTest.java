@@ -4,6 +4,7 @@ import static dev.semel.simulator.check.CheckersTest.rejects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
@@ -135,6 +136,14 @@ class EffectCheckersTest {
     checker.observe(new Event.Alarmed(Provider.PAYMENT, 0, "restored"));
     assertThat(checker.unfinished()).isNull();
     rejects(checker, "without a restore", new Event.Alarmed(Provider.COURIER, 0, "restored"));
+  }
+
+  @Test
+  void aResolveThatWasRefusedDoesNotExcuseALossWithNoAlarm() {
+    Checker checker = new RestoreNoticed();
+    checker.observe(new Event.Restored(Provider.PAYMENT, List.of(FENCED)));
+    assertExcusedOnlyWhileItMayApply(
+        checker, new GroupRequest.ResolveEffect(ID, ServiceAnswer.WITHDRAWN, null, 0));
   }
 
   @Test

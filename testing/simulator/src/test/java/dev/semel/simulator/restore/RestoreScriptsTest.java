@@ -2,24 +2,25 @@ package dev.semel.simulator.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.server.restore.Planner;
 import dev.semel.server.restore.RestorePlan;
 import dev.semel.server.restore.RestoreRequest;
 import dev.semel.server.restore.RestoreRequest.Trust;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.restore.RestoreRun.OldCluster;
-import dev.semel.simulator.restore.RestoreRun.Options;
 import dev.semel.simulator.world.FakeArchive;
-import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Situations that seeds have shown. The run itself throws if it finds a rule broken. */
 class RestoreScriptsTest {
@@ -53,9 +54,6 @@ class RestoreScriptsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: drain-adds-a-gap-after-the-trial",
-      withExceptions = Violation.class)
   void aGapThatArrivesJustBeforeTheSealIsRefusedBeforeIt() {
     World world = new World(1, null);
     RestoreRun run = started(world);
@@ -81,19 +79,66 @@ class RestoreScriptsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: findings-list-a-resolved-call-twice",
-      withExceptions = Violation.class)
   void anActionThatAnOperatorResolvedInAnotherHistoryIsListedOnce() {
     new Disasters(new World(670777876225L, null)).play();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: young-history-counts-as-incomplete",
-      withExceptions = Violation.class)
   void aYoungSoundHistoryIsComplete() {
     new Disasters(new World(1000188, null)).play();
+  }
+
+  /** Each has broken a rule once. The tests beside them play their situations on purpose. */
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        5200000080L,
+        5200000101L,
+        5200000108L,
+        5200000220L,
+        5200000813L,
+        5200001388L,
+        5200001713L,
+        5200001790L
+      })
+  void aTakeOverIsRefusedBeforeItsSealOrEndsWithEveryOrderSettled(long seed) {
+    new Disasters(new World(seed, null)).play();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aClusterThatIsLostAtTheEndOfItsFirstUploadRepeatsNoCall(long seed) throws IOException {
+    World world = new World(seed, null);
+    RestoreRun run = RestoreRun.ofOrders(world, new FakeArchive(world, true, RestoreRun.RETENTION));
+    run.cluster().archiveTo(new FakeArchive(world, false, RestoreRun.RETENTION));
+    run.losses.openGate();
+    run.start();
+    run.loadCalmly(8);
+    ArchivedHistory history = run.cluster().archiveTo(run.archive);
+    Runnable letArrive = run.archive.stallCheckpoints();
+    run.cluster().machines().forEach(Machine::kill);
+    run.start();
+    run.loadCalmly(8);
+    letArrive.run();
+    for (int group = 0; group < run.cluster().shape().groups(); group++) {
+      while (!history.hasHadCheckpoint(group)) {
+        world.step();
+      }
+    }
+    Runnable mend = run.archive.suffer(FakeArchive.Trouble.DOWN, _ -> true);
+    run.cluster().machines().forEach(Machine::kill);
+    run.start();
+    run.loadCalmly(16);
+
+    List<ObservedCall> unarchived =
+        run.takeOver(RestoreOptions.NONE, OldCluster.DESTROYED, Releases.Manner.CAREFUL);
+
+    mend.run();
+    run.start();
+    run.settle();
+
+    assertThat(unarchived).isNotEmpty();
+    assertThat(run.lastPlan().whyIncomplete()).contains("effects did not wait");
   }
 
   @Test
@@ -126,7 +171,7 @@ class RestoreScriptsTest {
 
   private static RestorePlan rewind(RestoreRun run, long atMillis, OldCluster fate) {
     run.takeOver(
-        new Options(atMillis, Cluster.FIRST_HISTORY, Trust.AS_FOUND),
+        new RestoreOptions(atMillis, Cluster.FIRST_HISTORY, Trust.AS_FOUND),
         fate,
         Releases.Manner.CAREFUL);
     run.start();
