@@ -30,6 +30,9 @@ class SlowQueryTest extends ClockedNode {
 
   private boolean pointsToNode3;
 
+  /** When node 2 hands the group over to node 3, which then answers. */
+  private long handOverMillis = NEVER;
+
   @Test
   void itsAnswerIsAwaitedWhileItsHeartbeatsArrive() {
     assertThat(statusBy(1000)).isEqualTo(200);
@@ -57,6 +60,13 @@ class SlowQueryTest extends ClockedNode {
   void andInTheEndThoughTheyGoOn() {
     runMillis = NEVER;
     assertThat(statusBy(3050)).isEqualTo(503);
+  }
+
+  @Test
+  void aHandOverEndsTheWaitThoughTheyGoOn() {
+    runMillis = NEVER;
+    handOverMillis = 1_000;
+    assertThat(statusBy(1_100)).isEqualTo(200);
   }
 
   @Test
@@ -102,7 +112,10 @@ class SlowQueryTest extends ClockedNode {
 
   @Override
   void onSent(int node, HttpRequest request, ResponseHandler handler) {
-    if (node >= 3) {
+    if (node != 2 && nanos() >= MILLISECONDS.toNanos(handOverMillis)) {
+      schedule(0, () -> handler.onResponse(HttpResponse.text(200, "").with("semel-primary", "3")));
+      return;
+    } else if (node >= 3) {
       return;
     }
     HttpResponse response =
