@@ -6,7 +6,9 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.NotPrimary;
 import dev.semel.primary.request.GroupRequest.Claim;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
+import dev.semel.primary.state.ArchiveGate;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,13 +24,13 @@ public final class OpenClaims {
   private static final class Open {
     final Claim claim;
     final Consumer<GroupReply> then;
-    final long askedNanos;
+    final long endNanos;
     long sentNanos;
 
-    Open(Claim claim, Consumer<GroupReply> then, long askedNanos) {
+    Open(Claim claim, Consumer<GroupReply> then, long endNanos) {
       this.claim = claim;
       this.then = then;
-      this.askedNanos = askedNanos;
+      this.endNanos = endNanos;
     }
   }
 
@@ -45,9 +47,12 @@ public final class OpenClaims {
     this.relay = relay;
   }
 
-  public void claim(Claim claim, Consumer<GroupReply> then) {
+  /** In a cluster that {@code isArchived}, the answer about a key waits for the archive too. */
+  public void claim(Claim claim, boolean isArchived, Consumer<GroupReply> then) {
+    long archiveNanos =
+        isArchived && claim instanceof ClaimKey ? ArchiveGate.LONGEST_WAIT_NANOS : 0;
     long nonce = tasks.random().nextLong();
-    Open asked = new Open(claim, then, tasks.nanos());
+    Open asked = new Open(claim, then, tasks.nanos() + PATIENCE_NANOS + archiveNanos);
     open.put(nonce, asked);
     send(nonce, asked, false);
   }
@@ -61,9 +66,13 @@ public final class OpenClaims {
 
   public void tick() {
     long nowNanos = tasks.nanos();
-    while (!open.isEmpty() && nowNanos - open.firstEntry().getValue().askedNanos > PATIENCE_NANOS) {
-      open.pollFirstEntry().getValue().then.accept(new NotPrimary(NotPrimary.UNKNOWN));
+    if (open.isEmpty()) {
+      return;
     }
+    List<Open> lapsed =
+        open.values().stream().filter(asked -> nowNanos - asked.endNanos > 0).toList();
+    open.values().removeIf(asked -> nowNanos - asked.endNanos > 0);
+    lapsed.forEach(asked -> asked.then.accept(new NotPrimary(NotPrimary.UNKNOWN)));
     open.forEach(
         (nonce, asked) -> {
           if (nowNanos - asked.sentNanos > RESEND_NANOS) {

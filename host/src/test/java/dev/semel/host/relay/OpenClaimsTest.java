@@ -10,6 +10,7 @@ import dev.semel.host.wire.Parcel;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.vsr.log.Member;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,6 +23,7 @@ class OpenClaimsTest {
   /** Group 0 on node 1, whose parcels are all lost. */
   private static final class Asker implements GroupTasks, GroupRelay.Owner {
     long nowNanos;
+    final Random random = new Random(1);
 
     @Override
     public int group() {
@@ -35,7 +37,7 @@ class OpenClaimsTest {
 
     @Override
     public RandomGenerator random() {
-      return new Random(1);
+      return random;
     }
 
     @Override
@@ -55,19 +57,40 @@ class OpenClaimsTest {
     public void onParcel(int fromGroup, Parcel.Content content) {}
   }
 
+  private static final ClaimKey CLAIM = new ClaimKey(new UUID(0, 1), 0, "effect", 1);
+
+  private final Asker asker = new Asker();
+  private final KnownCluster cluster =
+      new KnownCluster(
+          1,
+          new Member(1, 1),
+          new Assignment(1, List.of(List.of(1), List.of(2, 3, 4)), Set.of(), Map.of()),
+          new MemberClocks(1, () -> 0, asker::nanos));
+  private final OpenClaims claims = new OpenClaims(asker, 2, new GroupRelay(asker, cluster, asker));
+
+  @Test
+  void aClaimWaitsLongerIfItsAnswerWaitsForAnArchive() {
+    List<String> lapsed = new ArrayList<>();
+    claims.claim(CLAIM, true, _ -> lapsed.add("archived"));
+    claims.claim(CLAIM, false, _ -> lapsed.add("plain"));
+
+    tickAt(11);
+    assertThat(lapsed).containsExactly("plain");
+    tickAt(13);
+    assertThat(lapsed).containsExactly("plain", "archived");
+  }
+
   @Test
   void theNodesOfAKeysGroupAreAskedToSpeakOnceItsClaimGoesUnanswered() {
-    Asker asker = new Asker();
-    var apart = new Assignment(1, List.of(List.of(1), List.of(2, 3, 4)), Set.of(), Map.of());
-    var clocks = new MemberClocks(1, () -> 0, asker::nanos);
-    var cluster = new KnownCluster(1, new Member(1, 1), apart, clocks);
-    var claims = new OpenClaims(asker, 2, new GroupRelay(asker, cluster, asker));
-
-    claims.claim(new ClaimKey(new UUID(0, 1), 0, "effect", 1), _ -> {});
+    claims.claim(CLAIM, false, _ -> {});
     assertThat(cluster.askedAbout).isEmpty();
 
-    asker.nowNanos = Duration.ofSeconds(1).toNanos();
-    claims.tick();
+    tickAt(1);
     assertThat(cluster.askedAbout).containsExactly(2, 3, 4);
+  }
+
+  private void tickAt(int seconds) {
+    asker.nowNanos = Duration.ofSeconds(seconds).toNanos();
+    claims.tick();
   }
 }

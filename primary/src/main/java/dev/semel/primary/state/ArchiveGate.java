@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * restore must not undo.
  */
 public final class ArchiveGate {
+  /** An answer may wait for two uploads, each just too quick to count as a stall. */
+  public static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(10);
+
+  /** How long it waits while the gate is shut. */
   private static final long ANSWER_WAIT_NANOS = SECONDS.toNanos(2);
 
   /** How many of the empty entries that pass an abandoned log may be uncommitted. */
@@ -274,7 +278,10 @@ public final class ArchiveGate {
     return reply -> {
       if (reply instanceof GroupReply.Failure
           || reply instanceof GroupReply.NotPrimary
-          || log.mayLeave(log.committedOp())) {
+          || log.mayLeave(log.committedOp())
+          || (reply instanceof GroupReply.Done done
+              && done.repeated()
+              && log.mayLeave(done.op()))) {
         then.accept(reply);
       } else {
         answers.add(new Answer(log.committedOp(), ports.nanos(), reply, then));
@@ -290,7 +297,8 @@ public final class ArchiveGate {
   }
 
   private boolean isDue(Answer answer) {
-    return log.mayLeave(answer.op()) || ports.nanos() - answer.sinceNanos() > ANSWER_WAIT_NANOS;
+    return log.mayLeave(answer.op())
+        || ports.nanos() - answer.sinceNanos() > (shut ? ANSWER_WAIT_NANOS : LONGEST_WAIT_NANOS);
   }
 
   private void answer(Answer answer) {

@@ -45,6 +45,7 @@ public final class FakeArchive {
   private final Map<Integer, Copy> copies = new TreeMap<>();
   private final List<String> deleted = new ArrayList<>();
   private boolean takesCheckpoints = true;
+  private long leastLatencyNanos;
   private final long latencyNanos;
   private final Duration retention;
   private final long checkpointBytes;
@@ -120,6 +121,11 @@ public final class FakeArchive {
     return () -> takesCheckpoints = true;
   }
 
+  /** Makes every request take at least so long. */
+  public void delayBy(long nanos) {
+    leastLatencyNanos = nanos;
+  }
+
   /** Troubles some nodes' requests, and returns what ends that. */
   public Runnable suffer(Trouble trouble, IntPredicate nodes) {
     Spell spell = new Spell(trouble, nodes);
@@ -142,7 +148,7 @@ public final class FakeArchive {
             world.after(
                 suffers(node, Trouble.SLOW)
                     ? prng.millis(100, 7_000)
-                    : prng.nextLong(2 * latencyNanos),
+                    : leastLatencyNanos + prng.nextLong(2 * latencyNanos),
                 () -> pool.execute(task)));
   }
 
