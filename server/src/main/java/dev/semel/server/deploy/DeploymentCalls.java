@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The calls to a node's {@link DeploymentRoutes}, and their documents. */
 public final class DeploymentCalls {
@@ -24,8 +25,10 @@ public final class DeploymentCalls {
    * @param cluster empty until the node is in one
    * @param deployment the latest that is committed
    * @param loaded the jars that the node has loaded
+   * @param settings see {@link JarStore#settingNames}; null from an earlier release
    */
-  public record Known(String cluster, Deployment deployment, List<Jar> loaded) {}
+  public record Known(
+      String cluster, Deployment deployment, List<Jar> loaded, @Nullable List<String> settings) {}
 
   record Candidate(List<Jar> jars) {
     Candidate {

@@ -1,5 +1,7 @@
 package dev.semel.server.deploy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
 import dev.semel.app.NodeApplications.Installed;
@@ -118,7 +120,10 @@ public final class DeploymentKeeper {
   DeploymentCalls.Known known() {
     ClusterMap map = maps.map();
     return new DeploymentCalls.Known(
-        map == null ? "" : map.cluster(), newest(), applications.installed().deployment().jars());
+        map == null ? "" : map.cluster(),
+        newest(),
+        applications.installed().deployment().jars(),
+        store.settingNames());
   }
 
   void execute(Runnable task) {
@@ -256,6 +261,7 @@ public final class DeploymentKeeper {
   private void onPeer(DeploymentCalls.@Nullable Known known, ClusterMap map) {
     if (known != null && known.cluster().equals(map.cluster())) {
       hasHeardAPeer = true;
+      store.addSettingNames(requireNonNullElse(known.settings(), List.of()));
       onCommitted(known.deployment());
     }
     if (--asking == 0 && !isFetching && checked == null) {

@@ -34,6 +34,12 @@ public interface JarStore {
    */
   Map<String, Handlers> load(List<Deployment.Jar> jars, boolean isNew) throws IOException;
 
+  /** The settings that jars are known to have read, which are therefore not misspelt. */
+  List<String> settingNames();
+
+  /** Takes those of a peer, since this node may have missed the jars that read them. */
+  void addSettingNames(List<String> read);
+
   /** Puts a proposal's jars into the archive, if there is one, so that a restore has them. */
   void archive(Deployment next) throws IOException;
 

@@ -1,7 +1,5 @@
 package dev.semel.server.deploy;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
@@ -21,10 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -59,13 +54,9 @@ public final class NodeJars implements JarStore {
   private final Applications loader;
   private final NodeApplications applications;
   private final SettingsSource source;
+  private final SettingNames names;
 
-  /**
-   * The settings that any jar has been given on this node, as "APPLICATION.NAME". One that has
-   * since taken its default no longer counts.
-   */
-  private final Set<String> knownSettings = ConcurrentHashMap.newKeySet();
-
+  private volatile boolean hasAskedPrevious;
   private volatile List<String> unreadSettings = List.of();
 
   /** The cluster file's jars, for as long as no deployment is known to have had them. */
@@ -79,6 +70,7 @@ public final class NodeJars implements JarStore {
       Archiver archiver) {
     this.archiver = archiver;
     this.files = new JarFiles(dataFolder);
+    this.names = new SettingNames(files);
     this.loader = loader;
     this.applications = applications;
     this.source = source;
@@ -97,7 +89,7 @@ public final class NodeJars implements JarStore {
     }
     Deployment last = files.deployment();
     if (last.number() > 0) {
-      knownSettings.addAll(files.settingNames());
+      names.add(files.settingNames());
     }
     try {
       start(file, last);
@@ -128,7 +120,6 @@ public final class NodeJars implements JarStore {
       for (int i = 0; i < jars.size(); i++) {
         files.copy(listed.get(i), jars.get(i));
       }
-      // Before a deployment, the file has settings that only the next jar reads.
       Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
       applications.install(
@@ -174,6 +165,16 @@ public final class NodeJars implements JarStore {
   }
 
   @Override
+  public List<String> settingNames() {
+    return names.read();
+  }
+
+  @Override
+  public void addSettingNames(List<String> read) {
+    names.add(read);
+  }
+
+  @Override
   public void prune(Deployment deployment) throws IOException {
     files.prune(deployment);
   }
@@ -209,78 +210,46 @@ public final class NodeJars implements JarStore {
   }
 
   private Map<String, Handlers> register(
-      List<Jar> jars, Map<String, Map<String, String>> given, boolean refusesUnread)
-      throws IOException {
+      List<Jar> jars, Map<String, Map<String, String>> given, boolean isNew) throws IOException {
     Map<String, Map<String, String>> tables = new TreeMap<>(given);
     tables.keySet().removeAll(applications.builtIn().keySet());
-    Map<String, Settings> settings = new TreeMap<>();
-    tables.forEach((app, table) -> settings.put(app, new Settings(table)));
-    List<Application> found = new ArrayList<>();
-    jars.forEach(jar -> found.addAll(loader.load(jar.name(), files.pathOf(jar.sha256()))));
+    Map<String, Settings> settings = settingsOf(tables);
+    List<Application> found = applicationsIn(jars);
     found.forEach(app -> settings.putIfAbsent(app.name(), new Settings(Map.of())));
     Map<String, Handlers> apps = applications.register(found, settings);
 
-    Set<String> unset = new TreeSet<>();
-    settings.forEach((app, own) -> own.unset().forEach(name -> unset.add(app + "." + name)));
-    // A name that another jar read can take a setting's place only when the jars change.
-    boolean jarsChange = !Deployment.same(jars, files.deployment().jars());
-    List<String> read = new ArrayList<>();
-    List<String> unknown = new ArrayList<>();
-    tables.forEach(
-        (app, table) -> {
-          List<String> unread = requireNonNull(settings.get(app)).unread();
-          for (String name : new TreeSet<>(table.keySet())) {
-            if (!unread.contains(name)) {
-              read.add(app + "." + name);
-              continue;
-            }
-            String why = Applications.notASetting(app, name, apps.keySet());
-            boolean isUnknown = !knownSettings.contains(app + "." + name);
-            if (isUnknown || jarsChange) {
-              refuseIfItDisplaces(app + "." + name, unset, why);
-            }
-            if (isUnknown) {
-              unknown.add(why);
-            }
-          }
-        });
-    if (refusesUnread && !unknown.isEmpty()) {
-      throw new BadSetting(unknown.getFirst());
+    Deployment last = files.deployment();
+    if (!hasAskedPrevious && !names.knowsAllUnread(settings)) {
+      hasAskedPrevious = true;
+      learnNamesOf(last.previous(), tables);
     }
-    unreadSettings = unknown;
-    remember(read, unset);
+    boolean jarsChange = last.number() > 0 && !Deployment.same(jars, last.jars());
+    unreadSettings = names.check(tables, settings, apps.keySet(), isNew, jarsChange);
     loader.preloader().add(found);
     return apps;
   }
 
-  /**
-   * An unread name may be for another jar, so it may be there. But no setting may take its default
-   * in its place: neither one that was set until now, nor one with the same letters and digits.
-   */
-  private void refuseIfItDisplaces(String unread, Set<String> unset, String why) {
-    for (String setting : unset) {
-      if (knownSettings.contains(setting)
-          || lettersOf(setting).equalsIgnoreCase(lettersOf(unread))) {
-        throw new BadSetting(
-            why + ", and settings." + setting + " is missing; set that one, or remove the other");
-      }
-    }
-  }
-
-  private static String lettersOf(String name) {
-    return name.replaceAll("[-_. ]", "");
-  }
-
-  private void remember(List<String> read, Set<String> unset) {
-    knownSettings.addAll(read);
-    knownSettings.removeAll(unset);
+  /** After an upgrade or a restore, only the previous jars know which names they read. */
+  private void learnNamesOf(List<Jar> previous, Map<String, Map<String, String>> tables) {
+    Map<String, Settings> settings = settingsOf(tables);
     try {
-      if (!knownSettings.equals(Set.copyOf(files.settingNames()))) {
-        files.keepSettingNames(List.copyOf(knownSettings));
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot store the names of this node's settings: {}", e.toString());
+      var _ = applications.register(applicationsIn(previous), settings);
+    } catch (RuntimeException | LinkageError e) {
+      LOG.info("cannot tell which settings {} would read: {}", previous, e.toString());
     }
+    names.add(SettingNames.readOf(tables, settings));
+  }
+
+  private static Map<String, Settings> settingsOf(Map<String, Map<String, String>> tables) {
+    Map<String, Settings> settings = new TreeMap<>();
+    tables.forEach((app, table) -> settings.put(app, new Settings(table)));
+    return settings;
+  }
+
+  private List<Application> applicationsIn(List<Jar> jars) {
+    return jars.stream()
+        .flatMap(jar -> loader.load(jar.name(), files.pathOf(jar.sha256())).stream())
+        .toList();
   }
 
   private void onDeployed(Deployment it) {

@@ -32,7 +32,6 @@ import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeJarsTest {
   @TempDir private Path folder;
@@ -93,18 +92,39 @@ class NodeJarsTest {
   void aNodeOfAFoundedClusterStartsWithASettingOfTheNextJar() throws IOException {
     Jars.of(folder, Spinner.class);
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
-    NodeJars jars = start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false);
-    assertThat(jars.warnings()).singleElement().asString().contains("later is not a setting");
-    assertThatThrownBy(() -> start("['Spinner.jar']\nsettings.spinner.Greet_ing = 'hi'", false))
+    String listed = "['Spinner.jar']\nsettings.spinner = { other-jars = 'greeting2, later', ";
+    assertThat(start(listed + "greeting2 = 'hi', later = 'yes' }", false).warnings()).isEmpty();
+    assertThatThrownBy(() -> start(listed + "Greet_ing = 'hi' }", false))
         .hasMessageContaining("Greet_ing");
   }
 
   @Test
-  void soItDoesIfThatSettingIsSpeltMuchLikeAnUnsetOne() throws IOException {
+  void thatSettingNeedNotBeListedIfNoOtherTakesItsDefault() throws IOException {
     Jars.of(folder, Spinner.class);
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
-    assertThat(start("['Spinner.jar']\nsettings.spinner.greeting2 = 'hi'", false).warnings())
-        .hasSize(1);
+    NodeJars jars =
+        start("['Spinner.jar']\nsettings.spinner = { greeting = 'hi', later = 'yes' }", false);
+    assertThat(jars.warnings()).singleElement().asString().contains("later is not a setting");
+  }
+
+  @Test
+  void anUpgradedNodeAsksThePreviousJarForAnOldName() throws IOException {
+    List<Jar> later = List.of(JarFiles.describe(Jars.of(folder, Lazy.class)));
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']", false).keep(applications.installed().deployment().next(later));
+    NodeJars jars = start("['Lazy.jar']\nsettings.spinner.greeting = 'hi'", false);
+    assertThat(jars.warnings()).isEmpty();
+    assertThat(jars.load(later, true)).containsKey("lazy");
+  }
+
+  @Test
+  void anEmptyDiskTakesAPeersWordForAnOldName() throws IOException {
+    List<Jar> running = List.of(JarFiles.describe(Jars.of(folder, Spinner.class)));
+    NodeJars jars = start("['Spinner.jar']\nsettings.spinner.fee = '30'", true);
+    assertThatThrownBy(() -> jars.load(running, false)).hasMessageContaining("fee");
+    jars.addSettingNames(List.of("spinner.fee"));
+    assertThat(jars.load(running, false)).containsKey("spinner");
+    assertThat(jars.settingNames()).containsExactly("spinner.fee");
   }
 
   @Test
@@ -117,11 +137,10 @@ class NodeJarsTest {
         .hasMessageContaining("greting");
     NodeJars withOtherJars = start("[]\nsettings.spiner.greeting = 'hi'", false);
     assertThatThrownBy(() -> withOtherJars.load(List.of(running), false))
-        .hasMessageContaining("settings.spinner.greeting is missing");
+        .hasMessageContaining("settings.spiner names no application");
   }
 
   @Test
-  @ExpectedToFail("Known issue: restart-takes-a-new-misspelt-setting")
   void soDoesOneThatIsSetForTheFirstTime() throws IOException {
     Jars.of(folder, Spinner.class);
     start("['Spinner.jar']", false).keep(applications.installed().deployment());
@@ -165,14 +184,39 @@ class NodeJarsTest {
 
   @Test
   void aRollbackIsRefusedIfItsSettingHasBeenRenamed() throws IOException {
+    List<Jar> earlier = startAndDeployAnother();
+    // A node that was upgraded after the rename has never seen the old name.
+    for (String known : List.of("spinner.greeting", "spinner.welcome")) {
+      new JarFiles(folder).keepSettingNames(List.of(known, "spinner.welcome"));
+      NodeJars jars = start("[]\nsettings.spinner.welcome = 'hi'", false);
+      assertThatThrownBy(() -> jars.load(earlier, true))
+          .hasMessageContaining("greeting is missing");
+    }
+  }
+
+  @Test
+  void aNodeThatMissedThatRollbackTakesNoDefaultFromItsOwnFile() throws IOException {
+    List<Jar> earlier = startAndDeployAnother();
+    new JarFiles(folder).keepSettingNames(List.of("spinner.welcome"));
+    NodeJars jars = start("[]\nsettings.spinner.welcome = 'hi'", false);
+    jars.addSettingNames(List.of("spinner.greeting"));
+    assertThatThrownBy(() -> jars.load(earlier, false)).hasMessageContaining("greeting is missing");
+  }
+
+  @Test
+  void aRollbackLeavesANewerSettingBesideOneThatHadItsDefaultAlready() throws IOException {
+    List<Jar> earlier = startAndDeployAnother();
+    NodeJars jars = start("[]\nsettings.spinner.later = 'yes'", false);
+    jars.addSettingNames(List.of("spinner.later"));
+    assertThat(jars.load(earlier, true)).containsKey("spinner");
+  }
+
+  private List<Jar> startAndDeployAnother() throws IOException {
     Jar earlier = JarFiles.describe(Jars.of(folder, Spinner.class));
     Jar later = JarFiles.describe(Files.writeString(folder.resolve("later.jar"), "later"));
     start("['Spinner.jar']", false)
         .keep(applications.installed().deployment().next(List.of(later)));
-    new JarFiles(folder).keepSettingNames(List.of("spinner.greeting", "spinner.welcome"));
-    NodeJars jars = start("[]\nsettings.spinner.welcome = 'hi'", false);
-    assertThatThrownBy(() -> jars.load(List.of(earlier), true))
-        .hasMessageContaining("greeting is missing");
+    return List.of(earlier);
   }
 
   @Test
@@ -181,8 +225,6 @@ class NodeJarsTest {
     String set = "['Spinner.jar']\nsettings.spinner.greeting = 'hi'";
     start(set, false).keep(applications.installed().deployment());
     assertThat(start("['Spinner.jar']", false).warnings()).isEmpty();
-    assertThat(start("['Spinner.jar']\nsettings.spinner.later = 'yes'", false).warnings())
-        .hasSize(1);
 
     start(set, false);
     NodeJars rolledBack = start("[]\nsettings.spinner.greeting = 'hi'", false);

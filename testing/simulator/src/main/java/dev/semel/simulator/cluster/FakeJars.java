@@ -89,6 +89,14 @@ final class FakeJars implements JarStore {
   }
 
   @Override
+  public List<String> settingNames() {
+    return List.of();
+  }
+
+  @Override
+  public void addSettingNames(List<String> read) {}
+
+  @Override
   public void prune(Deployment deployment) {}
 
   @Override

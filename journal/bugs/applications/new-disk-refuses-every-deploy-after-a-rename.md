@@ -1,0 +1,13 @@
+# A new disk refused every deployment after a rename
+
+Status: fixed.
+
+**Found by** a model that tested from outside.
+
+A renamed setting kept both names. After one node got a new disk, it refused every deployment for the old name.
+
+**Cause.** Each node knew only the names that it had seen read.
+
+**Fix.** [Nodes tell each other those names](restart-takes-a-new-misspelt-setting.md).
+
+**Test.** `NodeJarsTest.anEmptyDiskTakesAPeersWordForAnOldName`.

@@ -1,0 +1,13 @@
+# An upgrade forgot a renamed setting
+
+Status: fixed.
+
+**Found by** a model that tested from outside.
+
+A setting was renamed under 2221adad, with both names kept. After the upgrade every deployment was refused for the old name. Once that was dropped, [a rollback took the default](rollback-after-an-upgrade-takes-a-default.md).
+
+**Cause.** That build stored no names, and nobody asked the previous jars.
+
+**Fix.** The first time that a node meets a name which it does not know, it has the previous jars register, and notes what they read.
+
+**Test.** `NodeJarsTest.anUpgradedNodeAsksThePreviousJarForAnOldName`.
