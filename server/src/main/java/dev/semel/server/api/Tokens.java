@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.LogLimiter;
 import dev.semel.server.security.Credentials;
-import dev.semel.server.settings.BadSetting;
+import dev.semel.server.security.Credentials.BadTokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -30,25 +30,37 @@ public final class Tokens {
     private final Source source;
     private final LogLimiter logLimiter = LogLimiter.onChange();
     private volatile List<String> tokens;
+    private volatile List<String> lastGood;
+    private int badReadings;
 
     Kind(Source source) throws IOException {
       this.source = source;
       this.tokens = source.read();
+      this.lastGood = tokens;
     }
 
-    /** A file that is being written must lock nobody out, so a bad one changes nothing. */
+    /** A bad file adds no token. Once it has stayed bad, those that it has lost are withdrawn. */
     boolean reload() {
+      List<String> before = tokens;
       try {
-        List<String> before = tokens;
-        tokens = source.read();
+        lastGood = source.read();
+        tokens = lastGood;
+        badReadings = 0;
         logLimiter.reset();
-        return !tokens.equals(before);
-      } catch (IOException | BadSetting e) {
+      } catch (IOException e) {
         if (logLimiter.allows(String.valueOf(e.getMessage()), System.nanoTime())) {
-          LOG.warn("keeping the tokens that were read before: {}", e.getMessage());
+          LOG.warn("taking no new tokens: {}", e.getMessage());
         }
-        return false;
+        if (e instanceof BadTokenFile bad && ++badReadings >= Credentials.BAD_READINGS) {
+          tokens = tokens.stream().filter(it -> holds(bad, it)).toList();
+        }
       }
+      return !tokens.equals(before);
+    }
+
+    private static boolean holds(BadTokenFile file, String token) {
+      return file.lines.stream()
+          .anyMatch(it -> it.equals(token) || Credentials.nodeTokenOf(it).equals(token));
     }
 
     boolean has(String shown) {
@@ -98,7 +110,7 @@ public final class Tokens {
 
   /** What this node shows when it calls another, or null if nodes ask for no token. */
   public @Nullable String forPeers() {
-    return kinds == null ? null : kinds.forPeers.tokens.getFirst();
+    return kinds == null ? null : kinds.forPeers.lastGood.getFirst();
   }
 
   /** The most that a caller with this Authorization header may do. */

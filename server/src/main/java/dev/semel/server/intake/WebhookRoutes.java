@@ -78,9 +78,7 @@ public final class WebhookRoutes {
         intake.verifier.reload();
       } catch (BadSetting e) {
         if (warnings.allows("", System.nanoTime())) {
-          LOG.warn(
-              "{}; its other secrets are in use, or the old ones if it has no other",
-              e.getMessage());
+          LOG.warn("{}; only its other secrets are accepted", e.getMessage());
         }
       }
     }

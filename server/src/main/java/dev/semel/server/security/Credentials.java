@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.Digests;
 import dev.semel.http.Tls;
+import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +24,26 @@ import java.util.regex.Pattern;
 
 /** The folder that {@code semel certs} fills. Each machine needs only some of its files. */
 public record Credentials(Path folder) {
+  /**
+   * A secret's file that is being written must lock nobody out, so a bad one withdraws nothing
+   * until it has been read so many times in a row, a second apart.
+   */
+  public static final int BAD_READINGS = 5;
+
   private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9._~+/=-]{16,}");
+
+  /** A token file that is missing, empty or malformed. */
+  public static final class BadTokenFile extends IOException {
+    private static final long serialVersionUID = 1;
+
+    /** The lines that it does hold. */
+    public final transient List<String> lines;
+
+    BadTokenFile(String message, List<String> lines) {
+      super(message);
+      this.lines = lines;
+    }
+  }
 
   /** For a node's connections to and from other nodes. */
   public Tls mutualTls(int node) throws IOException {
@@ -97,7 +117,11 @@ public record Credentials(Path folder) {
   }
 
   public boolean hasOnlyNodeTokens() {
-    return Files.exists(nodeTokenFile()) && !Files.exists(operatorTokenFile());
+    return Files.exists(nodeTokenFile()) && !hasOperatorTokens();
+  }
+
+  public boolean hasOperatorTokens() {
+    return Files.exists(operatorTokenFile());
   }
 
   public static String nodeTokenOf(String operatorToken) {
@@ -117,8 +141,7 @@ public record Credentials(Path folder) {
 
   /** The operator's token if it is here, since nodes may not have been given the feed's. */
   public String tokenForFeeds() throws IOException {
-    return tokens(Files.exists(operatorTokenFile()) ? operatorTokenFile() : feedTokenFile())
-        .getFirst();
+    return tokens(hasOperatorTokens() ? operatorTokenFile() : feedTokenFile()).getFirst();
   }
 
   Path authority() {
@@ -175,15 +198,23 @@ public record Credentials(Path folder) {
   }
 
   private static List<String> tokens(Path file) throws IOException {
-    List<String> tokens =
-        TextFile.read(present(file))
-            .lines()
-            .map(String::strip)
-            .filter(line -> !line.isEmpty())
-            .toList();
+    if (Files.notExists(file)) {
+      throw new BadTokenFile(file + " is missing; `semel certs` makes it", List.of());
+    }
+    List<String> tokens;
+    try {
+      tokens =
+          TextFile.read(present(file))
+              .lines()
+              .map(String::strip)
+              .filter(it -> !it.isEmpty())
+              .toList();
+    } catch (BadSetting notText) {
+      throw new BadTokenFile(String.valueOf(notText.getMessage()), List.of());
+    }
     if (tokens.isEmpty() || !tokens.stream().allMatch(TOKEN.asMatchPredicate())) {
-      throw new IOException(
-          file + " must hold one token a line: 16 or more of A-Z a-z 0-9 . _ ~ + / = -");
+      throw new BadTokenFile(
+          file + " must hold one token a line: 16 or more of A-Z a-z 0-9 . _ ~ + / = -", tokens);
     }
     return tokens;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.server.destinations.Secrets;
+import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ public final class Verifier {
   private final WebhookSettings settings;
   private final Secrets secrets;
   private volatile List<SecretKeySpec> keys = List.of();
+  private int badReadings;
 
   public Verifier(WebhookSettings settings, Secrets secrets) {
     this.settings = settings;
@@ -26,8 +28,8 @@ public final class Verifier {
 
   /**
    * Reads the secrets again, and throws a {@link BadSetting} if one cannot be read. That one is
-   * then no longer accepted, since it may have been withdrawn. Only if none is left do the old ones
-   * stay.
+   * then no longer accepted, since it may have been withdrawn. If none is left, the old ones stay
+   * for a few readings.
    */
   public void reload() {
     List<SecretKeySpec> read = new ArrayList<>();
@@ -39,7 +41,8 @@ public final class Verifier {
         fault = "webhooks." + settings.name() + ".secret is not valid: " + e.getMessage();
       }
     }
-    if (!read.isEmpty()) {
+    badReadings = read.isEmpty() ? badReadings + 1 : 0;
+    if (badReadings == 0 || badReadings >= Credentials.BAD_READINGS) {
       keys = List.copyOf(read);
     }
     if (fault != null) {

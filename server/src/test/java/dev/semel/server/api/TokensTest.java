@@ -145,6 +145,50 @@ class TokensTest {
     }
   }
 
+  @Test
+  void aFileThatStaysBadWithdrawsTheTokensThatItHasLost() throws IOException {
+    String client = files.clientToken();
+    String operator = files.operatorToken();
+    for (String kept : List.of(client + "\nslip", "# " + client)) {
+      Files.writeString(file("client.token"), kept);
+      reloadUntilFinal();
+      assertThat(grant(client)).isEqualTo(kept.startsWith("#") ? Access.OPEN : Access.CLIENT);
+    }
+    Files.writeString(file("operator.token"), operator + "\nslip");
+    reloadUntilFinal();
+    assertThat(grant(operator)).isEqualTo(Access.OPERATOR);
+
+    Files.writeString(file("client.token"), client);
+    tokens.reload();
+    assertThat(grant(client)).isEqualTo(Access.CLIENT);
+    Files.delete(file("client.token"));
+    Files.writeString(file("operator.token"), "");
+    reloadUntilFinal();
+    assertThat(List.of(grant(client), grant(operator))).containsOnly(Access.OPEN);
+    assertThat(tokens.forPeers()).isNotNull();
+
+    Files.delete(file("operator.token"));
+    tokens.reload();
+    assertThat(grant(operator)).as("through the stale node.token").isEqualTo(Access.OPEN);
+  }
+
+  @Test
+  void anOperatorsTokenThatIsShreddedMakesWayForItsDigest() throws IOException {
+    String operator = files.operatorToken();
+    Files.write(file("operator.token"), new byte[] {-1});
+    tokens.reload();
+    Files.delete(file("operator.token"));
+    reloadUntilFinal();
+    assertThat(new Tokens(files, file("history")).grant("Bearer " + operator))
+        .isEqualTo(Access.OPERATOR);
+  }
+
+  private void reloadUntilFinal() {
+    for (int i = 0; i < Credentials.BAD_READINGS; i++) {
+      tokens.reload();
+    }
+  }
+
   private Access grant(String token) {
     return tokens.grant("Bearer " + token);
   }

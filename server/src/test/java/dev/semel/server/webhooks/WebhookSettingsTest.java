@@ -9,6 +9,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.server.destinations.Secrets;
+import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.SettingsTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -153,6 +154,27 @@ class WebhookSettingsTest {
     assertThatThrownBy(verifier::reload).hasMessageContaining("no such file");
     assertThat(verifier.whyNot(request("{}", "authorization", "leaked"), TIME)).isNotNull();
     assertThat(verifier.whyNot(request("{}", "authorization", "fresh"), TIME)).isNull();
+  }
+
+  @Test
+  void theOnlySecretEndsOnceItsFileHasStayedEmpty(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("only"), "leaked");
+    Verifier verifier =
+        new Verifier(
+            read(ROUTE + "scheme = 'github', secret = '${file:only}'"),
+            new Secrets(folder, Map.of()));
+    HttpRequest unsigned = request("{}");
+    HttpRequest signed =
+        request(
+            "{}",
+            "x-hub-signature-256",
+            verifier.sign(unsigned, "1", TIME).get("x-hub-signature-256"));
+    Files.writeString(file, "");
+    for (int i = 0; i < Credentials.BAD_READINGS; i++) {
+      assertThat(verifier.whyNot(signed, TIME)).isNull();
+      assertThatThrownBy(verifier::reload).hasMessageContaining("is empty");
+    }
+    assertThat(verifier.whyNot(signed, TIME)).isNotNull();
   }
 
   @Test
