@@ -17,6 +17,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
@@ -343,11 +344,13 @@ class CarriedValuesTest {
     record Mixed(String start, ZonedDateTime due) {}
     record TextRenamed(ZonedDateTime due, @JsonAlias("start") String from) {}
     record TimeRenamed(@JsonAlias("due") ZonedDateTime until, String start) {}
+    record BothRenamed(@JsonAlias("due") ZonedDateTime until, @JsonAlias("start") String from) {}
     String text = "2027-01-01T00:00:00+01:00";
     for (Object read :
         List.of(
             new Mixed(text, IN_BERLIN),
             new TextRenamed(IN_BERLIN, text),
+            new BothRenamed(IN_BERLIN, text),
             new TimeRenamed(IN_BERLIN, text))) {
       assertThat(Courier.carry(way, new Two(IN_BERLIN, IN_BERLIN), read.getClass())).contains(read);
     }
@@ -388,19 +391,85 @@ class CarriedValuesTest {
   }
 
   @Test
-  void aRunPutsCarriedFieldsBackInTheirStoredOrder() {
-    record Both(long limit, List<Integer> marks, @Nullable Both inner, long creditLimit) {}
-    record Newer(
-        @JsonAlias("limit") long creditLimit, List<Integer> marks, @Nullable Newer inner) {}
-    record Sorting(@Nullable Sorting inner, @JsonAnySetter Map<String, Object> others) {
+  void aRenameOutlastsAClassThatKnowsNeitherNameAndSortsItsFields() {
+    record Newer(@JsonAlias("limit") long creditLimit, @JsonAnySetter Map<String, Object> others) {}
+    record Sorting(@JsonAnySetter Map<String, Object> others) {
       @SuppressWarnings("UnusedMethod") // Jackson calls it.
       Sorting {
         others = new TreeMap<>(others);
       }
     }
-    Both stored = new Both(1, List.of(7), new Both(3, List.of(), null, 4), 2);
-    assertThat(Courier.rewrite(stored, Sorting.class, Newer.class))
-        .isEqualTo(new Newer(1, List.of(7), new Newer(3, List.of(), null)));
+    record Older(@JsonAnySetter Map<String, Object> others, long limit) {}
+    assertThat(
+            Courier.rewrite(
+                new Newer(5, Map.of("owner", "ada")), Sorting.class, TreeMap.class, Older.class))
+        .isEqualTo(new Older(Map.of("owner", "ada"), 5));
+  }
+
+  static final class Made {
+    private final @Nullable String note;
+    private final String paymentId;
+
+    @JsonCreator
+    Made(
+        @JsonProperty("payment_id") String paymentId,
+        @JsonProperty("the_note") @Nullable String note) {
+      this.paymentId = paymentId;
+      this.note = note;
+    }
+
+    public String getPaymentId() {
+      return paymentId;
+    }
+
+    public @Nullable String getNote() {
+      return note;
+    }
+  }
+
+  @SuppressWarnings("NullAway.Init")
+  static final class Got {
+    private String id;
+    private List<String> items;
+    private Map<String, @Nullable Long> cents;
+    private String label;
+
+    public String getId() {
+      return id;
+    }
+
+    public List<String> getItems() {
+      return items;
+    }
+
+    public Map<String, @Nullable Long> getCents() {
+      return cents;
+    }
+
+    public String getLabel() {
+      return label == null ? "none" : label;
+    }
+  }
+
+  @Test
+  void aBeanNeedsItsFieldsAndElementsHoweverTheyAreSet() {
+    Map.of(
+            "{'the_note':'a'}", Made.class,
+            "{'payment_id':null}", Made.class,
+            "{'items':[],'cents':{}}", Got.class,
+            "{'id':'a','items':[null],'cents':{}}", Got.class)
+        .forEach(
+            (text, type) -> {
+              byte[] json = text.replace('\'', '"').getBytes(UTF_8);
+              assertThatThrownBy(() -> ValueJson.readInput(json, type), "%s", text)
+                  .hasMessageMatching("(payment_id|id|items) (is required|must not .*)");
+              assertThatThrownBy(() -> ValueJson.readEvent(json, type), "%s", text)
+                  .isInstanceOf(MalformedInput.class);
+            });
+    assertThat(ValueJson.readInput("{\"payment_id\":\"a\"}".getBytes(UTF_8), Made.class).paymentId)
+        .isEqualTo("a");
+    byte[] whole = "{\"id\":\"a\",\"items\":[],\"cents\":{\"b\":null}}".getBytes(UTF_8);
+    assertThat(ValueJson.readInput(whole, Got.class).cents).containsKey("b");
   }
 
   @Test

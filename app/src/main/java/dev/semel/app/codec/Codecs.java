@@ -7,7 +7,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.app.json.ApplicationTypes;
-import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Renames;
 import dev.semel.app.json.StoredJson;
@@ -117,7 +116,7 @@ public final class Codecs {
    * @throws IllegalArgumentException if the value would not read back as it is
    */
   public static byte[] write(Object value) {
-    return write(value, Map.of(), Set.of(), null);
+    return write(value, Map.of(), Set.of());
   }
 
   /**
@@ -125,17 +124,12 @@ public final class Codecs {
    *
    * @param renames those to keep of the record that it replaces
    */
-  public static byte[] write(
-      Object value,
-      Map<Class<?>, String> refused,
-      Set<Integer> renames,
-      @Nullable CarriedOrder order) {
+  public static byte[] write(Object value, Map<Class<?>, String> refused, Set<Integer> renames) {
     if (requireNonNull(value, "value") instanceof byte[] bytes) {
       return bytes.clone();
     }
     try {
       JsonOutput out = JsonOutput.toStore(refused);
-      out.order = order;
       OUTERMOST.get(value.getClass()).write(value, out);
       if (!renames.isEmpty() && PLAIN.get(value.getClass()).isEmpty()) {
         renames.forEach(out::addRename);
@@ -244,7 +238,8 @@ public final class Codecs {
   /** As {@link ValueJson#readReply}, but a time that is read as text has no zone ID. */
   public static <T> T readReply(byte[] json, Class<T> type) {
     T whole = ValueJson.readReply(json, type);
-    byte[] fitted = ForeignInput.withoutZoneIdsInText(json, whole);
+    byte[] fitted =
+        ForeignInput.withoutZoneIdsInText(json, whole, it -> ValueJson.readReply(it, type));
     return fitted.length == json.length ? whole : ValueJson.readReply(fitted, type);
   }
 

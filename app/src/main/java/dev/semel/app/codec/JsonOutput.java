@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.Renames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,7 +11,6 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
@@ -48,9 +46,6 @@ final class JsonOutput {
 
   /** See {@link Renames}. */
   Set<Integer> renames = Set.of();
-
-  /** What the run has read, or null. */
-  @Nullable CarriedOrder order;
 
   private final Spare spare = SPARE.get();
   private byte[] bytes = spare.bytes;

@@ -9,7 +9,6 @@ import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.Renames;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -160,8 +159,7 @@ final class RecordCodec implements ValueCodec {
             if (!out.isStored) {
               taken.add(field.name()); // Its reader would take that field for the whole map.
             }
-            Object ordered = out.order == null ? map : out.order.restore((Map<?, ?>) map);
-            ((Containers.Entries) codec).writeFields(ordered, taken, out);
+            ((Containers.Entries) codec).writeFields(map, taken, out);
           };
       case IGNORED -> (_, _) -> {};
     };

@@ -81,7 +81,8 @@ final class ExactNumbers extends BeanDeserializerModifier {
     if (BOUNDED.contains(type) || WHOLE.contains(type)) {
       return new Quantity(standard, type, source, false);
     } else if (Times.isTime(type, source)) {
-      return new Times(standard, source, JsonFormat.Value.empty());
+      return Wrapped.byFormat(
+          standard, format -> new Times(standard.handledType(), source, format));
     }
     return type == Boolean.class ? zeroOrOne(standard) : standard;
   }

@@ -203,7 +203,7 @@ public final class NarrowTypes extends BeanDeserializerModifier {
 
   /** A pattern is the application's own word on what the text holds. */
   private static Wrapped checked(JsonDeserializer<?> standard) {
-    return new Wrapped(standard, format -> !format.hasPattern(), NarrowTypes::read);
+    return Wrapped.byFormat(standard, format -> format.hasPattern() ? null : NarrowTypes::read);
   }
 
   private static @Nullable Object read(

@@ -30,13 +30,13 @@ final class QuotedAmounts extends BeanDeserializerModifier {
     if (written == null) {
       return standard;
     }
-    return new Wrapped(
-        standard,
-        format -> format.getShape() == JsonFormat.Shape.STRING,
+    Wrapped.Rule rule =
         (inner, parser, context) -> {
           String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText() : "";
           return checked(inner.deserialize(parser, context), text, written, context);
-        });
+        };
+    return Wrapped.byFormat(
+        standard, format -> format.getShape() == JsonFormat.Shape.STRING ? rule : null);
   }
 
   @Override

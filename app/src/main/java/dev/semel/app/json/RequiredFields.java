@@ -82,7 +82,7 @@ public final class RequiredFields extends ValueAnnotations {
   /** Free-form JSON, bound as a map or list of objects, may hold nulls. */
   private Nulls contentNulls(RecordComponent component) {
     return component.getGenericType().getTypeName().endsWith("java.lang.Object>")
-            || hasNullableElements(component.getAnnotatedType())
+            || hasNullableElements(component.getAnnotatedType(), source)
         ? Nulls.SET
         : Nulls.FAIL;
   }
@@ -91,17 +91,18 @@ public final class RequiredFields extends ValueAnnotations {
    * Jackson has one rule for all the depths of a field. For a client each depth must allow nulls.
    * Nobody can mend other inputs, so there one is enough.
    */
-  private boolean hasNullableElements(AnnotatedType type) {
+  static boolean hasNullableElements(AnnotatedType type, JsonSource source) {
     AnnotatedType element = elementOf(type);
     if (element == null) {
       return false;
     } else if (source == JsonSource.INPUT) {
       return hasNullable(element)
-          && (!(element instanceof AnnotatedParameterizedType) || hasNullableElements(element));
+          && (!(element instanceof AnnotatedParameterizedType)
+              || hasNullableElements(element, source));
     }
     return hasNullable(element)
         || element.getType() == Object.class
-        || hasNullableElements(element);
+        || hasNullableElements(element, source);
   }
 
   private static @Nullable AnnotatedType elementOf(AnnotatedType type) {

@@ -9,11 +9,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Feature;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -39,9 +36,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A time, for which a bare number does not say what it counts. */
-final class Times extends DelegatingDeserializer {
-  private static final long serialVersionUID = 1;
-
+record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implements Wrapped.Rule {
   private static final Set<Class<?>> INSTANTS =
       Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class);
   private static final Set<Class<?>> OTHER_TIMES =
@@ -51,15 +46,6 @@ final class Times extends DelegatingDeserializer {
 
   /** As seconds this is the year 5138, and as milliseconds 1973. */
   private static final double MOST_EPOCH_SECONDS = 1e11;
-
-  private final JsonSource source;
-  private final JsonFormat.Value format;
-
-  Times(JsonDeserializer<?> standard, JsonSource source, JsonFormat.Value format) {
-    super(standard);
-    this.source = source;
-    this.format = format;
-  }
 
   static boolean isTime(Class<?> type, JsonSource source) {
     // A record may hold an input that an earlier release took, and must read as it did then.
@@ -75,20 +61,8 @@ final class Times extends DelegatingDeserializer {
   }
 
   @Override
-  protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-    return new Times(standard, source, format);
-  }
-
-  @Override
-  public JsonDeserializer<?> createContextual(
-      DeserializationContext context, @Nullable BeanProperty property) throws JsonMappingException {
-    JsonDeserializer<?> bound = super.createContextual(context, property);
-    return new Times(
-        bound.getDelegatee(), source, findFormatOverrides(context, property, handledType()));
-  }
-
-  @Override
-  public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
+  public @Nullable Object read(
+      JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
       throws IOException {
     boolean numeric =
         parser.currentToken().isNumeric()
@@ -96,33 +70,33 @@ final class Times extends DelegatingDeserializer {
                 && NUMERAL.matcher(parser.getText()).matches());
     if (numeric && !formatSaysWhatItCounts(parser) && !isEpochSeconds(parser)) {
       return context.reportInputMismatch(
-          this,
+          inner,
           "the number %s could mean more than one %s; bind it as a number, or use @JsonFormat",
           parser.getText(),
-          handledType().getSimpleName());
+          type.getSimpleName());
     }
     if (source != JsonSource.RECORD
         && !format.hasPattern()
         && saysMoreThanItsType(parser.getText().strip())) {
-      return context.reportInputMismatch(this, "a zone, a date or a time of day would be dropped");
+      return context.reportInputMismatch(inner, "a zone, a date or a time of day would be dropped");
     }
     try {
       if (numeric && !fits(parser)) {
-        throw NumberBounds.outOfRange(parser, handledType());
+        throw NumberBounds.outOfRange(parser, type);
       }
       if (numeric && isEpochMillis(parser)) {
-        return super.deserialize(asSeconds(parser, context), context);
+        return inner.deserialize(asSeconds(parser, context), context);
       }
       String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText().strip() : null;
       Object time =
-          super.deserialize(text == null ? parser : withoutZoneId(text, parser, context), context);
+          inner.deserialize(text == null ? parser : withoutZoneId(text, parser, context), context);
       // A record may hold an input that an earlier release took, and must read as it did then.
       if (source != JsonSource.RECORD && text != null && namesNoDay(text, context)) {
-        return context.reportInputMismatch(this, "the month of %s has no such day", text);
+        return context.reportInputMismatch(inner, "the month of %s has no such day", text);
       }
       return time;
     } catch (DateTimeException | ArithmeticException | NumberFormatException beyondItsType) {
-      throw NumberBounds.outOfRange(parser, handledType());
+      throw NumberBounds.outOfRange(parser, type);
     }
   }
 
@@ -131,7 +105,7 @@ final class Times extends DelegatingDeserializer {
       throws IOException {
     if (!source.isOwn()
         || source == JsonSource.RECORD
-        || handledType() == ZonedDateTime.class
+        || type == ZonedDateTime.class
         || format.hasPattern()
         || text.indexOf('[') < 0) {
       return parser;
@@ -144,8 +118,7 @@ final class Times extends DelegatingDeserializer {
   /** Whether the application's own {@code @JsonFormat} says what this number means. */
   private boolean formatSaysWhatItCounts(JsonParser parser) {
     // A duration's pattern is its unit. Any other pattern is for text, whose digits count nothing.
-    boolean patternApplies =
-        handledType() == Duration.class || parser.hasToken(JsonToken.VALUE_STRING);
+    boolean patternApplies = type == Duration.class || parser.hasToken(JsonToken.VALUE_STRING);
     return (format.hasPattern() && patternApplies)
         || format.getShape().isNumeric()
         || format.getShape() == JsonFormat.Shape.ARRAY
@@ -158,7 +131,7 @@ final class Times extends DelegatingDeserializer {
    * providers send. Its size tells which a number is, unless the format names the unit.
    */
   private boolean isEpochMillis(JsonParser parser) throws IOException {
-    return INSTANTS.contains(handledType())
+    return INSTANTS.contains(type)
         && !(format.hasPattern() && parser.hasToken(JsonToken.VALUE_STRING))
         && format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) == null
         && !parser.getText().contains(".")
@@ -177,9 +150,7 @@ final class Times extends DelegatingDeserializer {
    * use, because that refuses every pattern with {@code yyyy}.
    */
   private boolean namesNoDay(String text, DeserializationContext context) {
-    if (!format.hasPattern()
-        || handledType() == Duration.class
-        || isDateOrCalendar(handledType())) {
+    if (!format.hasPattern() || type == Duration.class || isDateOrCalendar(type)) {
       return false;
     }
     DateTimeFormatter formatter =
@@ -211,16 +182,16 @@ final class Times extends DelegatingDeserializer {
 
   private boolean isEpochSeconds(JsonParser parser) throws IOException {
     return source.converts()
-        && INSTANTS.contains(handledType())
+        && INSTANTS.contains(type)
         && Math.abs(parser.getValueAsDouble()) < MOST_EPOCH_SECONDS;
   }
 
   private boolean saysMoreThanItsType(String text) {
-    if (handledType() == LocalDate.class) {
+    if (type == LocalDate.class) {
       // Some providers write each day as its midnight.
       return text.contains("T") && (source == JsonSource.INPUT || !MIDNIGHT.matcher(text).find());
     }
-    return (handledType() == LocalTime.class && text.contains("T"))
-        || (handledType() == LocalDateTime.class && text.contains("Z") && !source.isPickedFrom());
+    return (type == LocalTime.class && text.contains("T"))
+        || (type == LocalDateTime.class && text.contains("Z") && !source.isPickedFrom());
   }
 }

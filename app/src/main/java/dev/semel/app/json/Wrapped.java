@@ -11,7 +11,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import java.io.IOException;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One of Jackson's deserializers with a rule of Semel's around it. */
@@ -34,18 +34,26 @@ final class Wrapped extends DelegatingDeserializer {
         throws IOException;
   }
 
-  private final transient Predicate<JsonFormat.Value> applies;
-  private final transient Rule rule;
+  private final transient Function<JsonFormat.Value, @Nullable Rule> rules;
+  private final transient @Nullable Rule rule;
 
   Wrapped(JsonDeserializer<?> standard, Rule rule) {
-    this(standard, _ -> true, rule);
+    this(standard, _ -> rule, JsonFormat.Value.empty());
   }
 
-  /** With a rule that applies only under some formats. */
-  Wrapped(JsonDeserializer<?> standard, Predicate<JsonFormat.Value> applies, Rule rule) {
+  private Wrapped(
+      JsonDeserializer<?> standard,
+      Function<JsonFormat.Value, @Nullable Rule> rules,
+      JsonFormat.Value format) {
     super(standard);
-    this.applies = applies;
-    this.rule = rule;
+    this.rules = rules;
+    this.rule = rules.apply(format);
+  }
+
+  /** With a rule, or none, for each format that a field may have. */
+  static Wrapped byFormat(
+      JsonDeserializer<?> standard, Function<JsonFormat.Value, @Nullable Rule> rules) {
+    return new Wrapped(standard, rules, JsonFormat.Value.empty());
   }
 
   /**
@@ -87,21 +95,23 @@ final class Wrapped extends DelegatingDeserializer {
 
   @Override
   protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-    return new Wrapped(standard, applies, rule);
+    return byFormat(standard, rules);
   }
 
   @Override
   public JsonDeserializer<?> createContextual(
       DeserializationContext context, @Nullable BeanProperty property) throws JsonMappingException {
-    JsonDeserializer<?> wrapped = super.createContextual(context, property);
-    return applies.test(findFormatOverrides(context, property, handledType()))
-        ? wrapped
-        : wrapped.getDelegatee();
+    JsonDeserializer<?> inner = super.createContextual(context, property).getDelegatee();
+    Wrapped fitted =
+        new Wrapped(inner, rules, findFormatOverrides(context, property, handledType()));
+    return fitted.rule == null ? inner : fitted;
   }
 
   @Override
   public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
       throws IOException {
-    return rule.read(_delegatee, parser, context);
+    return rule == null
+        ? super.deserialize(parser, context)
+        : rule.read(_delegatee, parser, context);
   }
 }

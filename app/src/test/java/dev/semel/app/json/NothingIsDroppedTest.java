@@ -27,11 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a class cannot hold fails the read, or bars the write. ' stands for a quotation mark. */
 class NothingIsDroppedTest {
@@ -146,18 +144,23 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  void aZeroBesideAFieldWhoseRenameWasNotNotedFailsTheRead() {
+  void aValueBesideAFieldWhoseRenameWasNotNotedFailsTheRead() {
     record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
+    record Late(@JsonAnySetter Map<String, Object> others, BigDecimal limit) {}
     Older rolledBack = reread(new Bare(BigDecimal.TEN), Older.class);
-    assertThatThrownBy(() -> reread(new Older(BigDecimal.ZERO, rolledBack.others), Bare.class))
-        .hasMessageContaining("limit and creditLimit name one field and differ");
     assertThat(reread(rolledBack, Bare.class).creditLimit).isEqualTo("10");
-    assertThat(reread(new Older(BigDecimal.ONE, rolledBack.others), Bare.class).creditLimit)
-        .isOne();
+    for (Object changed :
+        List.of(
+            new Older(BigDecimal.ZERO, rolledBack.others),
+            new Older(BigDecimal.ONE, rolledBack.others),
+            new Late(rolledBack.others, BigDecimal.ONE))) {
+      assertThatThrownBy(() -> reread(changed, Bare.class))
+          .hasMessageContaining("name one field and differ");
+    }
   }
 
   @Test
-  void aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer() {
+  void aCarrierKeepsTheOrderOfItsFields() {
     for (String fields : List.of("'limit':1,'creditLimit':2", "'creditLimit':2,'limit':1")) {
       byte[] stored = json("{'owner':'ada'," + fields + "}");
       assertThat(Codecs.write(Codecs.read(stored, First.class).value())).isEqualTo(stored);
@@ -165,25 +168,18 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
-  void aCarrierThatSortsItsMapAndAddsToItUndoesNoValue() {
-    assertThat(sorted(Map.of("note", "new")).creditLimit).isOne();
-  }
-
-  @Test
-  void aCarrierThatSortsItsMapUndoesNoValue() {
-    assertThat(sorted(Map.of()).creditLimit).isOne();
-  }
-
-  private static Newer sorted(Map<String, Object> added) {
-    var read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class);
-    CarriedOrder order = new CarriedOrder();
-    read.carried().forEach(order::add);
-    var others = new TreeMap<>(read.value().others);
-    others.putAll(added);
-    return Codecs.read(
-            Codecs.write(new First("ada", others), Map.of(), Set.of(), order), Newer.class)
-        .value();
+  void twoNamesOfAFieldThatDifferFailTheReadInEitherOrder() {
+    record Bare(@JsonAlias("limit") Object creditLimit) {}
+    for (String fields :
+        List.of(
+            "'limit':1,'creditLimit':2",
+            "'creditLimit':2,'limit':1",
+            "'limit':'USD','creditLimit':'EUR'",
+            "'limit':{'a':[1]},'creditLimit':{'a':[2]}")) {
+      assertThatThrownBy(() -> lacks("{" + fields + "}", Bare.class))
+          .hasMessageContaining("name one field and differ");
+    }
+    assertThat(lacks("{'limit':{'a':[1]},'creditLimit':{'a':[1]}}", Bare.class)).isNull();
   }
 
   @Test
