@@ -1,13 +1,13 @@
-# A take-over that meets a hole names no time that works
+# A take-over that met a hole named no time that works
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
-**How it showed.** A segment in the middle of a stream was damaged. A take-over with `--incomplete` was rightly refused, but named neither a time nor the object. A guessed `--at` worked.
+**How it showed.** A segment in the middle of a stream was damaged. A take-over with `--incomplete` was rightly refused, but named no time. A guessed `--at` worked.
 
-**Cause.** The trial of a restore to the end fails in `HistoryReader.replay`. Only the builder knows the times round a gap.
+**Cause.** The trial of a restore to the end only read the entries. Only the builder knows the times round a gap.
 
-**Fix.** Not yet made. The trial should read with `replayAvailable`, and build every group if one stops short, as it does for a lost message.
+**Fix.** If a group stops short, the trial builds every group, as it does for a lost message. Without `--incomplete`, the refusal names the object.
 
-**Test.** `FolderRestoreTest.aTakeOverThatMeetsAHoleNamesATimeThatWorks` is expected to fail.
+**Test.** `FolderRestoreTest.aTakeOverThatMeetsAHoleNamesATimeThatWorks`.

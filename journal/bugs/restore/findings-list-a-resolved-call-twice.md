@@ -1,13 +1,13 @@
 # Findings list one action twice, if an operator resolved it in another history
 
-Status: open.
+Status: fixed.
 
 **Found by** the simulator, in seed 670777876225. A model read the trace. It has not been shown on real processes.
 
-**How it shows.** Two histories emit one booking, with paths that differ. One makes it. In the other, an operator finds it at the service, and resolves it as succeeded. A further restore drops both, and lists both as `succeeded`. That invites a second refund.
+**How it showed.** A booking was withdrawn in one history, and made under another ID in the next. A third history began from before the withdrawal, so the booking was unknown there. An operator found the second history's action at the service, and resolved it as succeeded. A further restore dropped all three, and listed both IDs as `succeeded`. That invites a second refund.
 
-**Cause.** The ledger pairs calls of different histories by their keys or contents, and these differ.
+**Cause.** The ledger does not believe the success of a call that some later history lacked, unless it was sent again. But it left out calls that had closed, although a history that begins from an earlier time has them open again. The first guess, that calls are paired by their paths, was wrong: nothing pairs them.
 
-**No fix has been tried.** A finding could say that its success is an operator's word, and no service's answer.
+**Fix.** Closed calls get that doubt too. It casts doubt only on a success, so a call that stays refused is listed as refused. The resolved call is listed as `open`, and the one that acted as `succeeded`.
 
-**Test.** `RestoreScriptsTest.anActionThatAnOperatorResolvedInAnotherHistoryIsListedOnce` is expected to fail.
+**Test.** `RestoreFindingsTest.anActionIsNoSuccessOfTheCallThatAnOperatorResolvedByIt`, and the seed in `RestoreScriptsTest`.

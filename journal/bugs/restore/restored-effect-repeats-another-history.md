@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** Nothing is paired. An open effect is sent, or takes a refusal or a withdrawal, only if [every later history inherited its ID](../../decisions/restore/proving-a-call-safe.md).
 
-**Test.** `RepeatedRestoresTest.aTimersCallIsHeldIfALaterHistoryHasFiredThatTimerAgain` and `aRefusalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall`. `RestoreScriptsTest` plays the four seeds' situation.
+**Test.** `RepeatedRestoresTest.aTimersCallIsHeldIfALaterHistoryHasFiredThatTimerAgain` and `aRefusalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall`. The seeds no longer play their situations. `aTimersFollowOnIsHeldIfALaterHistoryHasFiredThatTimerAgain`, `aWithdrawalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall` and `RestoredMessagesTest.aMessagesCallIsHeldIfALaterHistoryHasRunThatMessageAgain` play the other three, and each fails under planted mistake 86a.

@@ -15,4 +15,4 @@ Status: in force.
 
 The old nodes are asked before the trial and after it, and the plan takes its time after the seal, since waits for the old cluster's calls count from then.
 
-**What can still come after the seal.** An object that is lost in between. `--incomplete --afresh` then finishes the restore.
+**What can still come after the seal.** An object that is lost in between, and [a gap that arrives with the seal](../../bugs/restore/drain-adds-a-gap-after-the-trial.md). `--incomplete --afresh` then finishes the restore.

@@ -192,16 +192,16 @@ class RepeatedRestoresTest extends RestoreFixture {
   }
 
   @Test
-  void aReceiverIsAskedAgainByAPrimaryThatHasOnlyALeaseToWaitFor() {
+  void aReceiverIsStillAskedAfterTwoFailOversBeforeTheRelease() {
     start(DestinationKind.FENCED);
-    archive().incomplete().run();
+    pay.down = true;
     app.run(tx -> tx.emit(call(1)));
-    resume();
-    resolveTheUnknownAsSucceeded();
-    group.runSeconds(20);
-    archive().run();
-    group.runSeconds(1);
+    long open = moment();
+    pay.down = false;
+    group.runSeconds(40);
+    archive().at(open).run();
 
+    group.newView().runSeconds(1);
     group.newView();
 
     assertThat(group.primary.report().destinations())

@@ -58,6 +58,38 @@ class RestoredWithdrawalsTest extends RestoreFixture {
     assertThat(findings).hasSize(1);
   }
 
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aHandlerHearsOfNoWithdrawalOnceAnotherHistoryHasMadeTheCall(DestinationKind kind) {
+    start(kind);
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("not yet");
+        };
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1).named("booking").then(Scripted.OUTCOME, "")));
+    long open = moment();
+    app.run(tx -> tx.cancel("booking"));
+    pay.down = false;
+    group.runSeconds(60);
+    TestRestore first = archive();
+    app.onOutcome = (tx, outcome) -> tx.put("succeeded", outcome.succeeded());
+    archive().at(open).run();
+    resume();
+    repeatTheUnknown();
+    assertThat(pay.actions).containsExactly("1");
+
+    List<Finding> findings = first.followedBy(log()).run();
+    resume();
+    if (kind == DestinationKind.FENCED) {
+      resolveTheUnknownAsSucceeded(); // It was repeated under a new ID.
+    }
+
+    assertThat(app.read("succeeded")).isEqualTo("true");
+    assertThat(findings).noneMatch(it -> it.kind() == Finding.Kind.DROPPED);
+    assertThat(group.primary.report().pendingOutcomes()).isZero();
+  }
+
   @Test
   void aCallThatWasRepeatedUnderANewIdIsNotRepeatedSoAgain() {
     start(DestinationKind.FENCED);

@@ -125,13 +125,14 @@ public final class DestinationQueues {
   }
 
   /**
-   * The settings by which a retired destination is called, while it needs a queue at all, or owes a
-   * fence or a report.
+   * The settings by which a retired destination is called, while it has effects or owes a fence or
+   * a report.
    */
   private static @Nullable DestinationLimits finisherOf(
       AppliedDestination logged, Collection<DestinationLimits> declared) {
     DestinationRecord record = logged.record();
-    boolean hasWork = needsQueue(logged) || record.restore().isPending() || record.owesReport();
+    boolean hasWork =
+        logged.sequences().open() > 0 || record.restore().isPending() || record.owesReport();
     return declared.stream()
         .filter(
             it ->

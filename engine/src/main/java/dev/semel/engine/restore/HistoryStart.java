@@ -249,6 +249,7 @@ final class HistoryStart {
     ReceiverRecord receiver = record.receiver();
     long forgiven = receiver.forgivenThrough();
     long unknown = 0;
+    long reopened = 0;
     // Storing an entry rewrites pages, so each page gets a new cursor.
     long from = 1;
     for (EffectPage page; (page = new PageCursor(rows, number).seek(from)) != null; ) {
@@ -260,6 +261,7 @@ final class HistoryStart {
         unknown += sequence >= from && fate instanceof EffectProgress.Unknown ? 1 : 0;
         if (sequence >= from && !fate.equals(effect.row().progress())) {
           entry().amend(number, sequence, effect.row().with(fate));
+          reopened += effect.row().progress() instanceof EffectProgress.Answered ? 1 : 0;
           if (record.kind() == DestinationKind.FENCED && fate instanceof EffectProgress.Answered) {
             // The answer may be an operator's, for an effect that the receiver never took.
             entry().setExcused(number, new Range(sequence, sequence), true);
@@ -272,7 +274,8 @@ final class HistoryStart {
     // Loading the rows corrects only a count that is too low.
     Stuck stuck = record.stuck();
     return record
-        .withStuck(new Stuck(unknown, stuck.pendingOutcomes(), stuck.refusals()))
+        .withStuck(
+            new Stuck(unknown, Math.max(0, stuck.pendingOutcomes() - reopened), stuck.refusals()))
         .withReceiver(
             new ReceiverRecord(
                 receiver.store(), forgiven, receiver.highest(), receiver.reservations()));

@@ -68,6 +68,9 @@ final class RestoreLedger {
     EffectProgress progress = EffectProgress.PLAIN;
     boolean closed;
 
+    /** Whether the ledger has a step after which it could be sent. */
+    boolean isSent;
+
     /** Whether an operator has had it repeated under a new ID. */
     boolean isMoved;
 
@@ -296,6 +299,7 @@ final class RestoreLedger {
     }
     call.progress = row.progress();
     call.isMoved |= call.progress.equals(LedgerCall.MOVED);
+    call.isSent |= isSendable(call.progress);
     call.mayHaveLeft |= isSendable(call.progress);
     call.mayBeCopied &= !isSendable(call.progress);
     if (step.emits()) {
@@ -320,7 +324,15 @@ final class RestoreLedger {
       return false;
     }
     EffectRow row = new PageCursor(restoredRows, id.destination()).find(id.sequence());
-    return row == null || row.progress() instanceof EffectProgress.Answered;
+    return row == null || isSettled(row);
+  }
+
+  /**
+   * A refusal that its handler has yet to hear may be untrue by now, because of another history.
+   */
+  private boolean isSettled(EffectRow row) {
+    return row.progress() instanceof EffectProgress.Answered
+        && (isSuccess(row.progress()) || !row.intent().hasHandler() || otherStarts.isEmpty());
   }
 
   /** Reports the effects that had not ended for good by the end of the last history. */
@@ -372,19 +384,24 @@ final class RestoreLedger {
 
   /** The progress that an effect which is open in the restored state must go on from. */
   EffectProgress fateOf(EffectId id, String destination, EffectRow row) {
-    if (row.progress() instanceof EffectProgress.Answered) {
+    if (isSettled(row)) {
       return row.progress();
     }
     Call call = calls.get(id);
     EffectProgress end = call == null ? null : call.end(row.intent().hasHandler());
     boolean isInherited = otherStarts.stream().allMatch(start -> inherits(start, id));
+    // The lost end of a later history may have had it repeated.
+    boolean isFullyKnown = isInherited && (cut.complete() || otherStarts.isEmpty());
+    if (isRefusal(row.progress())) {
+      if (isFullyKnown && (call == null || !(call.isSent || call.isMoved))) {
+        return row.progress();
+      }
+      return end != null && isSuccess(end) ? end : NOT_INHERITED;
+    }
     Terms terms = row.intent().terms();
     if (isWithdrawalDropped(row, end) && (terms == null || !terms.isCancelledAtOnce())) {
       findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, end));
-      // The lost end of a later history may have had it repeated.
-      return isInherited && (cut.complete() || otherStarts.isEmpty())
-          ? LedgerCall.WITHDRAWAL_DROPPED
-          : LedgerCall.WITHDRAWAL_IN_DOUBT;
+      return isFullyKnown ? LedgerCall.WITHDRAWAL_DROPPED : LedgerCall.WITHDRAWAL_IN_DOUBT;
     } else if (end != null) {
       return isInherited || isSuccess(end) ? end : NOT_INHERITED;
     } else if (closedByGaps.stream().anyMatch(closed -> closed.test(id))) {

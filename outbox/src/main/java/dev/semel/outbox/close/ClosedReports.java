@@ -70,9 +70,15 @@ public final class ClosedReports {
     reported = List.of();
   }
 
-  /** Whether the receiver has confirmed all that is closed. */
+  /**
+   * Whether the receiver has confirmed some ranges, and no more are closed. A new view knows of
+   * none until it has read the stored effects.
+   */
   public boolean isUpToDate() {
-    return inFlight == 0 && closed.isEmpty() && reported.equals(closedRanges.get());
+    return inFlight == 0
+        && closed.isEmpty()
+        && !reported.isEmpty()
+        && reported.equals(closedRanges.get());
   }
 
   /** Makes a report if one is due. Each call gets a new callback from {@code replies}. */

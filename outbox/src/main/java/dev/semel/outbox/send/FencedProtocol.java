@@ -216,7 +216,7 @@ public final class FencedProtocol implements CallProtocol {
     boolean owed =
         sequences.open() > 0
             || record.restore().isPending()
-            || (record.owesReport() && !reports.isUpToDate());
+            || (record.owesReport() && sequences.issued() > 0 && !reports.isUpToDate());
     if (owed != record.owesReport() && log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
       destinationState.update(record.withReportOwed(owed));
     }

@@ -40,6 +40,10 @@ final class Releases {
   private final boolean isIntact;
 
   private final BitSet released = new BitSet();
+
+  /** Whether the disks were put back, so that a receiver may rightly call for another restore. */
+  private boolean hasGoneBack;
+
   private boolean isToldToRestore;
   private boolean hasGivenWord;
 
@@ -60,6 +64,7 @@ final class Releases {
 
   void onDisksPutBack() {
     released.clear();
+    hasGoneBack = true;
   }
 
   boolean areDone() {
@@ -82,7 +87,9 @@ final class Releases {
       if (!hasGivenWord) {
         losses.onUnwittingRelease();
       }
-    } else if (isIntact && !refusal.contains("--without-receivers")) {
+    } else if (isIntact
+        && !refusal.contains("--without-receivers")
+        && !(hasGoneBack && refusal.contains("restore again"))) {
       history.fail(new Violation("a sound archive's release needs no word", refusal));
     } else if (refusal.contains("restore again")) {
       world.reached(Rare.RECEIVER_STOPPED_A_RELEASE);
