@@ -41,6 +41,8 @@ Two more such runs used a build that logged each primary's requests, turns and c
 
 So these silences are changes of primary at the speed of starved loops. Nothing ties them to the stalls at the peak, or to two runs there on a calm host that had 2 and 15 hand-overs and refused 7.7% and 5.6%.
 
+A later [wait of 3.3 s](../../measurements/speed/the-price-of-level-9.md) came with refusals, and was not the forwarder's. Three runs near the limit of four cores did not repeat it. Keep such a run's logs with `--data`.
+
 **Why it stays open.** Since then, 15 machines have taken 145 million orders in 30 minutes with no refusal. Their longest wait, 2.3 s, came at a hand-over. But the stalls were rare, so their absence closes nothing.
 The [miscompiled branch](compiler-takes-the-wrong-branch.md) could have struck any of those builds, and nothing ties it to them.
 
