@@ -12,6 +12,7 @@ import dev.semel.host.runtime.Lifecycle;
 import dev.semel.rows.GroupChanges;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Disk;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Checkpoint;
@@ -19,7 +20,6 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,8 +138,8 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
 
   @Override
   public void onFailure(IOException cause) {
-    if (cause instanceof NoSuchFileException lost) {
-      lifecycle.endWithBadDisk("the log has lost its file " + lost.getFile());
+    if (Disk.isMissingFile(cause)) {
+      lifecycle.endWithBadDisk("the log has lost its file " + cause.getMessage());
     } else {
       lifecycle.endWith(cause);
     }
