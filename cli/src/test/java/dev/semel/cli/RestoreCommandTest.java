@@ -1,6 +1,5 @@
 package dev.semel.cli;
 
-import org.awaitility.Awaitility;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -38,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -524,7 +524,10 @@ class RestoreCommandTest extends ProcessTest {
             .toArray(String[]::new));
   }
 
-  /** A change is confirmed only if the archive has it within 2 s, so a busy machine needs more tries. */
+  /**
+   * A change is confirmed only if the archive has it within 2 s, so a busy machine needs more
+   * tries.
+   */
   private static Run changeDestinations(LocalCluster on, String... arguments) {
     String[] command =
         Stream.concat(Stream.of("destinations"), Stream.of(arguments)).toArray(String[]::new);

@@ -36,11 +36,14 @@ public final class FeatureLevel {
   /** The group of the effect that holds a chosen key can be asked whether it is still open. */
   public static final int ASKED_HOLDERS = 9;
 
+  /** A restore begins a history with other entries, so it cannot finish one that level 9 began. */
+  public static final int RECOUNTED_RESTORES = 10;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
   public static final int LOWEST_WRITTEN = DUE_INDEX;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = ASKED_HOLDERS;
+  public static final int HIGHEST = RECOUNTED_RESTORES;
 
   private FeatureLevel() {}
 
