@@ -8,7 +8,7 @@ With 20 messages of 2.5 s each and a timeout of 2 s, no quick command got throug
 
 **Cause.** The worker goes on with runs that have timed out. Their repeats were sent eight at a time, each [rested](one-slow-message-starves-a-typescript-worker.md) at most 32 s, and together they took 50 s.
 
-**Fix.** `SlowRuns` lets a loop repeat such a run only once the worker has answered something that was sent after the last repeat. A probe with no token asks for that. A worker with many threads answers at once, so it loses little. Once two repeats in a row have blocked the worker, the node's slow runs of that handler all rest for 16 timeouts.
+**Fix.** `SlowRuns` lets a loop repeat such a run only once the worker has answered something that was sent after the last repeat. A probe with no token asks for that. A worker with many threads answers at once, so it loses little. Once two repeats in a row have blocked the worker, the node's slow runs of that handler all rest for 16 timeouts. [A later rule](../../decisions/applications/pacing-slow-runs.md) has replaced that rest.
 
 These are the quick commands that passed, of those sent, in each 20 s. Each row is one run, with three nodes, three groups and a TypeScript worker. The first attempt gave each loop a quarter of the worker, and three loops took most of it. The second kept quick runs that had once timed out resting with the slow ones.
 

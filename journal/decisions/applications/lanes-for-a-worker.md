@@ -1,6 +1,6 @@
 # Lanes for a worker's runs
 
-Status: in force.
+Status: in force, except that [one rule of pacing](pacing-slow-runs.md) has replaced the queue for slow handlers.
 
 A request to a worker holds up to 128 runs and has one timeout. One slow run failed them all, and the primary then asked one question at a time, which the slow runs' retries took.
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PurgeTest {
   private static final int RECORDS = 1200;
@@ -84,6 +85,16 @@ class PurgeTest {
     assertThat(
             group.rows.rows.subMap(SystemTable.PURGES.key().toArray(), SystemTable.PURGES.endKey()))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: purged-key-stalls-while-the-archive-is-away")
+  void aPurgedKeysNextCommandRunsThoughCheckpointsWait() {
+    group.newView();
+    app.run(Transaction::purge);
+    var reply = group.submit(app.command(PurgeTest::fill));
+    group.runSeconds(10);
+    assertThat(reply).isDone();
   }
 
   @Test

@@ -3,20 +3,20 @@ package dev.semel.server.apps.remote;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentMap;
 
 /**
- * Decides when one loop may send a worker a run that has timed out before, which is called a trial.
+ * Decides when one loop may send a worker a run whose handler or key has timed out and had no
+ * answer since, which is called a trial.
  *
  * <p>A worker may have one thread, and go on with runs that have timed out. So a trial is sent only
- * once the worker has got past the one before it. A run whose trials time out rests, for longer
- * each time. Once two trials in a row have blocked the worker, the slow runs of the last one's
- * handler rest together.
+ * once the worker has got past the one before it, and one that blocks the worker is followed by a
+ * rest. It is short for new runs, which may find the worker mended. For repeats it doubles with
+ * each strike.
  */
 final class SlowRuns {
   private static final int MOST_REMEMBERED = 2048;
   private static final int MOST_TRIALS_AT_ONCE = 8;
-  private static final int LONGEST_REST_TIMEOUTS = 16;
+  private static final int MOST_DOUBLINGS = 4;
 
   /** Hashes of a run, of its handler on its key, and of its handler. A clash merely costs speed. */
   record Run(int self, int key, int handler) {
@@ -26,20 +26,26 @@ final class SlowRuns {
     }
   }
 
+  /** When a new run and a repeat last stopped blocking the worker. A node's loops share it. */
+  static final class Blocks {
+    private volatile long newNanos;
+    private volatile long repeatNanos;
+
+    Blocks(long longAgoNanos) {
+      newNanos = longAgoNanos;
+      repeatNanos = longAgoNanos;
+    }
+  }
+
   /** {@code strikes} counts the trials that timed out at a worker which was known to be free. */
-  private record Rest(int strikes, long untilNanos) {}
+  private record Timeouts(int strikes, long lastNanos) {}
 
   /** By hash, the handlers, keys and runs that have timed out and had no answer since. */
-  private final SequencedMap<Integer, Rest> timedOut = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Timeouts> timedOut = new LinkedHashMap<>();
 
   private final long timeoutNanos;
-  private final long longestRestNanos;
-
-  /** By handler, when its slow runs may be tried again. All of a node's loops share it. */
-  private final ConcurrentMap<Integer, Long> commonRests;
-
-  private int lastTrialsHandler;
-  private boolean lastTrialBlocked;
+  private final Blocks blocks;
+  private boolean lastTrialRepeats;
   private long lastTrialNanos;
 
   /** How many trials may be sent, and since when that has been none. */
@@ -47,37 +53,37 @@ final class SlowRuns {
 
   private long closedNanos;
 
-  SlowRuns(long timeoutNanos, ConcurrentMap<Integer, Long> commonRests, long nowNanos) {
+  SlowRuns(long timeoutNanos, Blocks blocks, long nowNanos) {
     this.timeoutNanos = timeoutNanos;
-    longestRestNanos = LONGEST_REST_TIMEOUTS * timeoutNanos;
-    this.commonRests = commonRests;
+    this.blocks = blocks;
     lastTrialNanos = nowNanos;
   }
 
-  boolean hasTimedOut(int hash) {
-    return timedOut.containsKey(hash);
-  }
-
   int strikesOf(int hash) {
-    Rest rest = timedOut.get(hash);
-    return rest == null ? 0 : rest.strikes;
+    Timeouts timeouts = timedOut.get(hash);
+    return timeouts == null ? 0 : timeouts.strikes;
   }
 
-  /**
-   * Whether it must be sent as a trial, since it or another of its handler and key has timed out.
-   */
+  /** Whether it must be sent as a trial. */
   boolean isSuspect(Run run) {
-    return hasTimedOut(run.self) || hasTimedOut(run.key);
+    return timedOut.containsKey(run.self)
+        || timedOut.containsKey(run.key)
+        || timedOut.containsKey(run.handler);
   }
 
+  /** A first strike earns no rest of its own, since another node's run may have caused it. */
   boolean isResting(Run run, long nowNanos) {
-    Rest own = timedOut.get(run.self);
-    boolean seemsSlow =
-        strikesOf(run.self) > 1
-            || strikesOf(run.key) > 1
-            || (own != null && strikesOf(run.handler) > 0);
-    return (own != null && nowNanos - own.untilNanos < 0)
-        || (seemsSlow && nowNanos - commonRests.getOrDefault(run.handler, nowNanos) < 0);
+    Timeouts own = timedOut.get(run.self);
+    int strikes = Math.max(strikesOf(run.key), strikesOf(run.handler));
+    if (own == null) {
+      return nowNanos - blocks.newNanos < restNanos(Math.min(1, strikes));
+    }
+    return (own.strikes > 1 && nowNanos - own.lastNanos < restNanos(own.strikes))
+        || nowNanos - blocks.repeatNanos < restNanos(Math.max(own.strikes, strikes));
+  }
+
+  private long restNanos(int strikes) {
+    return strikes == 0 ? 0 : timeoutNanos << Math.min(strikes, MOST_DOUBLINGS);
   }
 
   boolean isWorkerFree() {
@@ -86,11 +92,11 @@ final class SlowRuns {
 
   /** A worker that answers nothing else still gets a trial after the longest rest. */
   boolean mayTry(long nowNanos) {
-    return isWorkerFree() || nowNanos - closedNanos > longestRestNanos;
+    return isWorkerFree() || nowNanos - closedNanos > restNanos(MOST_DOUBLINGS);
   }
 
   void onTrialSent(Run run, long nowNanos) {
-    lastTrialsHandler = run.handler;
+    lastTrialRepeats = timedOut.containsKey(run.self);
     permits = Math.max(0, permits - 1);
     lastTrialNanos = nowNanos;
     closedNanos = nowNanos;
@@ -105,13 +111,11 @@ final class SlowRuns {
   void onHeard(long sentNanos, long nowNanos) {
     if (permits == 0 && sentNanos - lastTrialNanos > 0) {
       permits = 1;
-      if (closedNanos == lastTrialNanos) {
-        boolean blocked = nowNanos - lastTrialNanos > timeoutNanos;
-        if (blocked && lastTrialBlocked) {
-          commonRests.values().removeIf(until -> nowNanos - until > 0);
-          commonRests.put(lastTrialsHandler, nowNanos + longestRestNanos);
-        }
-        lastTrialBlocked = blocked;
+      boolean blocked = closedNanos == lastTrialNanos && nowNanos - lastTrialNanos > timeoutNanos;
+      if (blocked && lastTrialRepeats) {
+        blocks.repeatNanos = nowNanos;
+      } else if (blocked) {
+        blocks.newNanos = nowNanos;
       }
     }
   }
@@ -122,18 +126,12 @@ final class SlowRuns {
     timedOut.remove(run.handler);
   }
 
-  /** A first strike earns no rest of its own, since another node's run may have caused it. */
   void onTimedOut(Run run, boolean isStrike, long nowNanos) {
     closedNanos = permits > 0 ? nowNanos : closedNanos;
     permits = 0;
-    int strikes = strikesOf(run.self) + (isStrike ? 1 : 0);
-    long restNanos =
-        strikes < 2
-            ? 0
-            : (long) Math.min(Math.pow(2, strikes) * timeoutNanos, (double) longestRestNanos);
-    timedOut.putLast(run.self, new Rest(strikes, nowNanos + restNanos));
-    timedOut.putLast(run.key, new Rest(strikesOf(run.key) + (isStrike ? 1 : 0), nowNanos));
-    timedOut.putLast(run.handler, new Rest(Math.max(strikes, strikesOf(run.handler)), nowNanos));
+    for (int hash : new int[] {run.self, run.key, run.handler}) {
+      timedOut.putLast(hash, new Timeouts(strikesOf(hash) + (isStrike ? 1 : 0), nowNanos));
+    }
     while (timedOut.size() > MOST_REMEMBERED) {
       timedOut.pollFirstEntry();
     }

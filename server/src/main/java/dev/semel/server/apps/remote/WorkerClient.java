@@ -19,8 +19,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -58,7 +56,8 @@ final class WorkerClient {
   private record Line(
       SlowRuns.Run run, byte[] json, long sinceNanos, Consumer<byte @Nullable []> then) {}
 
-  private final ConcurrentMap<Integer, Long> commonRests = new ConcurrentHashMap<>();
+  private final SlowRuns.Blocks blocks =
+      new SlowRuns.Blocks(System.nanoTime() - TimeUnit.DAYS.toNanos(365));
   private final RemoteSettings settings;
   private final Secrets secrets;
   private final List<OnLoop> loops;
@@ -128,11 +127,10 @@ final class WorkerClient {
     private final LogLimiter warnings = LogLimiter.perPeriod(1, Duration.ofSeconds(10));
     private final Lane usual = new Lane(MOST_REQUESTS, MOST_LINES);
     private final Lane repeats = new Lane(MOST_REQUESTS, 1);
-    private final Lane ofSlowHandlers = new Lane(MOST_SLOW_REQUESTS, MOST_LINES);
     private final Lane firstTrials = new Lane(MOST_REQUESTS, 1);
     private final Lane laterTrials = new Lane(MOST_SLOW_REQUESTS, 1);
     private final long timeoutNanos = settings.timeout().toNanos();
-    private final SlowRuns slow = new SlowRuns(timeoutNanos, commonRests, System.nanoTime());
+    private final SlowRuns slow = new SlowRuns(timeoutNanos, blocks, System.nanoTime());
 
     private long heldBytes;
     private boolean isProbing;
@@ -149,7 +147,7 @@ final class WorkerClient {
       }
       heldBytes += line.json.length;
       if (!slow.isSuspect(line.run)) {
-        (slow.hasTimedOut(line.run.handler()) ? ofSlowHandlers : usual).add(line);
+        usual.add(line);
       } else if (isResting(line)) {
         loop.execute(() -> end(line, null));
       } else {
@@ -273,6 +271,8 @@ final class WorkerClient {
           if (nowNanos - queue.element().sinceNanos > patienceNanos
               || (isOfTrials() && isResting(queue.element()))) {
             fail(List.of(queue.remove()), "it does not keep up");
+          } else if (isOfTrials() && !slow.isSuspect(queue.element().run)) {
+            usual.add(queue.remove());
           } else if (requests < mostRequests && (!isOfTrials() || slow.mayTry(nowNanos))) {
             new Batch(takeLines(), this).send();
           } else {

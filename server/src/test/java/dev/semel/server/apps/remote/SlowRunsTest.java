@@ -2,11 +2,9 @@ package dev.semel.server.apps.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowRunsTest {
   private static final long TIMEOUT = 100;
@@ -14,7 +12,7 @@ class SlowRunsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSlowHandlersRunsRestTogetherOnlyIfTheyBlockTheWorker(boolean blocks) {
-    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    SlowRuns slow = new SlowRuns(TIMEOUT, new SlowRuns.Blocks(-100 * TIMEOUT), 0);
     slow.onTimedOut(SlowRuns.Run.of("report", "ada", 8), false, 0);
     slow.onTimedOut(SlowRuns.Run.of("take", "ada", 9), true, 0);
     slow.onHeard(1, 2);
@@ -28,29 +26,42 @@ class SlowRunsTest {
       slow.onTimedOut(SlowRuns.Run.of("report", "ada", run), true, sent + TIMEOUT);
       slow.onHeard(sent + TIMEOUT, sent + TIMEOUT + 1);
     }
-    assertThat(slow.isResting(SlowRuns.Run.of("report", "ada", 8), 6 * TIMEOUT)).isEqualTo(blocks);
     assertThat(slow.isResting(SlowRuns.Run.of("report", "ada", 7), 6 * TIMEOUT))
         .as("a new input")
         .isEqualTo(blocks);
-    assertThat(slow.isResting(SlowRuns.Run.of("report", "bob", 8), 6 * TIMEOUT)).isFalse();
+    assertThat(slow.isResting(SlowRuns.Run.of("report", "bob", 8), 6 * TIMEOUT)).isEqualTo(blocks);
     assertThat(slow.isResting(SlowRuns.Run.of("take", "ada", 9), 6 * TIMEOUT)).isFalse();
+
+    if (blocks) {
+      block(slow, SlowRuns.Run.of("report", "ada", 1), 7 * TIMEOUT);
+    }
+    assertThat(slow.isResting(SlowRuns.Run.of("report", "ada", 8), 14 * TIMEOUT)).isEqualTo(blocks);
     assertThat(slow.isResting(SlowRuns.Run.of("report", "ada", 8), 22 * TIMEOUT)).isFalse();
   }
 
   @Test
   void aKeyThatTimedOutBehindASlowOneDoesNotShareItsRest() {
-    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    SlowRuns slow = new SlowRuns(TIMEOUT, new SlowRuns.Blocks(-100 * TIMEOUT), 0);
     block(slow, SlowRuns.Run.of("add", "slow", 0), 0);
     block(slow, SlowRuns.Run.of("add", "slow", 0), 2 * TIMEOUT);
     slow.onTimedOut(SlowRuns.Run.of("add", "quick", 0), false, 4 * TIMEOUT);
-    assertThat(slow.isResting(SlowRuns.Run.of("add", "slow", 1), 5 * TIMEOUT)).isTrue();
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "slow", 0), 5 * TIMEOUT)).isTrue();
     assertThat(slow.isResting(SlowRuns.Run.of("add", "quick", 1), 5 * TIMEOUT)).isFalse();
   }
 
   @Test
-  @ExpectedToFail("Known issue: slow-commands-of-new-keys-starve-a-worker")
+  void aNewRunIsSoonTriedHoweverOftenItsKeyHasBlockedTheWorker() {
+    SlowRuns slow = new SlowRuns(TIMEOUT, new SlowRuns.Blocks(-100 * TIMEOUT), 0);
+    for (int i = 0; i < 10; i++) {
+      block(slow, SlowRuns.Run.of("add", "tea", i), 4 * TIMEOUT * i);
+    }
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "tea", 10), 38 * TIMEOUT)).isTrue();
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "tea", 10), 40 * TIMEOUT)).isFalse();
+  }
+
+  @Test
   void aHandlerThatTimesOutOnEveryKeyIsPacedOnANewOne() {
-    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    SlowRuns slow = new SlowRuns(TIMEOUT, new SlowRuns.Blocks(-100 * TIMEOUT), 0);
     for (int i = 1; i <= 20; i++) {
       slow.onTimedOut(SlowRuns.Run.of("report", "key" + i, 0), false, i * TIMEOUT);
     }
@@ -58,9 +69,8 @@ class SlowRunsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: slow-handlers-take-turns-at-a-worker")
   void slowRunsOfManyHandlersLeaveTheWorkerAPause() {
-    SlowRuns slow = new SlowRuns(TIMEOUT, new ConcurrentHashMap<>(), 0);
+    SlowRuns slow = new SlowRuns(TIMEOUT, new SlowRuns.Blocks(-100 * TIMEOUT), 0);
     for (int i = 0; i < 24; i++) {
       block(slow, SlowRuns.Run.of("report" + i % 12, "ada", 0), 2 * TIMEOUT * i);
     }
