@@ -3,8 +3,10 @@ package dev.semel.engine;
 import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.ApiOperations;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
@@ -14,6 +16,8 @@ import dev.semel.primary.port.Result;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Services and gateways whose replies fit two different histories. */
@@ -57,6 +61,32 @@ class AmbiguousServiceTest {
     group.order("o");
     group.runSeconds(6);
     assertThat(pay.actions).containsExactly("o");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsWhoseKeyTheProviderIgnoresAreSparedAsTrials(boolean besideAKeyedCall) {
+    var operations = new ApiOperations("POST", "", ApiOperations.matching(List.of("POST /keyed")));
+    var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1))
+                .withReplies(rules));
+    Scripted app = new Scripted(group);
+    group.newView();
+    pay.instead = _ -> response(503, "<html>");
+    if (besideAKeyedCall) {
+      app.run(tx -> tx.emit(Effect.call("pay", "/keyed", "keyed")));
+    }
+    for (int i = 0; i < 120; i++) {
+      app.run(tx -> tx.emit(Effect.call("pay", "/unkeyed", "unkeyed")));
+      group.run(Duration.ofMillis(500));
+    }
+    assertThat(group.report("pay").unknown()).isBetween(9L, 20L);
+
+    pay.instead = _ -> null;
+    group.runSeconds(60);
+    assertThat(group.report("pay").open()).isEqualTo(group.report("pay").unknown());
   }
 
   @Test

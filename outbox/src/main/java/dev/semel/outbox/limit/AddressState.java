@@ -150,23 +150,23 @@ public final class AddressState {
 
   /** Whether the breaker is closed, or a trial is due. */
   boolean allowsCall(long nowNanos) {
-    if (whyOpen == null || kind != DestinationKind.AT_MOST_ONCE) {
-      return true;
-    }
-    synchronized (this) {
-      openedNanos = probeFailed ? nowNanos : openedNanos; // A trial follows once it is served.
-      long gapNanos =
-          Math.clamp(2 * (trialNanos - openedNanos), SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
-      return nowNanos - trialNanos >= (probeFailed ? GAP_WHILE_DOWN_NANOS : gapNanos);
-    }
+    return whyOpen == null || kind != DestinationKind.AT_MOST_ONCE || isCostlyTrialDue(nowNanos);
   }
 
-  void onCall(long nowNanos) {
-    if (whyOpen != null) {
-      synchronized (this) {
-        trialNanos = nowNanos;
-      }
-    }
+  /**
+   * Whether a call that cannot be repeated may go through the open breaker. If so, it is the trial.
+   */
+  public synchronized boolean takeCostlyTrial(long nowNanos) {
+    boolean isDue = isCostlyTrialDue(nowNanos);
+    trialNanos = isDue ? nowNanos : trialNanos;
+    return isDue;
+  }
+
+  private synchronized boolean isCostlyTrialDue(long nowNanos) {
+    openedNanos = probeFailed ? nowNanos : openedNanos; // A trial follows once it is served.
+    long gapNanos =
+        Math.clamp(2 * (trialNanos - openedNanos), SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
+    return nowNanos - trialNanos >= (probeFailed ? GAP_WHILE_DOWN_NANOS : gapNanos);
   }
 
   private void open(String why, long nowNanos) {

@@ -131,7 +131,6 @@ final class CallGate {
       ticket.wanted--;
       uncollected--;
       collectedNanos = nowNanos;
-      address.onCall(nowNanos);
     }
     return permit;
   }

@@ -14,6 +14,7 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.Stage;
+import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.limit.MemoryShare;
@@ -52,6 +53,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** At a declared rate, effects keep their order until one has waited this long. */
   private static final long IN_ORDER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An effect that was spared as a trial leaves the next few to others. */
+  private static final long SPARED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int CALLS_A_CLOCK_READING = 4;
   private static final int MOST_PREFETCHED = 128;
@@ -319,6 +323,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       permits.release(permit);
       scheduler.backOff(effect, 0);
       return true;
+    } else if (!passesBreaker(effect, nowNanos)) {
+      permits.release(permit);
+      scheduler.backOff(effect, SPARED_NANOS);
+      return true;
     }
     effect.onPermitted(permit);
     EffectProgress logged = effect.row().progress();
@@ -331,6 +339,14 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       awaitMark(effect);
     }
     return true;
+  }
+
+  /** A trial that fails leaves its effect unknown, unless the provider honours its key. */
+  private boolean passesBreaker(OpenEffect effect, long nowNanos) {
+    AddressState address = destinationState.address();
+    return address.whyOpen() == null
+        || destinationState.channel().destination().honoursKey(effect.row().intent())
+        || address.takeCostlyTrial(nowNanos);
   }
 
   private EffectProgress.@Nullable Marked firstMark(OpenEffect effect) {
