@@ -354,7 +354,10 @@ class CarriedValuesTest {
             new TimeRenamed(IN_BERLIN, text))) {
       assertThat(Courier.carry(way, new Two(IN_BERLIN, IN_BERLIN), read.getClass())).contains(read);
     }
-    assertArrives(way, new Mixed(text + "[Europe/Berlin]", IN_BERLIN));
+    Mixed spelt = new Mixed(text + "[Europe/Berlin]", IN_BERLIN);
+    assertArrives(way, spelt);
+    record Texts(String start, String due) {}
+    assertThat(Courier.carry(way, spelt, Texts.class)).contains(new Texts(spelt.start, text));
   }
 
   @JsonIncludeProperties("to")
@@ -406,6 +409,16 @@ class CarriedValuesTest {
         .isEqualTo(new Older(Map.of("owner", "ada"), 5));
   }
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  static final class Typed {
+    final String paymentId;
+
+    @JsonCreator
+    Typed(@JsonProperty("payment_id") String paymentId) {
+      this.paymentId = paymentId;
+    }
+  }
+
   static final class Made {
     private final @Nullable String note;
     private final String paymentId;
@@ -435,7 +448,7 @@ class CarriedValuesTest {
     private String label;
 
     public String getId() {
-      return id;
+      return id.strip();
     }
 
     public List<String> getItems() {
@@ -456,6 +469,7 @@ class CarriedValuesTest {
     Map.of(
             "{'the_note':'a'}", Made.class,
             "{'payment_id':null}", Made.class,
+            "{'@type':'Typed'}", Typed.class,
             "{'items':[],'cents':{}}", Got.class,
             "{'id':'a','items':[null],'cents':{}}", Got.class)
         .forEach(

@@ -58,20 +58,31 @@ final class MissingObjects extends BeanDeserializerModifier {
     List<BeanPropertyDefinition> unseen =
         fields.stream().filter(it -> !it.couldSerialize()).toList();
     List<Field> spare = unseen.isEmpty() ? List.of() : spareFields(description, fields);
-    fields.removeIf(it -> !it.couldSerialize() || (!it.couldDeserialize() && !unseen.isEmpty()));
+    boolean setsOwnFields =
+        !unseen.isEmpty()
+            || !requireNonNull(MissingPrimitives.beanOf(standard))
+                .getValueInstantiator()
+                .canCreateUsingDefault();
+    fields.removeIf(it -> !it.couldSerialize() || (!it.couldDeserialize() && setsOwnFields));
     fields.stream()
         .flatMap(it -> Stream.of(it.getField(), it.getGetter()))
         .filter(Objects::nonNull)
         .forEach(it -> it.fixAccess(true));
     List<BeanPropertyDefinition> required = fields.stream().filter(it -> !isNullable(it)).toList();
     List<BeanPropertyDefinition> full = fields.stream().filter(it -> !mayHoldNulls(it)).toList();
-    List<BeanPropertyDefinition> needed = unseen.stream().filter(it -> !isNullable(it)).toList();
+    List<BeanPropertyDefinition> needed =
+        unseen.stream()
+            .filter(it -> !isNullable(it) && !it.getPrimaryType().isPrimitive())
+            .toList();
     return new Wrapped(
         standard,
         (inner, parser, context) -> {
           List<BeanPropertyDefinition> missing = new ArrayList<>();
           JsonParser source = parser;
-          if (!needed.isEmpty() && Wrapped.isAtObject(parser)) {
+          if (parser.hasToken(JsonToken.END_OBJECT)) {
+            // The object has nothing but its type ID.
+            missing.addAll(needed);
+          } else if (!needed.isEmpty() && Wrapped.isAtObject(parser)) {
             TokenBuffer object =
                 context.bufferForInputBuffering(parser).deserialize(parser, context);
             missing.addAll(needed);
@@ -196,11 +207,16 @@ final class MissingObjects extends BeanDeserializerModifier {
 
   /** A field that only a getter shows may be filled at its first use. */
   private static boolean isUnset(Object value, BeanPropertyDefinition field) {
-    return isOf(value, field)
-        && accessorOf(field).getValue(value) == null
-        && (field.couldDeserialize()
-            || !field.hasGetter()
-            || field.getGetter().getValue(value) == null);
+    if (!isOf(value, field) || accessorOf(field).getValue(value) != null) {
+      return false;
+    }
+    try {
+      return field.couldDeserialize()
+          || !field.hasGetter()
+          || field.getGetter().getValue(value) == null;
+    } catch (IllegalArgumentException getterFailsOnNull) {
+      return true;
+    }
   }
 
   private static List<AnnotatedElement> placesOf(BeanPropertyDefinition property) {

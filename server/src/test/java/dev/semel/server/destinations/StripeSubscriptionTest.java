@@ -80,6 +80,17 @@ class StripeSubscriptionTest {
   }
 
   @Test
+  void anInvoiceMayBeTheCallsOwnThoughStripesClockIsBehind() throws IOException {
+    createdSeconds -= 1800;
+    assertThat(subscribe("customer=1", "open")).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @Test
+  void aDraftInvoiceIsNoPendingDebit() throws IOException {
+    assertThat(subscribe("customer=1", "draft")).isEqualTo(Meaning.DONE);
+  }
+
+  @Test
   void aDebitThatHasFailedMeanwhileIsNoSuccess() throws IOException {
     assertThat(subscribe("customer=1", "void")).isEqualTo(Meaning.UNKNOWN);
   }
