@@ -21,5 +21,8 @@ Nothing is lost or repeated. A pool that opens a new connection for each poll lo
 
 **Rejected.** A longer idle time needs a wider margin, and a lease of 1 s has no room for one. Starting the watch from a reading taken after the commit would miss a step between the two.
 
+**Tried.** With an idle time of 500 ms the test at 150 ms still fails. It passes at 600 ms, but a fifth of that and both tolerances then take the whole margin of 200 ms. A slow reading followed by a quick one would need more, so an ended lease could be honoured, and no test would notice.
+Still to try: after a short gap, judge leases by the most that the clock can have shown in it, in place of ending them. That needs a new proof for steps that another process takes for drift.
+
 **Test.** `JdbcClockTest.aProcessThatPollsADistantDatabaseEndsNoMoreLeases` and `aCallThatCannotFollowTheClockIsRefused`.
 `aProcessThatPollsADatabaseOnAnotherContinentEndsNoMoreLeases` is expected to fail.
