@@ -12,4 +12,4 @@ Two fields held one time. The one that was read as text ended in `[Europe/Paris]
 
 **What failed.** The first fix judged each time by its path, and guessed where a field with an alias had gone. If both fields had aliases, the text kept its ID.
 
-**Test.** The kit's `CarriedValuesTest.oneTimeMayBeReadAsATimeAndAsText`.
+**Test.** The kit's `CarriedValuesTest.oneTimeMayBeReadAsATimeAndAsText` and `soItMayAsAMapsKeyAndItsValue`.

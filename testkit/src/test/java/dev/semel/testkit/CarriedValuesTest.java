@@ -360,6 +360,20 @@ class CarriedValuesTest {
     assertThat(Courier.carry(way, spelt, Texts.class)).contains(new Texts(spelt.start, text));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void soItMayAsAMapsKeyAndItsValue(Way way) {
+    record Moves(Map<ZonedDateTime, ZonedDateTime> to) {}
+    record ToText(Map<ZonedDateTime, String> to) {}
+    record FromText(Map<String, ZonedDateTime> to) {}
+    String text = "2027-01-01T00:00:00+01:00";
+    Moves moves = new Moves(Map.of(IN_BERLIN, IN_BERLIN));
+    for (Object read :
+        List.of(new ToText(Map.of(IN_BERLIN, text)), new FromText(Map.of(text, IN_BERLIN)))) {
+      assertThat(Courier.carry(way, moves, read.getClass())).contains(read);
+    }
+  }
+
   @JsonIncludeProperties("to")
   static class Picky {
     public String to;
