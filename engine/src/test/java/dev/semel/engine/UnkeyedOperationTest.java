@@ -54,6 +54,7 @@ class UnkeyedOperationTest {
     pay.delayMillis = _ -> 600_000;
     app.run(tx -> tx.emit(Effect.call("pay", "/keyed", "keyed")));
     assertThat(group.primary.finishCalls()).isTrue();
+    group.runSeconds(1); // That hand-over is given up.
 
     pay.delayMillis = _ -> 300;
     app.run(tx -> tx.emit(Effect.call("pay", "/other", "first")));
@@ -70,6 +71,20 @@ class UnkeyedOperationTest {
     group.newView().runSeconds(10);
     assertThat(pay.calls).containsOnlyOnce("\"first\"", "\"second\"");
     assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @Test
+  void itAloneIsHeldBackWhileAHandOverWaitsForAnotherDestination() {
+    assertThat(group.primary.finishCalls()).isTrue();
+    emitBoth();
+    for (int ticks = 0; ticks < 200; ticks++) {
+      var _ = group.primary.finishCalls();
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(pay.calls).containsExactly("\"keyed\"");
+
+    group.runSeconds(2);
+    assertThat(pay.calls).containsExactly("\"keyed\"", "\"other\"");
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Hold.Scope;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
@@ -250,11 +249,9 @@ final class QueueDriver {
   /** See {@link Outbox#finishCalls}. */
   boolean finishCalls() {
     logAnswers(_ -> true);
-    boolean finished = unloggedAnswers() == 0 && !dispatcher.hasUnrepeatableCalls();
-    if (!finished || destinationState.record().kind() == DestinationKind.AT_MOST_ONCE) {
-      dispatcher.holdBack();
-    }
-    return finished;
+    boolean allLogged = unloggedAnswers() == 0;
+    dispatcher.holdBack(!allLogged);
+    return allLogged && !dispatcher.hasUnrepeatableCalls();
   }
 
   void liftUnusedMarks() {

@@ -4,6 +4,7 @@ import dev.semel.engine.GroupEngine;
 import dev.semel.host.membership.ReconfigurationCooldown;
 import dev.semel.host.membership.ReconfigurationPlanner;
 import dev.semel.host.membership.ReconfigurationPlanner.Reconfiguration;
+import dev.semel.host.status.ClusterHealth.Exit;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.primary.port.Urgency;
 import dev.semel.vsr.Replica;
@@ -95,9 +96,9 @@ final class PlannedChanges {
         || !primaryRole.isCaughtUp(to)) {
       return;
     }
-    if (!urgent
-        && !callDrain.isOver(engine.finishCalls(), engine.unloggedAnswers(), executor.nanos())) {
-      waitingHandOver = () -> handOver(to, reason, false);
+    if (!urgent && !haveCallsEnded(engine)) {
+      // After a rest the balancer decides afresh.
+      waitingHandOver = isResting() ? null : () -> handOver(to, reason, false);
     } else if (tryQuiesce(engine, () -> handOver(to, reason, urgent))) {
       LOG.info("group {}: handing over to node {}: {}", executor.group, to.node(), reason);
       cluster.handOvers.increment();
@@ -136,7 +137,7 @@ final class PlannedChanges {
       primaryRole.setLearner(change == null ? null : change.learner());
     } else if (planner.isReady(change)
         && prewarmer.expect(replica.log())
-        && callDrain.isOver(engine.finishCalls(), engine.unloggedAnswers(), executor.nanos())
+        && haveCallsEnded(engine)
         && tryQuiesce(engine, this::steer)) {
       LOG.info(
           "group {}: swapping {} in for {}", executor.group, change.learner(), change.leaver());
@@ -144,6 +145,22 @@ final class PlannedChanges {
       onChange.run();
     }
     return change == null;
+  }
+
+  private boolean haveCallsEnded(GroupEngine engine) {
+    return !isResting()
+        && callDrain.isOver(
+            engine.finishCalls(), engine.unloggedAnswers(), canWait(), executor.nanos());
+  }
+
+  private boolean isResting() {
+    return canWait() && callDrain.isResting(executor.nanos());
+  }
+
+  /** Whether this node can go on serving the group for as long as its calls take. */
+  private boolean canWait() {
+    Exit exit = cluster.health().exit();
+    return exit == null || exit == Exit.DRAINED;
   }
 
   /** Stops the engine if a seal is under way. Otherwise the next seal runs {@code again}. */

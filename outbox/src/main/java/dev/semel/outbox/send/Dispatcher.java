@@ -99,6 +99,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private int inFlight;
   private long heldUntilNanos;
+  private long unrepeatableHeldUntilNanos;
 
   public Dispatcher(
       PrimaryPorts ports,
@@ -148,6 +149,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.counts = table.counts();
 
     this.heldUntilNanos = ports.nanos();
+    this.unrepeatableHeldUntilNanos = heldUntilNanos;
     this.atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
     this.spooled = new SpooledAnswers(ports);
     destinationState.whenCalledOff(sequence -> callOff(calling(sequence)));
@@ -193,9 +195,21 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return inFlight + marking.size() + (atMostOnce ? acknowledgements.unlogged() : 0);
   }
 
-  /** Starts no call for a moment, because the group is about to be handed over. */
-  public void holdBack() {
-    heldUntilNanos = ports.nanos() + HOLD_NANOS;
+  /** Before a hand-over, starts no unrepeatable call for a moment, or with {@code all} none. */
+  public void holdBack(boolean all) {
+    unrepeatableHeldUntilNanos = ports.nanos() + HOLD_NANOS;
+    if (all || atMostOnce) {
+      heldUntilNanos = unrepeatableHeldUntilNanos;
+    }
+  }
+
+  private boolean isUnrepeatable(OpenEffect effect) {
+    return !protocol.keepsAnswers()
+        && !destinationState.channel().destination().honoursKey(effect.row().intent());
+  }
+
+  private boolean isHeldBack(OpenEffect effect, long nowNanos) {
+    return nowNanos - unrepeatableHeldUntilNanos < 0 && isUnrepeatable(effect);
   }
 
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
@@ -323,6 +337,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       permits.release(permit);
       scheduler.backOff(effect, 0);
       return true;
+    } else if (isHeldBack(effect, nowNanos)) {
+      permits.release(permit);
+      scheduler.backOff(effect, HOLD_NANOS);
+      return true;
     } else if (!passesBreaker(effect, nowNanos)) {
       permits.release(permit);
       scheduler.backOff(effect, SPARED_NANOS);
@@ -357,7 +375,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private void send(OpenEffect effect) {
     // What is known of a chosen key may be stale, so without doubt of its own it is claimed first.
     String hazard = effect.choosesKey && !effect.mayBeDecided() ? null : protocol.hazard(effect);
-    if (hazard != null || !scheduler.mayStart(effect)) {
+    if (hazard != null || !scheduler.mayStart(effect) || isHeldBack(effect, ports.nanos())) {
       permits.release(effect.heldPermit());
       if (hazard != null && effect.mayBeDecided()) {
         scheduler.makeUnknown(effect, hazard);
@@ -369,8 +387,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     effect.startCall();
     inFlight++;
-    if (!protocol.keepsAnswers()
-        && !destinationState.channel().destination().honoursKey(effect.row().intent())) {
+    if (isUnrepeatable(effect)) {
       unrepeatable.add(effect.sequence);
     }
     counts.sent++;
