@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** The trial reads the archive before the old nodes change it.
 
-**Fix.** As its last step before the seal, a take-over plans again, and reads the entries that have arrived since the trial. If it meets a gap, or a later history has pruned its start, the trial runs again, up to three times in all. That replaced counting checkpoints, which missed pruning and the time in which nodes are asked again, and repeated trials that needed no repeat. Draining first would refuse commands during every trial.
+**Fix.** As its last step before the seal, a take-over plans again, and reads the entries that have arrived since the trial. If it meets a gap, or its source has expired, or a later history has pruned its start, the trial runs again, up to three times in all. That replaced counting checkpoints, which missed pruning and the time in which nodes are asked again, and repeated trials that needed no repeat. Draining first would refuse commands during every trial.
 
 **What is left.** The moment between that reading and the seal. These runs look alike to the command until it has sealed:
 

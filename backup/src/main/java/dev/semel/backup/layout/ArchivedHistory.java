@@ -98,26 +98,14 @@ public final class ArchivedHistory {
     }
   }
 
-  /**
-   * Takes back each stream's last segment if it is damaged, since no writer could open beside it,
-   * and returns their names. It may have held any group's end, so a note has each group go further.
-   */
-  public List<String> takeBackDamagedEnds(int groups) throws IOException {
-    List<String> names = new ArrayList<>();
-    for (int stream : isSealed() || isImported() ? List.<Integer>of() : streams()) {
-      long last = stream(stream).last();
-      if (vault.isDamaged(stream(stream).nameOf(last))) {
-        List<Long> held =
-            HeldOps.read(new ArchivedHistory(vault, folder, /* skipsBadObjects= */ true), groups)
-                .highest();
-        note(
-            "damaged-" + stream + "-" + last,
-            Shortfall.ofLoss(held.stream().map(op -> op + 1).toList()));
-        takeBack(stream, last);
-        names.add(stream(stream).nameOf(last));
-      }
-    }
-    return names;
+  /** The same history, with each missing or damaged segment read as a gap. */
+  public ArchivedHistory skippingBadObjects() {
+    return new ArchivedHistory(vault, folder, /* skipsBadObjects= */ true);
+  }
+
+  /** See {@link Vault#isDamaged}. */
+  public boolean isDamaged(int stream, long segment) throws IOException {
+    return vault.isDamaged(stream(stream).nameOf(segment));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.semel.host.archive;
 
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HeldOps;
 import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.layout.StreamNumbers;
 import dev.semel.host.wire.ArchiveNews.Reached;
@@ -67,6 +68,26 @@ record LossCheck(Archive archive, ArchivedHistory history) {
           "the archive has lost objects or was replaced, and is incomplete until it has caught up");
       history.takeBack(stream, unconfirmed);
       history.note(HexFormat.of().toHexDigits(random.nextLong()), Shortfall.ofLoss(known.ops()));
+    }
+  }
+
+  /**
+   * Takes back each stream's last segment if it is damaged, since no node could open beside it. It
+   * may have held any group's end, so the note stands until each group has gone further.
+   */
+  void takeBackDamagedEnds(int groups) throws IOException {
+    for (int stream : history.streams()) {
+      long last = history.stream(stream).last();
+      if (history.isDamaged(stream, last) && !history.isSealed() && !history.isImported()) {
+        LOG.warn(
+            "the archive's object {} is damaged, so new checkpoints will replace it",
+            history.stream(stream).nameOf(last));
+        List<Long> held = HeldOps.read(history.skippingBadObjects(), groups).highest();
+        history.note(
+            "damaged-" + stream + "-" + last,
+            Shortfall.ofLoss(held.stream().map(op -> op + 1).toList()));
+        history.takeBack(stream, last);
+      }
     }
   }
 

@@ -200,9 +200,7 @@ final class StreamUploader {
       return openIn(id);
     } catch (BadArchive fault) {
       // Only this second reading lets a segment be deleted. The next attempt gets past it.
-      for (String name : history.takeBackDamagedEnds(cluster.groupCount())) {
-        LOG.warn("the archive's object {} was damaged, so new checkpoints will replace it", name);
-      }
+      losses.takeBackDamagedEnds(cluster.groupCount());
       throw fault;
     }
   }

@@ -95,9 +95,15 @@ public final class PlanDraft {
 
   /**
    * Whether a plan's ledger has no gap that an earlier plan's lacked. The parent may have gone on
-   * beyond one, or pruned its first entries, which a plan reads if its source is older.
+   * beyond one, pruned its first entries, which a plan reads if its source is older, or let that
+   * source expire.
    */
   boolean hasNoNewGap(RestorePlan earlier, RestorePlan plan) throws IOException {
+    if (!archive
+        .histories()
+        .containsAll(plan.groups().stream().map(it -> it.source().history()).toList())) {
+      return false;
+    }
     HistoryManifest manifest = archive.history(plan.parent()).manifests().latest();
     if (manifest != null
         && manifest.streams().values().stream().anyMatch(it -> it.first() > 1)

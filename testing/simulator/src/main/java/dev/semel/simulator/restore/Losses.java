@@ -150,9 +150,15 @@ final class Losses implements Checker {
     return last == null ? 0 : last.op();
   }
 
-  /** An inherited effect needs only the entry that let it go. */
+  /**
+   * An inherited effect needs only the entry that let it go. One that was emitted before its
+   * history's first commit has another history's op for its bound, and needs that entry at least.
+   */
   private static boolean isStored(Exposure exposure, Set<Position> stored) {
-    long first = exposure.afterOp < 0 ? exposure.throughOp : exposure.afterOp + 1;
+    long first =
+        exposure.afterOp < 0
+            ? exposure.throughOp
+            : Math.min(exposure.afterOp + 1, exposure.throughOp);
     return LongStream.rangeClosed(first, exposure.throughOp)
         .allMatch(op -> stored.contains(new Position(exposure.call.id().group(), op)));
   }

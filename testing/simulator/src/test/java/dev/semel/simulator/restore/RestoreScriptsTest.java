@@ -99,7 +99,10 @@ class RestoreScriptsTest {
         5200000813L,
         5200001388L,
         5200001713L,
-        5200001790L
+        5200001790L,
+        5200002122L,
+        5200005506L,
+        5200005764L
       })
   void aTakeOverIsRefusedBeforeItsSealOrEndsWithEveryOrderSettled(long seed) {
     new Disasters(new World(seed, null)).play();
