@@ -7,13 +7,11 @@
 | Page | Status |
 |---|---|
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
-| [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
+| [A purged key stalls early in an outage of the archive](applications/purged-key-stalls-while-the-archive-is-away.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
-| [Slow commands to new keys starve a worker](applications/slow-commands-of-new-keys-starve-a-worker.md) | open |
-| [Slow handlers take turns at a worker](applications/slow-handlers-take-turns-at-a-worker.md) | open |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -30,18 +28,23 @@
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
+| [A mended worker was shut out for half a minute](applications/mended-worker-is-shut-out-for-half-a-minute.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
+| [A new disk refused every deployment after a rename](applications/new-disk-refuses-every-deploy-after-a-rename.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
+| [A purge lost a charge's outcome without a trace](applications/purge-loses-a-charges-outcome.md) | fixed |
 | [A purged key's timer raised a false alarm](applications/purge-with-a-timer-raises-a-false-alarm.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
 | [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
+| [A restart only warned of a new setting that was misspelt](applications/restart-takes-a-new-misspelt-setting.md) | fixed |
+| [A rollback after an upgrade took a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | fixed |
 | [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
@@ -68,6 +71,7 @@
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
+| [An upgrade forgot a renamed setting](applications/upgrade-forgets-a-renamed-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
@@ -80,8 +84,11 @@
 | [Outcome handlers that purged blocked each other](applications/purging-outcomes-block-each-other.md) | fixed |
 | [Paging through many names never ended](applications/paging-through-names-never-ends.md) | fixed |
 | [Purging the senders of stuck messages filled the disk](applications/purge-of-stuck-messages-fills-the-disk-and-halts.md) | fixed |
+| [Slow commands to new keys starve a worker](applications/slow-commands-of-new-keys-starve-a-worker.md) | fixed |
+| [Slow handlers take turns at a worker](applications/slow-handlers-take-turns-at-a-worker.md) | fixed |
 | [Slow messages locked out a sound worker](applications/slow-messages-lock-out-a-sound-worker.md) | fixed |
 | [Some stuck messages were never tried again](applications/stuck-message-is-never-retried.md) | fixed |
+| [The built-in outbox could not delete on a full disk](applications/outbox-cannot-delete-on-a-full-disk.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
 | [The manual's ID for Adyen dropped failed captures](applications/manuals-adyen-id-drops-failed-captures.md) | fixed |
 | [The manual's route for Stripe took no dispute](applications/manuals-stripe-route-takes-no-dispute.md) | fixed |
@@ -93,6 +100,7 @@
 | [Twenty slow messages starved a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | fixed |
 | [Two events shared one ID](applications/two-events-share-one-id.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
+| [`semel key show` kept a purged key's timers and refusals for a while](applications/key-show-keeps-a-purged-keys-timer-and-refusals.md) | fixed |
 | [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | obsolete |
 
 ## Cluster
@@ -120,7 +128,9 @@
 | [A replacement with swapped nodes said that it was done](cluster/swapped-replace-says-done.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
 | [A tracing collector's secret reached the log](cluster/collectors-secret-reaches-the-log.md) | fixed |
+| [Adding a node made slow calls unknown](cluster/optional-move-drops-slow-calls.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
+| [An emptied token file revoked nothing](cluster/emptied-token-file-revokes-nothing.md) | fixed |
 | [An intermediate certificate expired unannounced](cluster/intermediate-expires-unannounced.md) | fixed |
 | [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
 | [Commands said "no such path" during an upgrade](cluster/no-such-path-at-an-earlier-release.md) | fixed |
@@ -132,6 +142,7 @@
 | [Nodes held the operator's token](cluster/nodes-hold-the-operators-token.md) | fixed |
 | [Nodes that stayed refused a majority that had moved](cluster/majority-move-is-refused-by-those-that-stay.md) | fixed |
 | [Nodes that were killed during `init` never founded the cluster](cluster/killed-while-founding.md) | fixed |
+| [One slow call held a hand-over for its whole timeout](cluster/one-slow-call-blocks-a-hand-over.md) | fixed |
 | [Operators' commands failed on a cold or busy cluster](cluster/operators-commands-fail-in-a-view-change.md) | fixed |
 | [Repeating a finished `nodes replace` or `remove` failed](cluster/finished-removal-cannot-be-rerun.md) | fixed |
 | [The PostgreSQL guide kept a record's old value](cluster/rejected-line-leaves-an-old-value.md) | fixed |
@@ -153,6 +164,7 @@
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
+| [After a power cut, a refusal that no preset knows waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
@@ -188,6 +200,7 @@
 | [A gateway's own reply passes for the provider's verdict](effects/gateway-passes-for-the-provider.md) | fixed |
 | [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
 | [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
+| [A hand-over started unkeyed calls while it waited for others](effects/hand-over-starts-calls-and-drops-them.md) | fixed |
 | [A key that was claimed in the old form acted twice](effects/old-claim-makes-a-key-young.md) | fixed |
 | [A keyed call's refusal was believed after every member had restarted](effects/refusal-is-believed-after-a-full-restart.md) | fixed |
 | [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
@@ -216,6 +229,7 @@
 | [A reserved call acted long after its deadline](effects/reserved-call-acts-long-after-its-deadline.md) | fixed |
 | [A restored log issued a sequence that the lost log had given up](effects/given-up-sequence-issued-again.md) | fixed |
 | [A retried clash read as a success](effects/retried-clash-reads-as-success.md) | fixed |
+| [A rolling restart left a keyed destination's unkeyed calls unknown](effects/planned-stop-drops-unkeyed-calls.md) | fixed |
 | [A rolling upgrade from an unreleased build halted its nodes](effects/kept-refusal-halts-b95889b1.md) | fixed |
 | [A rolling upgrade sent a cancelled call](effects/upgrade-sends-a-cancelled-call.md) | fixed |
 | [A rule for an empty text matched any object or list](effects/empty-text-rule-matches-any-object.md) | fixed |
@@ -229,10 +243,14 @@
 | [A shared key was retried past its lifetime](effects/shared-key-is-retried-past-its-lifetime.md) | fixed |
 | [A shared key was sent to another account](effects/shared-key-is-sent-to-another-account.md) | fixed |
 | [A short outage let a waiting call pay again](effects/outage-lets-a-waiting-twin-pay-again.md) | fixed |
+| [A slow archive starved chosen keys and events for good](effects/slow-archive-starves-answers.md) | fixed |
 | [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
+| [A subscription that was made under its customer never settled](effects/customers-subscription-never-settles.md) | fixed |
 | [A subscription whose debit had failed read as paid](effects/void-invoice-reads-as-paid.md) | fixed |
+| [A trial with a pending set-up fee read as paid](effects/trial-with-a-pending-fee-reads-as-paid.md) | fixed |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
+| [After a power cut, a declined card waited for an operator](effects/decline-after-a-power-cut-needs-an-operator.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
 | [An earlier invoice made a change to a subscription unknown](effects/earlier-invoice-makes-an-update-unknown.md) | fixed |
@@ -244,6 +262,7 @@
 | [An effect was withdrawn though its shared key had been paid](effects/shared-key-is-withdrawn-though-paid.md) | fixed |
 | [An effect with a shared key was shown as not having acted](effects/shared-key-shows-as-not-acted.md) | fixed |
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
+| [An outage made every call unknown whose key the provider ignores](effects/outage-makes-unkeyed-calls-unknown.md) | fixed |
 | [An outage turned a clash into a success](effects/outage-turns-a-clash-into-success.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
 | [An overdue call left just after its primary's clock was set back](effects/overdue-call-leaves-after-a-clock-jump.md) | fixed |
@@ -255,6 +274,7 @@
 | [Answers that waited for effects filled the heap](effects/waiting-answers-fill-the-heap.md) | fixed |
 | [Answers to calls in flight exhausted the heap](effects/answers-fill-the-heap.md) | fixed |
 | [At-most-once calls went on with a refused OAuth token](effects/refused-token-leaves-more-calls-unknown.md) | fixed |
+| [Behind a gateway that strips the replay header, a pending debit read as paid](effects/stripped-replay-hides-a-pending-debit.md) | fixed |
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
 | [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
@@ -266,6 +286,7 @@
 | [Fields of events and answers were changed on their way](effects/filled-text-is-changed.md) | fixed |
 | [Forbidden calls stalled an at-most-once destination with OAuth](effects/forbidden-calls-stall-the-others.md) | fixed |
 | [Giving up a rejected effect closed one that had become unknown](effects/give-up-closes-a-new-unknown.md) | fixed |
+| [Idle groups kept their part of a declared rate](effects/idle-groups-keep-the-declared-rate.md) | fixed |
 | [Inherited effects that always fail pass for an outage](effects/inherited-failures-pass-for-an-outage.md) | fixed |
 | [Kept refusals counted towards the quota after a fail-over](effects/kept-refusals-fill-the-quota.md) | fixed |
 | [Keyed answers crowded out at-most-once answers at a hand-over](effects/keyed-answers-crowd-out-at-most-once.md) | fixed |
@@ -280,6 +301,7 @@
 | [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
 | [Paying a paid Stripe invoice read as refused](effects/stripe-paid-invoice-reads-as-refused.md) | fixed |
 | [Pending outcomes on disk waited for a service that they did not need](effects/pending-outcomes-wait-behind-retries.md) | fixed |
+| [Reads of invoices exceeded the declared rate](effects/invoice-reads-exceed-the-declared-rate.md) | fixed |
 | [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
 | [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
@@ -392,9 +414,9 @@
 
 | Page | Status |
 |---|---|
+| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | open |
 | [A group is down while a member that its majority needs takes a snapshot](replication/down-during-a-snapshot.md) | open |
 | [A group that rewrites its rows faster than they travel is not copied](replication/group-outruns-its-snapshot.md) | open |
-| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | accepted |
 | [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | accepted |
 | [A backup that its group waited for caught up at 16 KiB a round trip](replication/awaited-backup-catches-up-slowly.md) | fixed |
 | [A copy that booted beside a majority of originals never reported](replication/copy-that-booted-early-never-reports.md) | fixed |
@@ -418,6 +440,7 @@
 | [A primary whose large packets were lost kept its groups down](replication/primary-loses-large-packets.md) | fixed |
 | [A replica missed a silence that fell between two of its ticks](replication/silence-between-two-ticks.md) | fixed |
 | [A snapshot over a slow link never ended](replication/snapshot-over-a-slow-link.md) | fixed |
+| [A snapshot's pace could keep it behind its group for ever](replication/pace-keeps-a-snapshot-behind.md) | fixed |
 | [After two restarts, a hand-over waited for the slow disk that it fled](replication/hand-over-awaits-the-slow-disk.md) | fixed |
 | [Nodes that were full of uncommitted entries stopped for good](replication/uncommitted-entries-fill-every-node.md) | fixed |
 | [Old copies go on by themselves beside a member that saw them stop](replication/copies-beside-a-running-member.md) | fixed |
@@ -431,14 +454,8 @@
 | Page | Status |
 |---|---|
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
-| [A damaged last segment stops the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | open |
-| [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | open |
-| [A take-over shut the old cluster out, and then refused a gap that its drain had added](restore/drain-adds-a-gap-after-the-trial.md) | open |
-| [A take-over that meets a hole names no time that works](restore/bad-middle-segment-names-no-time.md) | open |
+| [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
-| [A young, sound history counts as incomplete](restore/young-history-counts-as-incomplete.md) | open |
-| [Eight sound restarts make a message unknown](restore/eight-restarts-hold-a-message.md) | open |
-| [Findings list one action twice, if an operator resolved it in another history](restore/findings-list-a-resolved-call-twice.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
@@ -456,16 +473,20 @@
 | [A copy at the archive's own URL passed for the archive](restore/copy-passes-for-the-archive.md) | fixed |
 | [A copy that replaced the archive under running nodes let calls leave](restore/copy-under-running-nodes-lets-calls-leave.md) | fixed |
 | [A crash of all nodes left a gap in the archive](restore/crash-leaves-a-gap.md) | fixed |
+| [A damaged last segment stopped the calls of restarted nodes](restore/bad-segment-stops-live-calls.md) | fixed |
 | [A delete that arrived late removed a confirmed segment](restore/late-delete-leaves-a-hole-in-the-archive.md) | fixed |
 | [A deployment that the archive refused stopped all effects](restore/refused-deploy-stops-all-effects.md) | fixed |
+| [A deployment waited for a hung archive, though the cluster was detached](restore/deploy-waits-for-a-hung-archive.md) | fixed |
 | [A destination that was added in the lost time changed a retry's key](restore/added-destination-changes-a-retrys-key.md) | fixed |
 | [A destination that was newer than the backup halted for good](restore/restore-before-a-destination-was-added.md) | fixed |
 | [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | fixed |
 | [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
+| [A gap hid an operator's repeat from the findings](restore/gap-hides-a-repeat.md) | fixed |
 | [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
+| [A handler heard of a withdrawal after another history had made the call](restore/pending-withdrawal-outlives-a-repeat.md) | fixed |
 | [A handler that decided otherwise after a restore got another call's answer](restore/generated-key-stands-for-another-call.md) | fixed |
 | [A history that the archive had lost whole was taken to have done nothing](restore/lost-history-is-not-asked-about.md) | fixed |
 | [A jar that was deployed during an outage of the archive stayed unarchived](restore/jar-deployed-while-detached-is-not-archived.md) | fixed |
@@ -481,6 +502,7 @@
 | [A receiver's restore hides an action that it never reported](restore/restore-hides-an-unreported-action.md) | fixed |
 | [A release forgot to ask for the address check](restore/release-forgets-the-address-check.md) | fixed |
 | [A release without receivers booked twice when the receiver came back](restore/release-without-receivers-books-twice.md) | fixed |
+| [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
 | [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
@@ -496,16 +518,19 @@
 | [A second restore ignored the `detached` line that the first had lacked](restore/second-restore-ignores-the-detached-line.md) | fixed |
 | [A short-lived history made the archive's checks fail for good](restore/short-lived-history-spoils-the-archives-checks.md) | fixed |
 | [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
+| [A shut-out cluster's next primary fenced its successor out](restore/next-primary-shows-an-unarchived-lift.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
 | [A take-over of a copy stopped the live cluster](restore/take-over-of-a-copy-stops-the-live-cluster.md) | fixed |
 | [A take-over overlooked an added node](restore/take-over-overlooks-an-added-node.md) | fixed |
 | [A take-over refuses a lost message only after the seal](restore/lost-message-is-refused-after-the-seal.md) | fixed |
 | [A take-over sealed the old cluster, and then refused a damaged jar](restore/take-over-seals-and-then-refuses-a-damaged-jar.md) | fixed |
 | [A take-over shut a sound cluster out, and then refused](restore/take-over-before-a-gap-seals-and-then-refuses.md) | fixed |
+| [A take-over that met a hole named no time that works](restore/bad-middle-segment-names-no-time.md) | fixed |
 | [A take-over with only the node token lost acknowledged commands](restore/take-over-on-the-nodes-does-not-drain.md) | fixed |
 | [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
 | [A withdrawn call could not be repeated after a restore of too early a time](restore/withdrawn-later-cannot-be-repeated-after-a-wrong-time.md) | fixed |
+| [A young, sound history counted as incomplete](restore/young-history-counts-as-incomplete.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
 | [An abandoned restore fenced out the next one](restore/abandoned-restore-fences-out-the-next.md) | fixed |
@@ -516,6 +541,8 @@
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
 | [Commands after a gap ran again after a restore to an earlier time](restore/ledger-ends-at-a-gap.md) | fixed |
 | [Disks from different moments repeat a message's run](restore/snapshots-of-different-moments.md) | fixed |
+| [Eight sound restarts make a message unknown](restore/eight-restarts-hold-a-message.md) | fixed |
+| [Findings list one action twice, if an operator resolved it in another history](restore/findings-list-a-resolved-call-twice.md) | fixed |
 | [Findings listed one action twice if two effects shared its key](restore/findings-list-a-shared-key-twice.md) | fixed |
 | [Held effects shut out the retries that their release waited for](restore/held-twins-shut-out-the-retries.md) | fixed |
 | [New certificates silenced the old nodes](restore/new-certificates-silence-the-witnesses.md) | fixed |
@@ -531,6 +558,7 @@
 | [Restores hid lost messages and withdrawn calls](restore/restores-hid-lost-messages.md) | fixed |
 | [Restores that ran at once failed on a bucket's 409](restore/restores-at-once-fail-on-a-409.md) | fixed |
 | [Restoring again with `--incomplete` sent the calls of retried commands](restore/restoring-again-with-incomplete-repeats-retries.md) | fixed |
+| [Status counted unknown effects that a restore had settled](restore/restore-keeps-counting-an-unknown-call.md) | fixed |
 | [The check of a jar's size missed nodes, and struck imports](restore/large-jar-still-halts-a-node.md) | fixed |
 | [The findings listed a charge that no service had got](restore/findings-list-a-charge-that-was-never-made.md) | fixed |
 | [The findings missed a call that another history had repeated under the same ID](restore/findings-miss-a-repeat-under-the-same-id.md) | fixed |
@@ -539,6 +567,7 @@
 | [The retry of a command that a restore lost acts again](restore/lost-command-runs-again.md) | fixed |
 | [The retry of a dropped command got 422](restore/dropped-command-gets-422.md) | fixed |
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
+| [Two fail-overs after a restore blocked its release](restore/fail-overs-block-a-release.md) | fixed |
 | [`backup verify` called an archive sound that could not be restored](restore/verify-skips-the-restores-plan.md) | fixed |
 | [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
 | [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |
@@ -582,6 +611,7 @@
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
 | [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |
 | [A damaged entry in the first format was refused with no cause](storage/damaged-old-entry-names-no-cause.md) | fixed |
+| [A file that was deleted under a node halted it](storage/deleted-file-halts-its-node.md) | fixed |
 | [A flood of reads of one large record stalled its primary](storage/large-reads-stall-the-primary.md) | fixed |
 | [A group that always had a call in flight stopped erasing](storage/calls-in-flight-stop-erasure.md) | fixed |
 | [A held key keeps every version that it writes](storage/held-key-keeps-its-overwrites.md) | fixed |
@@ -654,19 +684,23 @@
 
 | Page | Status |
 |---|---|
-| [A class that reorders its other fields can undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
+| [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
 | [A class that knows neither name dropped a rename's note](values/rename-note-is-lost-by-a-carrier.md) | fixed |
+| [A class that reordered its other fields could undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | fixed |
 | [A client's `metadata.order` set the field `order`](values/clients-metadata-sets-a-declared-field.md) | fixed |
 | [A command could not read an object of its own input class](values/own-input-class-strands-timer-and-message.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
 | [A constructor for euros no longer read 25.50](values/euros-as-a-number-are-refused.md) | fixed |
+| [A constructor's default undid a renamed field](values/constructors-default-undoes-a-renamed-field.md) | fixed |
 | [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
 | [A deep input stranded a timer and a message](values/deep-input-strands-timer-and-message.md) | fixed |
 | [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
 | [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
 | [A field that JSON never fills was required](values/beans-unread-field-fails-another-class.md) | fixed |
+| [A field that a creator renames ran as null](values/creators-missing-field-runs-as-null.md) | fixed |
+| [A field that was declared after `others` lost its update](values/field-after-others-loses-its-update.md) | fixed |
 | [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
 | [A field's own ignored accessor passed for a helper](values/ignored-own-getter-fails-the-put.md) | fixed |
 | [A float was rounded twice](values/float-is-rounded-twice.md) | fixed |
@@ -685,6 +719,7 @@
 | [A narrower array or key rewrote a code](values/narrower-array-or-key-rewrites-a-code.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
 | [A node ignored Jackson's databind annotations](values/naming-annotation-ignored.md) | fixed |
+| [A null element of a bean's list was taken](values/beans-null-element-is-taken.md) | fixed |
 | [A null read back as zero](values/null-reads-back-as-empty.md) | fixed |
 | [A number passed for a boolean, a letter or a calendar](values/number-passes-for-another-type.md) | fixed |
 | [A number picked an enum's constant by position](values/number-picks-an-enum-by-position.md) | fixed |

@@ -14,6 +14,7 @@
 | [Listing a key's records, at no cost to writes](applications/listing-a-keys-records.md) | in force |
 | [Messages between keys](applications/messages.md) | in force |
 | [One jar at a time](applications/deploying-a-jar.md) | in force |
+| [Pacing slow runs at a worker](applications/pacing-slow-runs.md) | in force |
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
 | [Timers](applications/timers.md) | in force |
 | [Webhooks](applications/webhooks.md) | in force |
@@ -161,6 +162,7 @@
 | [A trial before the seal](restore/trial-before-the-seal.md) | in force |
 | [An archive cannot vouch for its own end](restore/witnesses-of-the-archive.md) | in force |
 | [Any loss in the archive is mended by a note and new checkpoints](restore/mending-the-archive.md) | in force |
+| [Calls during the first upload](restore/the-first-upload.md) | in force |
 | [Deleting `semel recover`, and copies that never go on by themselves](restore/deleting-recover.md) | in force |
 | [Holds, full restarts and silent primaries](restore/holds.md) | in force |
 | [Importing data folders](restore/importing-folders.md) | in force |

@@ -22,6 +22,7 @@
 | [Leads from the tests of backlogs and large inputs](checks/leads-of-the-stress-tests.md) | latest |
 | [Restores and upgrades under load](checks/restores-and-upgrades-under-load.md) | latest |
 | [Restoring weakened checks, and following old leads](checks/restoring-weakened-checks.md) | latest |
+| [Sweeping new seeds of restores](checks/sweeping-restores.md) | latest |
 | [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
