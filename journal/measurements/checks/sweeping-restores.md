@@ -2,7 +2,7 @@
 
 Status: latest.
 
-A model ran the restore workloads alone, on two busy cores for 50 minutes: three seeds in four of `Disasters`, and one of `RestoreRun.ofMessages`. A seed took over a second of a core, so 20,000 need about seven core-hours. **That many have not been run, and no sweep has been run on the code with every fix.**
+A model ran the restore workloads alone, on two to four busy cores for under an hour: three seeds in four of `Disasters`, and one of `RestoreRun.ofMessages`. A seed took over a second of a core, so 20,000 need about seven core-hours. **That many have not been run.**
 
 | Code | First seed | Seeds, at least | Failed |
 |---|---|---|---|
@@ -10,6 +10,7 @@ A model ran the restore workloads alone, on two busy cores for 50 minutes: three
 | With most of 061c4d0a | 5200001000 | 1,400 | 10 |
 | 061c4d0a | 5200003000 | 1,000 | 2 |
 | dce07e48 | 5200005000 | 800 | 3 |
+| a9fc791e, with every fix | 5200007000 | 600 | 0 |
 
 No action ran twice, and no run of messages failed.
 
