@@ -10,6 +10,6 @@ A renamed setting kept both names, as the manual says. Another setting was later
 
 **Fix.** Such a name counts only when the jars differ from those of the node's last deployment.
 
-**Cost.** A deployment of other jars that also [leaves a setting newly unset](rollback-after-an-upgrade-takes-a-default.md) is still refused while the old name is there, since it looks like a rollback past a rename. The old jars go on running, and the error names both settings.
+**Cost.** A deployment of other jars that also removes a setting is still refused while the old name is there, since it looks like a rollback past a rename. The old jars go on running, and the error names both settings.
 
 **Test.** `NodeJarsTest.aSettingMayBeRemovedBesideANameThatIsKeptForARollback`.

@@ -8,6 +8,6 @@ A renamed setting kept both names. After one node got a new disk, it refused eve
 
 **Cause.** Each node knew only the names that it had seen read.
 
-**Fix.** [Nodes tell each other those names](restart-takes-a-new-misspelt-setting.md).
+**Fix.** Nodes tell each other those names. A peer's word only excuses a name, and never makes a setting required.
 
 **Test.** `NodeJarsTest.anEmptyDiskTakesAPeersWordForAnOldName`.

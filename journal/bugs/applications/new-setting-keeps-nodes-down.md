@@ -8,6 +8,6 @@ After a crash between the edit and the deployment, or a restore to before it, no
 
 **Cause.** A cluster on its first jar refused every setting that the jar did not read.
 
-**Fix.** Once the cluster is founded, that is a warning. That also let a misspelt limit fall back on its default, so while a setting takes its default, the name must be [listed as another jar's](restart-takes-a-new-misspelt-setting.md).
+**Fix.** Once the cluster is founded, that is a warning. At first this also let a misspelt limit fall back on its default, so [a name that displaces a setting](restart-after-a-deploy-takes-a-misspelt-setting.md) is still refused.
 
 **Test.** `NodeJarsTest.aNodeOfAFoundedClusterStartsWithASettingOfTheNextJar`.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** A name within two letters of an unset one was taken for a slip. No distance tells the two cases apart.
 
-**Fix.** The file [lists the name in `other-jars`](restart-takes-a-new-misspelt-setting.md). Allowing every added name, as the first fix did, let slips through.
+**Fix.** [A rule](restart-after-a-deploy-takes-a-misspelt-setting.md) replaces the distance. Adding a name is allowed.
 
-**Test.** `NodeJarsTest.aNodeOfAFoundedClusterStartsWithASettingOfTheNextJar`.
+**Test.** `NodeJarsTest.soItDoesIfThatSettingIsSpeltMuchLikeAnUnsetOne`.

@@ -12,6 +12,6 @@ With `refund_limit` for `refund-limit`, restarted nodes warned, and served the d
 
 **What failed.** The first version stopped a node that had missed a deployment which renamed a setting, so it now asks its peers. It also passed a name that another jar had read, so a rollback took the old name's default.
 
-[A wider rule](restart-takes-a-new-misspelt-setting.md), which also covers a setting that was never set, has since replaced this one.
+[A setting that was never set](restart-takes-a-new-misspelt-setting.md) is another case.
 
 **Tests.** In `NodeJarsTest`: `aMisspeltSettingStopsANodeAfterADeploymentToo` and `aSettingMayBeRemovedOrOutliveItsJar`.

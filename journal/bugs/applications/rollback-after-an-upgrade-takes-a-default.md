@@ -1,15 +1,15 @@
-# A rollback after an upgrade took a renamed setting's default
+# A rollback after an upgrade can take a renamed setting's default
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that read the code. A unit test showed it.
 
-A setting was renamed, the old name was removed, and the nodes were upgraded. A rollback then ran the earlier jar with the default. So did a new jar whose new name nobody had added.
+A setting was renamed and its old name removed, although the manual says to keep both. The nodes were then upgraded from below feature level 9. A rollback ran the earlier jar with the default. So does a new jar whose new name nobody has added.
 
-**Cause.** A deployment protected only the settings that the node remembered as set, and this node had never seen the old name.
+**Cause.** A deployment protects only the settings that a node remembers as set, and no node has seen this name.
 
-**Fix.** The rule is turned round. Beside a name that the new jars do not read, a setting may take its default only if it had that on this node already.
+**Two runs that look alike.** The running jar reads `a`, which is set. The next reads only `b`, which never was. In one run `b` is `a` renamed, and in the other it is an unrelated, optional setting. The files and the disks are the same.
 
-**Cost.** A jar that both drops a setting and adds an optional one looks like a rename. Its deployment is refused until the new one is set or the old name is removed.
+**Tried and undone.** Refusing both runs also [refused ordinary deployments and rollbacks](leftover-setting-refuses-an-optional-one.md).
 
-**Tests.** In `NodeJarsTest`: `aRollbackIsRefusedIfItsSettingHasBeenRenamed` and `aRollbackLeavesANewerSettingBesideOneThatHadItsDefaultAlready`.
+**Test.** `NodeJarsTest.aRollbackIsRefusedThoughTheNodeNeverSawItsSettingsOldName`. It is expected to fail.

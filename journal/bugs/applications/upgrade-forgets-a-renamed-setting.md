@@ -8,6 +8,8 @@ A setting was renamed under 2221adad, with both names kept. After the upgrade ev
 
 **Cause.** That build stored no names, and nobody asked the previous jars.
 
-**Fix.** The first time that a node meets a name which it does not know, it has the previous jars register, and notes what they read.
+**Fix.** Before a node refuses a deployment for a name that it does not know, it has the previous jars register, and notes what they read.
 
-**Test.** `NodeJarsTest.anUpgradedNodeAsksThePreviousJarForAnOldName`.
+**What failed.** Asking at every load with such a name ran two jars' `register` within one time limit, and refused a slow jar that would otherwise have loaded.
+
+**Test.** `NodeJarsTest.anUpgradedNodeStartsWithAnOldNameAndAsksThePreviousJarForItAtADeployment`.

@@ -1,5 +1,7 @@
 package dev.semel.server.deploy;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
@@ -19,7 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -54,10 +59,18 @@ public final class NodeJars implements JarStore {
   private final Applications loader;
   private final NodeApplications applications;
   private final SettingsSource source;
-  private final SettingNames names;
 
-  private volatile boolean hasAskedPrevious;
-  private volatile List<String> unreadSettings = List.of();
+  /**
+   * The settings that any jar has been given on this node, as "APPLICATION.NAME". One that has
+   * since taken its default no longer counts.
+   */
+  private final Set<String> knownSettings = ConcurrentHashMap.newKeySet();
+
+  /** Those that a peer or the previous jars are known to have read. They refuse no deployment. */
+  private final Set<String> readElsewhere = ConcurrentHashMap.newKeySet();
+
+  /** A warning for each unread name that is not among {@link #knownSettings}. */
+  private volatile Map<String, String> unreadSettings = Map.of();
 
   /** The cluster file's jars, for as long as no deployment is known to have had them. */
   private volatile List<Jar> undeployed = List.of();
@@ -70,7 +83,6 @@ public final class NodeJars implements JarStore {
       Archiver archiver) {
     this.archiver = archiver;
     this.files = new JarFiles(dataFolder);
-    this.names = new SettingNames(files);
     this.loader = loader;
     this.applications = applications;
     this.source = source;
@@ -89,14 +101,14 @@ public final class NodeJars implements JarStore {
     }
     Deployment last = files.deployment();
     if (last.number() > 0) {
-      names.add(files.settingNames());
+      knownSettings.addAll(files.settingNames());
     }
     try {
       start(file, last);
     } catch (IllegalArgumentException e) {
       // A node that has missed a deployment may have older jars, and the settings for the latest.
       // A silent peer may know of one, but at a cluster's first start silence is usual.
-      long ifSilent = last.number() == 0 ? 0 : Long.MAX_VALUE;
+      long ifSilent = isBlank ? 0 : Long.MAX_VALUE;
       if (askPeers.get().stream().allMatch(it -> it.orElse(ifSilent) <= last.number())) {
         throw new BadSetting(String.valueOf(e.getMessage()));
       }
@@ -120,6 +132,7 @@ public final class NodeJars implements JarStore {
       for (int i = 0; i < jars.size(); i++) {
         files.copy(listed.get(i), jars.get(i));
       }
+      // Before a deployment, the file has settings that only the next jar reads.
       Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
       applications.install(
@@ -129,7 +142,13 @@ public final class NodeJars implements JarStore {
 
   /** What the cluster file says that the node does not obey. */
   public List<String> warnings() {
-    List<String> all = new ArrayList<>(unreadSettings);
+    List<String> all = new ArrayList<>();
+    unreadSettings.forEach(
+        (name, why) -> {
+          if (!readElsewhere.contains(name)) {
+            all.add(why);
+          }
+        });
     if (!undeployed.isEmpty()
         && applications.newest().number() > 0
         && !Deployment.same(undeployed, applications.newest().jars())) {
@@ -166,12 +185,12 @@ public final class NodeJars implements JarStore {
 
   @Override
   public List<String> settingNames() {
-    return names.read();
+    return Stream.concat(knownSettings.stream(), readElsewhere.stream()).distinct().toList();
   }
 
   @Override
   public void addSettingNames(List<String> read) {
-    names.add(read);
+    readElsewhere.addAll(read);
   }
 
   @Override
@@ -210,7 +229,8 @@ public final class NodeJars implements JarStore {
   }
 
   private Map<String, Handlers> register(
-      List<Jar> jars, Map<String, Map<String, String>> given, boolean isNew) throws IOException {
+      List<Jar> jars, Map<String, Map<String, String>> given, boolean refusesUnread)
+      throws IOException {
     Map<String, Map<String, String>> tables = new TreeMap<>(given);
     tables.keySet().removeAll(applications.builtIn().keySet());
     Map<String, Settings> settings = settingsOf(tables);
@@ -218,13 +238,43 @@ public final class NodeJars implements JarStore {
     found.forEach(app -> settings.putIfAbsent(app.name(), new Settings(Map.of())));
     Map<String, Handlers> apps = applications.register(found, settings);
 
-    Deployment last = files.deployment();
-    if (!hasAskedPrevious && !names.knowsAllUnread(settings)) {
-      hasAskedPrevious = true;
-      learnNamesOf(last.previous(), tables);
+    Set<String> unset = new TreeSet<>();
+    settings.forEach((app, own) -> own.unset().forEach(name -> unset.add(app + "." + name)));
+    // A name that another jar read can take a setting's place only when the jars change.
+    boolean jarsChange = !Deployment.same(jars, files.deployment().jars());
+    List<String> read = new ArrayList<>();
+    Map<String, String> unknown = new TreeMap<>();
+    tables.forEach(
+        (app, table) -> {
+          List<String> unread = requireNonNull(settings.get(app)).unread();
+          for (String name : new TreeSet<>(table.keySet())) {
+            if (!unread.contains(name)) {
+              read.add(app + "." + name);
+              continue;
+            }
+            String why = Applications.notASetting(app, name, apps.keySet());
+            boolean isUnknown = !knownSettings.contains(app + "." + name);
+            if (isUnknown || jarsChange) {
+              refuseIfItDisplaces(app + "." + name, unset, why);
+            }
+            if (isUnknown) {
+              unknown.put(app + "." + name, why);
+            }
+          }
+        });
+    if (refusesUnread) {
+      if (!readElsewhere.containsAll(unknown.keySet())) {
+        learnNamesOf(files.deployment().previous(), tables);
+      }
+      for (Map.Entry<String, String> it : unknown.entrySet()) {
+        if (!readElsewhere.contains(it.getKey())) {
+          throw new BadSetting(it.getValue());
+        }
+        read.add(it.getKey());
+      }
     }
-    boolean jarsChange = last.number() > 0 && !Deployment.same(jars, last.jars());
-    unreadSettings = names.check(tables, settings, apps.keySet(), isNew, jarsChange);
+    unreadSettings = unknown;
+    remember(read, unset);
     loader.preloader().add(found);
     return apps;
   }
@@ -237,7 +287,11 @@ public final class NodeJars implements JarStore {
     } catch (RuntimeException | LinkageError e) {
       LOG.info("cannot tell which settings {} would read: {}", previous, e.toString());
     }
-    names.add(SettingNames.readOf(tables, settings));
+    tables.forEach(
+        (app, table) ->
+            table.keySet().stream()
+                .filter(name -> !requireNonNull(settings.get(app)).unread().contains(name))
+                .forEach(name -> readElsewhere.add(app + "." + name)));
   }
 
   private static Map<String, Settings> settingsOf(Map<String, Map<String, String>> tables) {
@@ -250,6 +304,36 @@ public final class NodeJars implements JarStore {
     return jars.stream()
         .flatMap(jar -> loader.load(jar.name(), files.pathOf(jar.sha256())).stream())
         .toList();
+  }
+
+  /**
+   * An unread name may be for another jar, so it may be there. But no setting may take its default
+   * in its place: neither one that was set until now, nor one with the same letters and digits.
+   */
+  private void refuseIfItDisplaces(String unread, Set<String> unset, String why) {
+    for (String setting : unset) {
+      if (knownSettings.contains(setting)
+          || lettersOf(setting).equalsIgnoreCase(lettersOf(unread))) {
+        throw new BadSetting(
+            why + ", and settings." + setting + " is missing; set that one, or remove the other");
+      }
+    }
+  }
+
+  private static String lettersOf(String name) {
+    return name.replaceAll("[-_. ]", "");
+  }
+
+  private void remember(List<String> read, Set<String> unset) {
+    knownSettings.addAll(read);
+    knownSettings.removeAll(unset);
+    try {
+      if (!knownSettings.equals(Set.copyOf(files.settingNames()))) {
+        files.keepSettingNames(List.copyOf(knownSettings));
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot store the names of this node's settings: {}", e.toString());
+    }
   }
 
   private void onDeployed(Deployment it) {
