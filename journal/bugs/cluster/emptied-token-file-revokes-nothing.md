@@ -10,6 +10,6 @@ An operator who emptied or deleted a token file, or commented a leaked token out
 
 **Fix.** After five bad readings in a row, a token that the file no longer holds is withdrawn. One that it still holds beside a malformed line stays. A file that cannot be read at all still changes nothing, since that says nothing of its content.
 
-**What failed.** Recording an emptied `operator.token` as withdrawn at once would have made a node refuse its own `node.token` after the other file was shredded.
+**What failed.** Recording an emptied `operator.token` as withdrawn for ever [locked a node out](shredded-operator-token-locks-a-node-out.md).
 
-**Tests.** In `TokensTest`: `aFileThatStaysBadWithdrawsTheTokensThatItHasLost` and `anOperatorsTokenThatIsShreddedMakesWayForItsDigest`. `WebhookSettingsTest.theOnlySecretEndsOnceItsFileHasStayedEmpty`.
+**Tests.** In `TokensTest`: `aFileThatStaysBadWithdrawsTheTokensThatItHasLost` and `anOperatorsTokenThatIsShreddedMakesWayForItsDigest`. `WebhookSettingsTest.theOnlySecretOutlastsAnUnreadableFileButNotAnEmptyOne`.

@@ -30,7 +30,6 @@ final class TokenHistory {
   private final Path file;
   private Seen seen;
   private Seen stored;
-  private int badReadings;
 
   TokenHistory(Credentials files, Path file) throws IOException {
     this.files = files;
@@ -43,21 +42,7 @@ final class TokenHistory {
     if (files.hasOnlyNodeTokens()) {
       return unlessWithdrawn(files.nodeTokens());
     }
-    try {
-      List<String> digests = noted(files.operatorTokens());
-      badReadings = 0;
-      return digests;
-    } catch (Credentials.BadTokenFile bad) {
-      // A file that is shredded or deleted may be making way for node.token.
-      if (files.hasOperatorTokens() && ++badReadings >= Credentials.BAD_READINGS) {
-        var _ = noted(bad.lines);
-      }
-      throw bad;
-    }
-  }
-
-  private List<String> noted(List<String> operatorTokens) {
-    List<String> digests = digestsOf(operatorTokens);
+    List<String> digests = digestsOf(files.operatorTokens());
     List<String> current = digestsOf(digests);
     Seen before = seen;
     seen =

@@ -120,7 +120,7 @@ public record Credentials(Path folder) {
     return Files.exists(nodeTokenFile()) && !hasOperatorTokens();
   }
 
-  public boolean hasOperatorTokens() {
+  private boolean hasOperatorTokens() {
     return Files.exists(operatorTokenFile());
   }
 

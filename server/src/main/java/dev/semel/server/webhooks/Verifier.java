@@ -7,6 +7,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.server.destinations.Secrets;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,20 +30,22 @@ public final class Verifier {
   /**
    * Reads the secrets again, and throws a {@link BadSetting} if one cannot be read. That one is
    * then no longer accepted, since it may have been withdrawn. If none is left, the old ones stay
-   * for a few readings.
+   * for a few readings, or for as long as an I/O error hides what a file holds.
    */
   public void reload() {
     List<SecretKeySpec> read = new ArrayList<>();
     String fault = null;
+    boolean isUnreadable = false;
     for (String secret : settings.secrets) {
       try {
         read.add(keyOf(secrets.expand(secret)));
       } catch (IllegalArgumentException e) {
         fault = "webhooks." + settings.name() + ".secret is not valid: " + e.getMessage();
+        isUnreadable |= e.getCause() instanceof IOException;
       }
     }
-    badReadings = read.isEmpty() ? badReadings + 1 : 0;
-    if (badReadings == 0 || badReadings >= Credentials.BAD_READINGS) {
+    badReadings = read.isEmpty() && !isUnreadable ? badReadings + 1 : 0;
+    if (!read.isEmpty() || badReadings >= Credentials.BAD_READINGS) {
       keys = List.copyOf(read);
     }
     if (fault != null) {

@@ -166,19 +166,16 @@ class TokensTest {
     reloadUntilFinal();
     assertThat(List.of(grant(client), grant(operator))).containsOnly(Access.OPEN);
     assertThat(tokens.forPeers()).isNotNull();
-
-    Files.delete(file("operator.token"));
-    tokens.reload();
-    assertThat(grant(operator)).as("through the stale node.token").isEqualTo(Access.OPEN);
   }
 
   @Test
   void anOperatorsTokenThatIsShreddedMakesWayForItsDigest() throws IOException {
     String operator = files.operatorToken();
     Files.write(file("operator.token"), new byte[] {-1});
-    tokens.reload();
-    Files.delete(file("operator.token"));
     reloadUntilFinal();
+    Files.delete(file("operator.token"));
+    tokens.reload();
+    assertThat(grant(operator)).isEqualTo(Access.OPERATOR);
     assertThat(new Tokens(files, file("history")).grant("Bearer " + operator))
         .isEqualTo(Access.OPERATOR);
   }

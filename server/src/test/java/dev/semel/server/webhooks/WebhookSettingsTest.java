@@ -12,6 +12,9 @@ import dev.semel.server.destinations.Secrets;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.SettingsTable;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -157,7 +160,8 @@ class WebhookSettingsTest {
   }
 
   @Test
-  void theOnlySecretEndsOnceItsFileHasStayedEmpty(@TempDir Path folder) throws IOException {
+  void theOnlySecretOutlastsAnUnreadableFileButNotAnEmptyOne(@TempDir Path folder)
+      throws IOException {
     Path file = Files.writeString(folder.resolve("only"), "leaked");
     Verifier verifier =
         new Verifier(
@@ -169,6 +173,15 @@ class WebhookSettingsTest {
             "{}",
             "x-hub-signature-256",
             verifier.sign(unsigned, "1", TIME).get("x-hub-signature-256"));
+    // Even root cannot read a socket as a file.
+    Files.delete(file);
+    try (ServerSocketChannel socket = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      socket.bind(UnixDomainSocketAddress.of(file));
+    }
+    for (int i = 0; i < Credentials.BAD_READINGS; i++) {
+      assertThatThrownBy(verifier::reload).hasMessageContaining("cannot be read");
+    }
+    Files.delete(file);
     Files.writeString(file, "");
     for (int i = 0; i < Credentials.BAD_READINGS; i++) {
       assertThat(verifier.whyNot(signed, TIME)).isNull();
