@@ -1,13 +1,18 @@
-# A constructor's default undid a renamed field
+# A constructor's default can undo a renamed field
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that tested from outside.
 
-After a rename and a rollback, the older jar found the currency missing, and its constructor gave USD. That replaced the stored EUR.
+The newer class renamed a field and dropped its `@JsonAnySetter` map, although the manual says to keep it. After a rollback, the older jar found the currency missing, and its constructor gave USD. That replaced the stored EUR.
 
-**Cause.** Only 0, false, an empty value and a declared default were suspected of never having been set. Any value can be a default.
+**Cause.** The first of two names holds, unless it is 0, false, empty or a declared default. Any value can be a constructor's default.
 
-**Fix.** [Two names that differ fail the read](sorted-carrier-undoes-an-older-jars-value.md), whatever their order and values.
+**Two runs that look alike.** In one the older jar sets USD, and in the other its constructor does. Both store `{"currency":"USD","currencyCode":"EUR"}`, and the released manual says that the first holds.
 
-**Test.** `NothingIsDroppedTest.twoNamesOfAFieldThatDifferFailTheReadInEitherOrder`.
+| Tried | Why it was dropped |
+|---|---|
+| Failing the read whenever two names differ | It [shut records that released builds had stored and read rightly](upgrade-strands-a-record-with-two-names.md) |
+| Noting the renames of every class with an alias (considered, not built) | It would protect only records written from then on, and change what `get` gives as `byte[]` for each such class |
+
+**Test.** `NothingIsDroppedTest.aConstructorsDefaultUndoesNoRenamedField`. It is expected to fail.

@@ -6,8 +6,8 @@ Status: fixed.
 
 After a rename and a rollback, the older jar stored 50 in place of 100. The newer jar then read 100.
 
-**Cause.** The first of two names held, on the guess that carried fields are written last. They are written where their map is declared.
+**Cause.** The first of two names holds, on the guess that carried fields are written last. They were written where their map is declared.
 
-**Fix.** [Two names that differ fail the read](sorted-carrier-undoes-an-older-jars-value.md), whatever their order and values.
+**Fix.** A stored record's carried fields are written last. Replies, inputs and calls keep their bytes. A record that an earlier release wrote in the other order reads as it did then.
 
-**Test.** `NothingIsDroppedTest.aValueBesideAFieldWhoseRenameWasNotNotedFailsTheRead`.
+**Test.** `NothingIsDroppedTest.anOlderJarsValueHoldsThoughItsFieldIsDeclaredAfterItsMap`.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A jar writes its own fields before those that it keeps, so the first name holds. An unset value gives way, since that is what the older jar read for the missing field.
 
-**Cost.** An older jar cannot clear such a field, and one whose class gives it an initial value stores that. Build e92b62ad let the last name hold, and the changelog says so. An object whose class has an alias is buffered as it is read. That guess [has since been dropped](sorted-carrier-undoes-an-older-jars-value.md).
+**Cost.** An older jar cannot clear such a field, and one whose class gives it an initial value stores that. Build e92b62ad let the last name hold, and the changelog says so. An object whose class has an alias is buffered as it is read.
 
 **Test.** `PartlyKnownRecordsTest.aRenamedFieldHasWhatAnOlderJarLastSetUnderItsAlias`.

@@ -1,21 +1,19 @@
-# A class that reordered its other fields could undo an older jar's value
+# A class that reorders its other fields can undo an older jar's value
 
-Status: fixed.
+Status: open.
 
 **Found by** the model that fixed [the undone zero](rename-without-the-map-undoes-a-zero.md), in a unit test.
 
-After a rename that was not noted, and a rollback, the older jar writes `{"limit":1,"creditLimit":2}`. The first name held. A class that knows neither name then wrote them in the other order, and the limit was 2 again.
+After a rename that was not noted, and a rollback, the older jar writes `{"limit":1,"creditLimit":2}`. The first name holds. A class that knows neither name then wrote them in the other order, and the limit was 2 again.
 
-**Cause.** Semel took the order of the two names for their age. It is not: a class may sort its map or [declare it first](field-after-others-loses-its-update.md), and the first value may be [a default](constructors-default-undoes-a-renamed-field.md).
+**Cause.** Only the order says which is the newer. Jackson gives a record its other fields in a `HashMap`.
 
-**Fix.** If two names of a field differ, and neither is null, the read fails and names both. The older jar never saw the other value, so nothing shows that its own should hold.
+**Fixed for that map,** which now keeps the stored order. A first attempt reversed it, since Jackson fills it from the end.
 
-| Tried | Why it failed |
-|---|---|
-| Looking up the stored order by the set of names | It missed an added name, and two objects with the same names |
-| Following each name by its identity, and noting when a plain `Map` lost its order | It worked, but only for order. The two other cases remained. |
-| Noting the renames of every class with an alias, so that an older jar finds the value | It changes the bytes of plain classes, on which generated keys can depend |
+**Fixed for a class that sorts the map, or copies it with `Map.copyOf`.** This was first thought impossible, since no later reader can tell. But the run has read the original. It notes the order of each object's carried names, and writes a map with the same names in that order.
 
-**Cost.** A record whose renamed field an older jar changed used to read with that value, if it was no default. It now fails until a jar reads it as a `Map` and keeps one name. That needs a newer class with no `@JsonAnySetter` map, an older one with it, and a rollback.
+**What remains.** The order is still lost if the class reorders its map and also adds or removes a name, or if the run has read the same names in two orders. Nothing then says which stored object the map came from, and a wrong match would reorder a map that was passed on rightly. A record that is read as a plain `Map` and sorted is not covered either.
 
-**Tests.** In `NothingIsDroppedTest`: `twoNamesOfAFieldThatDifferFailTheReadInEitherOrder` and `aValueBesideAFieldWhoseRenameWasNotNotedFailsTheRead`.
+**Tried and undone.** Failing the read whenever two names differ [shut records that released builds read rightly](upgrade-strands-a-record-with-two-names.md). Following each name by its identity kept the order in a trial, and was not adopted.
+
+**Tests.** The kit's `CarriedValuesTest.aRunPutsCarriedFieldsBackInTheirStoredOrder`. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue`, and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`, which is expected to fail.

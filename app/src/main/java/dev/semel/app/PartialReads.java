@@ -1,6 +1,7 @@
 package dev.semel.app;
 
 import dev.semel.app.codec.Codecs;
+import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.StoredJson;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +24,10 @@ final class PartialReads {
   /** By a record's name, the renames that it notes. A class may carry their fields unknowingly. */
   private final Map<String, Set<Integer>> renames = new HashMap<>();
 
+  private final CarriedOrder order = new CarriedOrder();
+
   void add(String name, StoredJson.Bound<?> record) {
+    record.carried().forEach(order::add);
     renames.computeIfAbsent(name, _ -> new HashSet<>()).addAll(record.renames());
     String lack = record.lacks();
     if (lack != null) {
@@ -51,9 +55,9 @@ final class PartialReads {
 
   byte[] toRecord(String name, Object value) {
     if (value instanceof byte[] && jsonSources.containsKey(value)) {
-      var _ = Codecs.write(jsonSources.get(value), narrowClasses, Set.of());
+      var _ = Codecs.write(jsonSources.get(value), narrowClasses, Set.of(), order);
     }
-    return Codecs.write(value, narrowClasses, renames.getOrDefault(name, Set.of()));
+    return Codecs.write(value, narrowClasses, renames.getOrDefault(name, Set.of()), order);
   }
 
   void checkReplacing(String name) {

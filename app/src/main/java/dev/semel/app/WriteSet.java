@@ -172,7 +172,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
       return Optional.of(type.cast(stored));
     }
     StoredJson.Bound<T> record = Codecs.read(stored, type);
-    if (record.lacks() != null || !record.renames().isEmpty()) {
+    if (record.lacks() != null || !record.renames().isEmpty() || !record.carried().isEmpty()) {
       partialReads = Objects.requireNonNullElseGet(partialReads, PartialReads::new);
       partialReads.add(name, record);
     }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -22,10 +23,12 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -374,6 +377,19 @@ class CarriedValuesTest {
     }
   }
 
+  public record Shown(ZonedDateTime due) {
+    public String getDueText() {
+      return due.format(DateTimeFormatter.ISO_ZONED_DATE_TIME);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void aTimeKeepsItsZoneThoughAGetterShowsItAsText(Way way) {
+    record Sent(ZonedDateTime due) {}
+    assertThat(Courier.carry(way, new Sent(IN_BERLIN), Shown.class)).contains(new Shown(IN_BERLIN));
+  }
+
   @JsonIncludeProperties("to")
   static class Picky {
     public String to;
@@ -405,6 +421,22 @@ class CarriedValuesTest {
   void bytesThatLackABeansFieldFailTheSender(Way way) {
     assertThat(Courier.carry(way, "{\"to\":\"a\"}".getBytes(UTF_8), Picky.class)).isPresent();
     assertThat(Courier.carry(way, "{}".getBytes(UTF_8), Picky.class)).isEmpty();
+  }
+
+  @Test
+  void aRunPutsCarriedFieldsBackInTheirStoredOrder() {
+    record Both(long limit, List<Integer> marks, @Nullable Both inner, long creditLimit) {}
+    record Newer(
+        @JsonAlias("limit") long creditLimit, List<Integer> marks, @Nullable Newer inner) {}
+    record Sorting(@Nullable Sorting inner, @JsonAnySetter Map<String, Object> others) {
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      Sorting {
+        others = new TreeMap<>(others);
+      }
+    }
+    Both stored = new Both(1, List.of(7), new Both(3, List.of(), null, 4), 2);
+    assertThat(Courier.rewrite(stored, Sorting.class, Newer.class))
+        .isEqualTo(new Newer(1, List.of(7), new Newer(3, List.of(), null)));
   }
 
   @Test
@@ -478,19 +510,65 @@ class CarriedValuesTest {
     }
   }
 
+  @SuppressWarnings("NullAway.Init")
+  static final class Address {
+    private String postcode;
+    @JsonIgnore Instant seenAt;
+
+    public String getPostcode() {
+      return postcode;
+    }
+
+    public void setZip(String zip) {
+      postcode = zip;
+    }
+  }
+
+  @SuppressWarnings("NullAway.Init")
+  static final class Price {
+    private final String currency;
+    private final List<String> lineItems;
+    String cachedLabel;
+
+    @JsonCreator
+    Price(@JsonProperty("code") String code, @JsonProperty("line_items") List<String> lineItems) {
+      this.currency = Objects.requireNonNullElse(code, "USD");
+      this.lineItems = lineItems;
+    }
+
+    public String getCurrency() {
+      return currency;
+    }
+
+    public List<String> getLineItems() {
+      return lineItems;
+    }
+  }
+
+  @Test
+  void aFieldThatNoInputFillsMakesNoOtherRequired() {
+    byte[] address = "{\"postcode\":\"N1\"}".getBytes(UTF_8);
+    assertThat(ValueJson.readInput(address, Address.class).postcode).isEqualTo("N1");
+    byte[] price = "{\"line_items\":[]}".getBytes(UTF_8);
+    assertThat(ValueJson.readInput(price, Price.class).currency).isEqualTo("USD");
+  }
+
   @Test
   void aBeanNeedsItsFieldsAndElementsHoweverTheyAreSet() {
     Map.of(
             "{'the_note':'a'}", Made.class,
             "{'payment_id':null}", Made.class,
             "{'@type':'Typed'}", Typed.class,
+            "{}", Address.class,
+            "{'line_items':[null]}", Price.class,
             "{'items':[],'cents':{}}", Got.class,
             "{'id':'a','items':[null],'cents':{}}", Got.class)
         .forEach(
             (text, type) -> {
               byte[] json = text.replace('\'', '"').getBytes(UTF_8);
               assertThatThrownBy(() -> ValueJson.readInput(json, type), "%s", text)
-                  .hasMessageMatching("(payment_id|id|items) (is required|must not .*)");
+                  .hasMessageMatching(
+                      "(payment_id|id|items|postcode|lineItems) (is required|must not .*)");
               assertThatThrownBy(() -> ValueJson.readEvent(json, type), "%s", text)
                   .isInstanceOf(MalformedInput.class);
             });

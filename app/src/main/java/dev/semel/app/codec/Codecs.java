@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.app.json.ApplicationTypes;
+import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Renames;
 import dev.semel.app.json.StoredJson;
@@ -116,7 +117,7 @@ public final class Codecs {
    * @throws IllegalArgumentException if the value would not read back as it is
    */
   public static byte[] write(Object value) {
-    return write(value, Map.of(), Set.of());
+    return write(value, Map.of(), Set.of(), null);
   }
 
   /**
@@ -124,12 +125,17 @@ public final class Codecs {
    *
    * @param renames those to keep of the record that it replaces
    */
-  public static byte[] write(Object value, Map<Class<?>, String> refused, Set<Integer> renames) {
+  public static byte[] write(
+      Object value,
+      Map<Class<?>, String> refused,
+      Set<Integer> renames,
+      @Nullable CarriedOrder order) {
     if (requireNonNull(value, "value") instanceof byte[] bytes) {
       return bytes.clone();
     }
     try {
       JsonOutput out = JsonOutput.toStore(refused);
+      out.order = order;
       OUTERMOST.get(value.getClass()).write(value, out);
       if (!renames.isEmpty() && PLAIN.get(value.getClass()).isEmpty()) {
         renames.forEach(out::addRename);

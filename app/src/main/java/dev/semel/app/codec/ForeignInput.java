@@ -85,8 +85,8 @@ final class ForeignInput {
   }
 
   /**
-   * Drops the marked zone IDs that have ended up as text in what was read, and all marks. To tell
-   * where each of several equal times has gone, it reads them again with zones of their own.
+   * Drops the marked zone IDs that have ended up only as text in what was read, and all marks. To
+   * tell where each of several equal times has gone, it reads them again with zones of their own.
    */
   static byte[] withoutZoneIdsInText(
       byte[] marked, @Nullable Object read, Function<byte[], ?> reader) {
@@ -107,10 +107,23 @@ final class ForeignInput {
               return own;
             });
     Object probed = attempt(() -> reader.apply(probe.getBytes(ISO_8859_1))).orElse(null);
-    Set<String> texts = zonedTextsOf(probed == null ? read : probed);
+    Set<String> texts = zonedTextsOnlyOf(probed == null ? read : probed);
     return found
         .replaceAll(it -> texts.contains(spellings.get(it.start())) ? "$1\"" : "$1[$2")
         .getBytes(ISO_8859_1);
+  }
+
+  /** A getter may show as text a time that the value also holds as a time. */
+  private static Set<String> zonedTextsOnlyOf(@Nullable Object value) {
+    Set<String> texts = zonedTextsOf(value);
+    if (value != null && !texts.isEmpty()) {
+      byte[] whole = attempt(() -> ValueJson.writeCarried(value)).orElse(new byte[0]);
+      MARKED_TIME
+          .matcher(textOf(markZoneIds(whole, value)))
+          .results()
+          .forEach(it -> texts.remove(it.group(1) + "[" + it.group(2)));
+    }
+    return texts;
   }
 
   private static Set<String> zonedTextsOf(@Nullable Object value) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.Renames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
@@ -46,6 +48,9 @@ final class JsonOutput {
 
   /** See {@link Renames}. */
   Set<Integer> renames = Set.of();
+
+  /** What the run has read, or null. */
+  @Nullable CarriedOrder order;
 
   private final Spare spare = SPARE.get();
   private byte[] bytes = spare.bytes;
@@ -96,6 +101,10 @@ final class JsonOutput {
   /** What has been written since it had this size. */
   ByteBuffer since(int start) {
     return ByteBuffer.wrap(bytes, start, size - start);
+  }
+
+  boolean isStored() {
+    return isStored;
   }
 
   void addRename(int rename) {

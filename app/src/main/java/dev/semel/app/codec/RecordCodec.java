@@ -9,6 +9,7 @@ import dev.semel.app.codec.RecordFields.Role;
 import dev.semel.app.json.Renames;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +160,8 @@ final class RecordCodec implements ValueCodec {
             if (!out.isStored) {
               taken.add(field.name()); // Its reader would take that field for the whole map.
             }
-            ((Containers.Entries) codec).writeFields(map, taken, out);
+            Object ordered = out.order == null ? map : out.order.restore((Map<?, ?>) map);
+            ((Containers.Entries) codec).writeFields(ordered, taken, out);
           };
       case IGNORED -> (_, _) -> {};
     };

@@ -88,17 +88,32 @@ final class RecordCompiler {
               other -> generated.invoke(other, local.field.accessor(), it -> it.aload(RECORD)))
           .storeLocal(local.kind, local.slot);
     }
+    // A stored record's carried fields come last, since the first of a field's two names holds.
+    List<Local> carried = locals.stream().filter(it -> it.field.role() == Role.REST).toList();
     for (Local local : locals) {
-      code.trying(
-          body -> write(local, body),
-          catches ->
-              catches.catching(
-                  HiddenClass.describe(NotStorable.class),
-                  it -> call(it.ldc(local.field.place()), NotStorable.class, "at").athrow()));
+      if (carried.contains(local)) {
+        call(code.aload(OUT), JsonOutput.class, "isStored")
+            .ifThen(Opcode.IFEQ, then -> writeNamingPlace(local, then));
+      } else {
+        writeNamingPlace(local, code);
+      }
+    }
+    for (Local local : carried) {
+      call(code.aload(OUT), JsonOutput.class, "isStored")
+          .ifThen(then -> writeNamingPlace(local, then));
     }
     call(code.aload(OUT), JsonOutput.class, "isRecord")
         .ifThen(then -> checkConstructor(locals.subList(0, fields.components()), then))
         .return_();
+  }
+
+  private void writeNamingPlace(Local local, CodeBuilder code) {
+    code.trying(
+        body -> write(local, body),
+        catches ->
+            catches.catching(
+                HiddenClass.describe(NotStorable.class),
+                it -> call(it.ldc(local.field.place()), NotStorable.class, "at").athrow()));
   }
 
   private void write(Local local, CodeBuilder code) {

@@ -24,6 +24,7 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,22 +55,30 @@ final class MissingObjects extends BeanDeserializerModifier {
     }
     List<BeanPropertyDefinition> fields = new ArrayList<>(description.findProperties());
     fields.removeIf(it -> it.getMutator() == null || !fills(standard, it));
-    // A creator or a setter may put its value into a field of another name.
+    // A creator may put its parameter into a field of another name.
     List<BeanPropertyDefinition> unseen =
-        fields.stream().filter(it -> !it.couldSerialize()).toList();
+        fields.stream().filter(it -> it.hasConstructorParameter() && !it.couldSerialize()).toList();
     List<Field> spare = unseen.isEmpty() ? List.of() : spareFields(description, fields);
     boolean setsOwnFields =
         !unseen.isEmpty()
             || !requireNonNull(MissingPrimitives.beanOf(standard))
                 .getValueInstantiator()
                 .canCreateUsingDefault();
-    fields.removeIf(it -> !it.couldSerialize() || (!it.couldDeserialize() && setsOwnFields));
+    fields.removeIf(it -> !it.couldSerialize());
     fields.stream()
         .flatMap(it -> Stream.of(it.getField(), it.getGetter()))
         .filter(Objects::nonNull)
         .forEach(it -> it.fixAccess(true));
-    List<BeanPropertyDefinition> required = fields.stream().filter(it -> !isNullable(it)).toList();
-    List<BeanPropertyDefinition> full = fields.stream().filter(it -> !mayHoldNulls(it)).toList();
+    boolean mayRenameNulls =
+        unseen.stream().anyMatch(it -> it.getPrimaryType().isContainerType() && mayHoldNulls(it));
+    List<BeanPropertyDefinition> full =
+        fields.stream()
+            .filter(it -> !mayHoldNulls(it) && (it.couldDeserialize() || !mayRenameNulls))
+            .toList();
+    List<BeanPropertyDefinition> required =
+        fields.stream()
+            .filter(it -> !isNullable(it) && (it.couldDeserialize() || !setsOwnFields))
+            .toList();
     List<BeanPropertyDefinition> needed =
         unseen.stream()
             .filter(it -> !isNullable(it) && !it.getPrimaryType().isPrimitive())
@@ -130,13 +139,14 @@ final class MissingObjects extends BeanDeserializerModifier {
     }
   }
 
-  /** The fields that must not be null, and that no property of their own name sets. */
+  /** The fields that must not be null, and that only a creator sets, under another name. */
   private static List<Field> spareFields(
       BeanDescription description, List<BeanPropertyDefinition> properties) {
     List<Field> spare = new ArrayList<>();
     for (AnnotatedField field : description.getClassInfo().fields()) {
       Field own = field.getAnnotated();
-      if (!field.isTransient()
+      if (Modifier.isFinal(own.getModifiers())
+          && !field.isTransient()
           && !RequiredFields.hasNullable(own)
           && !RequiredFields.hasNullable(own.getAnnotatedType())
           && properties.stream()

@@ -10,6 +10,7 @@ import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,17 @@ public final class StoredJson {
    * @param lacks the first thing in the record that the value does not hold, and the cure; or null
    * @param narrow the classes in the value that hold less than the record has for them
    * @param renames the record's {@link Renames} whose fields the value has under their new names
+   * @param carried for {@link CarriedOrder}
    */
   public record Bound<T>(
-      T value, @Nullable String lacks, Set<Class<?>> narrow, Set<Integer> renames) {
+      T value,
+      @Nullable String lacks,
+      Set<Class<?>> narrow,
+      Set<Integer> renames,
+      Set<List<String>> carried) {
     /** A value that holds all of its record. */
     public Bound(T value) {
-      this(value, null, Set.of(), Set.of());
+      this(value, null, Set.of(), Set.of(), Set.of());
     }
   }
 
@@ -51,7 +57,8 @@ public final class StoredJson {
             "%s has only a fallback for one of its values (%s). Declare that constant or subtype"
                 .formatted(type.getName(), misfit.getOriginalMessage()),
             narrow,
-            fallback.renames);
+            fallback.renames,
+            fallback.carried);
       }
     } catch (IOException e) {
       throw ValueJson.doesNotFit(type, e);
@@ -83,7 +90,8 @@ public final class StoredJson {
       undeclared.renames = Renames.in(json);
       T value = reader.withHandler(undeclared).readValue(parser);
       undeclared.renames.removeAll(undeclared.undone);
-      return new Bound<>(value, undeclared.first(), undeclared.narrow, undeclared.renames);
+      return new Bound<>(
+          value, undeclared.first(), undeclared.narrow, undeclared.renames, undeclared.carried);
     }
   }
 

@@ -16,8 +16,10 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +70,7 @@ final class StoredNames extends BeanDeserializerModifier {
     return carries || !names.hidden.isEmpty() ? new Wrapped(standard, names) : standard;
   }
 
-  /** A record's map of other fields. Jackson's loses their order. */
+  /** A record's map of other fields. Jackson's loses their order, which {@link Aliases} needs. */
   private static final class InOrder extends SettableAnyProperty {
     private static final long serialVersionUID = 1;
 
@@ -103,6 +105,9 @@ final class StoredNames extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
+      UndeclaredFields record = UndeclaredFields.of(context);
+      record.carrying = record.carrying.isEmpty() ? new ArrayList<>() : record.carrying;
+      record.carrying.add(parser.currentName());
       return standard.deserialize(parser, context);
     }
 
@@ -125,6 +130,22 @@ final class StoredNames extends BeanDeserializerModifier {
     public Object read(JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
         throws IOException {
       UndeclaredFields record = UndeclaredFields.of(context);
+      List<String> outer = record.carrying;
+      record.carrying = List.of();
+      Object value = bind(inner, parser, context, record);
+      if (record.carrying.size() > 1) {
+        record.carried.add(record.carrying);
+      }
+      record.carrying = outer;
+      return value;
+    }
+
+    private Object bind(
+        JsonDeserializer<?> inner,
+        JsonParser parser,
+        DeserializationContext context,
+        UndeclaredFields record)
+        throws IOException {
       if ((hidden.isEmpty() && record.renames.isEmpty()) || !Wrapped.isAtObject(parser)) {
         return inner.deserialize(parser, context);
       }

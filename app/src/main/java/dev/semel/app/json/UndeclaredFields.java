@@ -38,7 +38,13 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   /** Those by which a field was read under its former name. */
   final Set<Integer> undone = new HashSet<>();
 
-  /** The undeclared fields of the object that is being bound, or null if none has been reported. */
+  /** The names that each object carries, in their order, if it has several. */
+  final Set<List<String>> carried = new HashSet<>();
+
+  /** Those that the object which is being bound carries. */
+  List<String> carrying = List.of();
+
+  /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Set<String> current;
 
   /** Whether that object is an unwrapped part of another. */

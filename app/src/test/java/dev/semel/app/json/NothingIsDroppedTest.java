@@ -27,9 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a class cannot hold fails the read, or bars the write. ' stands for a quotation mark. */
 class NothingIsDroppedTest {
@@ -144,23 +146,39 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  void aValueBesideAFieldWhoseRenameWasNotNotedFailsTheRead() {
+  void aZeroBesideAFieldWhoseRenameWasNotNotedFailsTheRead() {
     record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
-    record Late(@JsonAnySetter Map<String, Object> others, BigDecimal limit) {}
     Older rolledBack = reread(new Bare(BigDecimal.TEN), Older.class);
+    assertThatThrownBy(() -> reread(new Older(BigDecimal.ZERO, rolledBack.others), Bare.class))
+        .hasMessageContaining("limit and creditLimit name one field and differ");
     assertThat(reread(rolledBack, Bare.class).creditLimit).isEqualTo("10");
-    for (Object changed :
-        List.of(
-            new Older(BigDecimal.ZERO, rolledBack.others),
-            new Older(BigDecimal.ONE, rolledBack.others),
-            new Late(rolledBack.others, BigDecimal.ONE))) {
-      assertThatThrownBy(() -> reread(changed, Bare.class))
-          .hasMessageContaining("name one field and differ");
-    }
+    assertThat(reread(new Older(BigDecimal.ONE, rolledBack.others), Bare.class).creditLimit)
+        .isOne();
   }
 
   @Test
-  void aCarrierKeepsTheOrderOfItsFields() {
+  void anOlderJarsValueHoldsThoughItsFieldIsDeclaredAfterItsMap() {
+    record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
+    record Late(@JsonAnySetter Map<String, Object> others, @Nullable BigDecimal limit) {}
+    Late rolledBack = reread(new Bare(BigDecimal.TEN), Late.class);
+    assertThat(reread(new Late(rolledBack.others, BigDecimal.ONE), Bare.class).creditLimit).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: constructors-default-undoes-a-renamed-field")
+  void aConstructorsDefaultUndoesNoRenamedField() {
+    record Bare(@JsonAlias("currency") String code) {}
+    record Defaulting(@Nullable String currency, @JsonAnySetter Map<String, Object> others) {
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      Defaulting {
+        currency = currency == null ? "USD" : currency;
+      }
+    }
+    assertThat(reread(reread(new Bare("EUR"), Defaulting.class), Bare.class).code).isEqualTo("EUR");
+  }
+
+  @Test
+  void aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer() {
     for (String fields : List.of("'limit':1,'creditLimit':2", "'creditLimit':2,'limit':1")) {
       byte[] stored = json("{'owner':'ada'," + fields + "}");
       assertThat(Codecs.write(Codecs.read(stored, First.class).value())).isEqualTo(stored);
@@ -168,18 +186,25 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  void twoNamesOfAFieldThatDifferFailTheReadInEitherOrder() {
-    record Bare(@JsonAlias("limit") Object creditLimit) {}
-    for (String fields :
-        List.of(
-            "'limit':1,'creditLimit':2",
-            "'creditLimit':2,'limit':1",
-            "'limit':'USD','creditLimit':'EUR'",
-            "'limit':{'a':[1]},'creditLimit':{'a':[2]}")) {
-      assertThatThrownBy(() -> lacks("{" + fields + "}", Bare.class))
-          .hasMessageContaining("name one field and differ");
-    }
-    assertThat(lacks("{'limit':{'a':[1]},'creditLimit':{'a':[1]}}", Bare.class)).isNull();
+  @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
+  void aCarrierThatSortsItsMapAndAddsToItUndoesNoValue() {
+    assertThat(sorted(Map.of("note", "new")).creditLimit).isOne();
+  }
+
+  @Test
+  void aCarrierThatSortsItsMapUndoesNoValue() {
+    assertThat(sorted(Map.of()).creditLimit).isOne();
+  }
+
+  private static Newer sorted(Map<String, Object> added) {
+    var read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class);
+    CarriedOrder order = new CarriedOrder();
+    read.carried().forEach(order::add);
+    var others = new TreeMap<>(read.value().others);
+    others.putAll(added);
+    return Codecs.read(
+            Codecs.write(new First("ada", others), Map.of(), Set.of(), order), Newer.class)
+        .value();
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A getter's text stripped a time's zone
+
+Status: fixed.
+
+**Found by** a model that tested from outside.
+
+A timer's input was read as a class with a `ZonedDateTime`, and a getter that shows it as text. The time arrived with only its offset, so it was an hour out six months on. No release had this.
+
+**Cause.** A zone ID was dropped if it arrived as text, even if it also arrived as a time.
+
+**Fix.** It is dropped only if it arrives as nothing but text.
+
+**Test.** `CarriedValuesTest.aTimeKeepsItsZoneThoughAGetterShowsItAsText`.
