@@ -1,8 +1,8 @@
-# After a power cut, a refusal that no preset knows waits for an operator
+# After a power cut, a refusal that is no known decline waits for an operator
 
 Status: open.
 
-**Found by** a model that read [the fix which caused it](refusal-is-believed-after-a-full-restart.md). After a restart of all nodes, a keyed call of an earlier command gets a 400 or a 422 with no mark of a replay. It waits for `release`. [Declines and presets' refusals](decline-after-a-power-cut-needs-an-operator.md) do not.
+**Found by** a model that read [the fix which caused it](refusal-is-believed-after-a-full-restart.md). After a restart of all nodes, a keyed call of an earlier command gets a 400 or a 422 with no mark of a replay. It waits for `release`. [Declines that a preset knows](decline-after-a-power-cut-needs-an-operator.md) do not.
 
 **Why no fix exists.** In one run the power fails, and the provider rejects the call's first attempt with 422. In another every disk is put back, a lost history has made the call, and the provider answers a used key with 422. The nodes see the same in both, and a refusal would be false in the second.
 

@@ -99,8 +99,8 @@ class FullRestartTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"402, false", "400, true"})
-  void aDeclineOrAPresetsRefusalNeedsNoOperator(int status, boolean hasPreset) {
+  @CsvSource({"402, true, 0", "200, true, 0", "402, false, 1", "400, true, 1"})
+  void onlyAPresetsDeclineNeedsNoOperator(int status, boolean hasPreset, int open) {
     var refusal =
         new ReplyRules.PresetRule(
             List.of(ReplyRules.Match.header("provider")), null, ReplyRules.Meaning.REFUSED);
@@ -117,9 +117,8 @@ class FullRestartTest {
     pay.instead = _ -> FakeServices.response(status, "{}", "provider", "yes");
     group.restartAll(snapshot);
     group.runSeconds(40);
-    assertThat(pay.sent).hasSize(1);
-    assertThat(group.report("pay").open()).isZero();
-    assertThat(group.report("pay").hold()).isNull();
+    assertThat(group.report("pay").open()).isEqualTo(open);
+    assertThat(group.report("pay").hold() == null).isEqualTo(open == 0);
   }
 
   @ParameterizedTest

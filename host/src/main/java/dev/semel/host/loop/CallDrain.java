@@ -38,14 +38,15 @@ final class CallDrain {
 
   /**
    * Whether the view may change now. The caller asks until it may, and once more at the seal. A
-   * change that {@code canWait} never cuts a call short.
+   * change that {@code canWait} cuts calls short only if the log takes no answers, as on a full
+   * disk.
    */
   boolean isOver(boolean finished, long unloggedAnswers, boolean canWait, long nowNanos) {
     if (wasFinished || restNanos > 0 || nowNanos - askedNanos > ABANDONED_NANOS) {
       beganNanos = nowNanos;
       lastUnlogged = Long.MAX_VALUE;
     }
-    if (unloggedAnswers < lastUnlogged) {
+    if (unloggedAnswers < lastUnlogged || (canWait && unloggedAnswers == 0)) {
       progressedNanos = nowNanos;
     }
     lastUnlogged = unloggedAnswers;
@@ -55,8 +56,10 @@ final class CallDrain {
     if (finished) {
       patienceNanos = LIMIT_NANOS;
       return true;
+    } else if (nowNanos - progressedNanos >= LIMIT_NANOS) {
+      return true;
     } else if (!canWait) {
-      return nowNanos - progressedNanos >= LIMIT_NANOS || nowNanos - beganNanos >= LONGEST_NANOS;
+      return nowNanos - beganNanos >= LONGEST_NANOS;
     } else if (nowNanos - beganNanos >= patienceNanos) {
       restNanos = RESTS_A_WAIT * patienceNanos;
       patienceNanos *= 2;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +33,13 @@ class CallDrainTest {
     assertThat(drain.isOver(false, 0, false, MILLISECONDS.toNanos(millis + 2000)))
         .as("asked for another hand-over")
         .isFalse();
+  }
+
+  @Test
+  void aChangeThatCanWaitDoesNotWaitForAnswersThatTheLogNeverTakes() {
+    CallDrain drain = new CallDrain();
+    assertThat(LongStream.range(0, 2000).map(tick -> MILLISECONDS.toNanos(10 * tick)))
+        .anyMatch(nanos -> !drain.isResting(nanos) && drain.isOver(false, 1, true, nanos));
   }
 
   @Test

@@ -314,8 +314,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
     if (effect.isActionInDoubt() && !reading.replay()) {
       return beWary(effect, response);
-    } else if (!reading.replay() && !reading.isFamiliar() && restartCheck.mayHaveSent(effect)) {
-      // It may be this provider's way to say that a lost history has used the key.
+    } else if (!reading.replay() && !reading.hasRun() && restartCheck.mayHaveSent(effect)) {
+      // A lost history may have made the call, and this refusal be its consequence.
       destinationState.onReply();
       effect.onUnprovenRefusal();
       return new Again(response + " came after a restart that may have lost an attempt", false, 0);

@@ -209,10 +209,10 @@ public record ReplyRules(
    *
    * @param fromService whether something in it shows that the service wrote it, and no gateway
    * @param replay whether it repeats the verdict on an earlier call
-   * @param isFamiliar whether a preset knows it, or it is a declined payment. If it is a refusal,
-   *     it then does not mean that the key is in use or was used before.
+   * @param hasRun whether a preset knows it for the result of running the call, as a card's decline
+   *     is. Any other refusal can come from a check that precedes the look-up of the key.
    */
-  public record Reading(Meaning meaning, boolean fromService, boolean replay, boolean isFamiliar) {}
+  public record Reading(Meaning meaning, boolean fromService, boolean replay, boolean hasRun) {}
 
   public ReplyRules withRules(List<Rule> others) {
     return new ReplyRules(List.copyOf(others), replays, preset, own, operations, trustsStatus);
@@ -243,14 +243,14 @@ public record ReplyRules(
     if (any(rules, rule -> rule.match().isContradicted(response, json))) {
       return new Reading(Meaning.DOUBT, false, replay, false);
     }
-    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
     Meaning specific = configured(true, response, json);
     if (specific != null) {
-      return new Reading(specific, true, replay, isDecline);
+      return new Reading(specific, true, replay, false);
     }
     Meaning known = preset.isEmpty() ? null : byPreset(path, shape, response, json);
     if (known != null) {
-      return new Reading(known, true, replay, true);
+      int status = response.status();
+      return new Reading(known, true, replay, status == PAYMENT_REQUIRED || status / 100 == 2);
     }
     Meaning listed = configured(false, response, json);
     if (listed == null && !trustsStatus) {
@@ -272,7 +272,8 @@ public record ReplyRules(
       meaning = Meaning.DOUBT;
     }
     // A run of declined cards is ordinary, and must not open the breaker.
-    return new Reading(meaning, replay || isDecline, replay, isDecline);
+    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
+    return new Reading(meaning, replay || isDecline, replay, false);
   }
 
   /** Null if no such rule matches. Rules that disagree leave a doubt. */

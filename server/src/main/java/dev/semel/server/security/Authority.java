@@ -25,9 +25,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -39,6 +42,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -77,7 +81,9 @@ public final class Authority {
     }
     for (NodeEntry node : nodes) {
       if (!Files.exists(files.certificate(node.id()))) {
-        authority.certify(node);
+        authority.certify(node, hostsOf(node));
+      } else if (Files.exists(files.authorityKey())) {
+        authority.addMissingHosts(node);
       }
     }
     authority.makeTokenIfMissing(files.clientTokenFile());
@@ -120,7 +126,20 @@ public final class Authority {
     writeSigned(files.authority(), certificate, keys.getPrivate());
   }
 
-  private void certify(NodeEntry node) throws IOException, GeneralSecurityException {
+  /** It keeps the former hosts, where a node with the same ID may still run. */
+  private void addMissingHosts(NodeEntry node) throws IOException, GeneralSecurityException {
+    var certificate = new JcaX509CertificateHolder(Credentials.read(files.certificate(node.id())));
+    GeneralNames named =
+        GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName);
+    Set<GeneralName> hosts =
+        new LinkedHashSet<>(named == null ? List.of() : List.of(named.getNames()));
+    if (hosts.addAll(hostsOf(node))) {
+      certify(node, hosts);
+    }
+  }
+
+  private void certify(NodeEntry node, Collection<GeneralName> hosts)
+      throws IOException, GeneralSecurityException {
     PrivateKey signer = readAuthorityKey();
     X509Certificate issuer = issuerWith(signer);
     KeyPair keys = newKeys();
@@ -134,7 +153,10 @@ public final class Authority {
                 new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-            .addExtension(Extension.subjectAlternativeName, false, hostsOf(node));
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(hosts.toArray(GeneralName[]::new)));
     writeKey(files.key(node.id()), keys.getPrivate());
     writeSigned(files.certificate(node.id()), certificate, signer);
   }
@@ -154,17 +176,15 @@ public final class Authority {
     return authority;
   }
 
-  private static GeneralNames hostsOf(NodeEntry node) {
-    return new GeneralNames(
-        Stream.of(node.http(), node.peer())
-            .map(Address::bareHost)
-            .distinct()
-            .map(
-                host ->
-                    new GeneralName(
-                        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
-                        host))
-            .toArray(GeneralName[]::new));
+  private static List<GeneralName> hostsOf(NodeEntry node) {
+    return Stream.of(node.http(), node.peer())
+        .map(Address::bareHost)
+        .distinct()
+        .map(
+            host ->
+                new GeneralName(
+                    IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+        .toList();
   }
 
   private X509v3CertificateBuilder certificate(

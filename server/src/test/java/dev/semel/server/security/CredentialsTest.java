@@ -13,12 +13,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CredentialsTest {
   @Test
+  void aNodeOnANewHostIsCertifiedForBoth(@TempDir Path folder) throws Exception {
+    Credentials files = new Credentials(folder);
+    Authority.complete(files, nodeAt("127.0.0.1"));
+
+    assertThat(Authority.complete(files, nodeAt("new.example"))).contains(files.certificate(1));
+    assertThat(Credentials.read(files.certificate(1)).getSubjectAlternativeNames())
+        .<Object>extracting(name -> name.get(1))
+        .containsExactlyInAnyOrder("127.0.0.1", "new.example");
+    assertThat(Authority.complete(files, nodeAt("127.0.0.1"))).isEmpty();
+  }
+
+  private static List<NodeEntry> nodeAt(String host) {
+    Address address = new Address(host, 1);
+    return List.of(new NodeEntry(1, address, address, "", NodeEntry.State.ACTIVE));
+  }
+
+  @Test
   void aChainEndsWithItsEarliestCertificateWhereverThatStands(@TempDir Path folder)
       throws Exception {
     Credentials files = new Credentials(folder);
-    Address address = new Address("127.0.0.1", 1);
-    Authority.complete(
-        files, List.of(new NodeEntry(1, address, address, "", NodeEntry.State.ACTIVE)));
+    Authority.complete(files, nodeAt("127.0.0.1"));
     Instant earlier = Credentials.read(files.certificate(1)).getNotAfter().toInstant();
     Files.writeString(
         files.certificate(2),
