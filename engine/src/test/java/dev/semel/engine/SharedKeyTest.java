@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects with one chosen key are one action, and the reply to each is judged so. */
 class SharedKeyTest extends SharedKeyFixture {
@@ -154,6 +155,20 @@ class SharedKeyTest extends SharedKeyFixture {
                 new GroupRequest.ResolveEffect(
                     id, new ServiceAnswer(false, 400, new byte[0]), null, 0)));
     assertThat(heard).isEqualTo(Map.of("first", "done", "alone", "refused"));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: resolve-ignores-an-equal-call")
+  void anEffectIsNotGivenUpWhileAnEqualCallRuns() {
+    start();
+    pay.delayMillis = _ -> 600_000;
+    emit("first");
+    pause(true);
+    EffectId second = emit("second");
+    ServiceAnswer refusal = new ServiceAnswer(false, 400, new byte[0]);
+
+    group.ask(new GroupRequest.ResolveEffect(second, refusal, EffectReport.State.IN_DOUBT, 0));
+    assertThat(heard).isEmpty();
   }
 
   /** Pairs of effects, under outages, lost answers, pauses, cancellations and fail-overs. */

@@ -268,20 +268,24 @@ public final class DestinationQueue {
 
   /**
    * Runs {@code then} once the effect is in memory, if it is open, and tells it whether another
-   * effect may have done its action.
+   * effect may have done its action, or for an unknown effect, may yet do it.
    */
   public void fetch(long sequence, Consumer<Boolean> then) {
     loader.fetch(
         sequence,
         () -> {
           OpenEffect effect = table.get(sequence);
-          if (effect == null || !effect.choosesKey || effect.isAnswered() || effect.isUnknown()) {
+          if (effect == null || !effect.choosesKey || effect.isAnswered()) {
             then.accept(false);
             return;
           }
-          keys.mayBeShared(
-              keys.question(destinationState.channel(), sequence, effect.row()),
-              shared -> loader.fetch(sequence, () -> then.accept(shared)));
+          Consumer<Boolean> again = shared -> loader.fetch(sequence, () -> then.accept(shared));
+          if (effect.isUnknown()) {
+            keys.awaitsEqualCall(effect, again);
+          } else {
+            keys.mayBeShared(
+                keys.question(destinationState.channel(), sequence, effect.row()), again);
+          }
         });
   }
 

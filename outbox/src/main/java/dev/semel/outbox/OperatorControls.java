@@ -113,7 +113,10 @@ public final class OperatorControls {
     EffectReport own = reports.describe(effect, status.whyWaiting());
     EffectReport before = sharesKey ? own.inDoubt() : own;
     boolean sentByOthers = sharesKey || reports.maybeSentUnlogged().test(effect.row());
-    String objection = objection(change, before, effect, sentByOthers);
+    String objection =
+        sharesKey && effect.isUnknown()
+            ? "an equal call that holds its key may still act; wait for that effect's end, or resolve it first"
+            : objection(change, before, effect, sentByOthers);
     if (objection != null) {
       return new Ruling.Objected(before, objection);
     }

@@ -94,7 +94,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    */
   private Result.Unsent afterMove(OpenEffect effect, Claimed former) {
     if (awaitsHolder(effect.key())) {
-      leaveIfClosed(effect, former.first());
+      leaveIfClosed(effect, former.first(), _ -> {});
     } else if (effect.sharesKey()) {
       return taken(former);
     }
@@ -164,7 +164,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             effect.explain(UNANSWERED);
           } else if (awaitsHolder(key)) {
             effect.explain("it is cancelled, and waits for the end of another effect with its key");
-            leaveIfClosed(effect, claimed.first());
+            leaveIfClosed(effect, claimed.first(), _ -> {});
           } else {
             key.onReleased();
           }
@@ -173,17 +173,49 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   /** A holder that has closed reports nothing more, whether it had no verdict or that was lost. */
-  private void leaveIfClosed(OpenEffect waiting, String holder) {
+  private void leaveIfClosed(OpenEffect waiting, String holder, Consumer<Boolean> mayBeOpen) {
     if (level() < FeatureLevel.ASKED_HOLDERS) {
+      mayBeOpen.accept(false);
       return;
     }
     ports.claim(
         new FindHolder(EffectId.parse(holder)),
         reply -> {
-          if (reply instanceof HolderFound(boolean open) && !open) {
+          boolean isClosed = reply instanceof HolderFound(boolean open) && !open;
+          if (isClosed) {
             for (ClaimKey own : claims(waiting, Purpose.LEAVE)) {
               report(new ClaimKey(own.key(), own.call(), holder, own.seconds(), own.use()));
             }
+          }
+          if (!log.isStopped()) {
+            mayBeOpen.accept(!isClosed);
+          }
+        });
+  }
+
+  /**
+   * Tells {@code then} whether an unknown effect's key is held by an equal call that may yet act.
+   * That is asked only if the provider ignores the key, since a repeat would then act as well.
+   */
+  public void awaitsEqualCall(OpenEffect effect, Consumer<Boolean> then) {
+    if (effect.row().repeats() > 0 || !knowsPurposes() || !actsAtEachCall(effect)) {
+      then.accept(false);
+      return;
+    }
+    askEach(
+        claims(effect, Purpose.READ),
+        Standing.SHARED,
+        null,
+        claimed -> {
+          if (claimed != null
+              && claimed.standing() == Standing.SHARED
+              && claimed.fate() == Fate.OPEN
+              && !claimed
+                  .first()
+                  .equals(destinationState.channel().effectId(effect.sequence).toString())) {
+            leaveIfClosed(effect, claimed.first(), then);
+          } else {
+            then.accept(claimed == null);
           }
         });
   }

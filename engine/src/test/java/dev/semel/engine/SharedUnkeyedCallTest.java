@@ -1,0 +1,66 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.port.ApiOperations;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Equal calls share a chosen key that the provider ignores, so each one that is sent acts. */
+class SharedUnkeyedCallTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final FakeServices.Service pay = group.services.get("pay");
+
+  SharedUnkeyedCallTest() {
+    var operations = new ApiOperations("POST", "", ApiOperations.matching(List.of("POST /keyed")));
+    var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+                .withReplies(rules));
+    group.newView();
+  }
+
+  @Test
+  void anOperatorSettlesTheCallThatHoldsAChosenKeyBeforeAnEqualOne() {
+    pay.delayMillis = _ -> 5_000;
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId first = emitWithChosenKey();
+    EffectId second = emitWithChosenKey();
+    ServiceAnswer refusal = new ServiceAnswer(false, 400, new byte[0]);
+    assertThat(group.report("pay").unknown()).isOne();
+
+    group.ask(new GroupRequest.RepeatEffect(second, 0, false));
+    group.runSeconds(1);
+    assertThat(pay.calls).hasSize(1);
+    group.ask(new GroupRequest.ResolveEffect(second, refusal, EffectReport.State.UNKNOWN, 0));
+    assertThat(group.report("pay").unknown()).isOne();
+
+    group.runSeconds(60);
+    group.ask(new GroupRequest.ResolveEffect(first, refusal, EffectReport.State.UNKNOWN, 0));
+    group.runSeconds(1);
+    EffectId third = emitWithChosenKey();
+    group.ask(new GroupRequest.RepeatEffect(second, 0, false));
+    group.runSeconds(1);
+    group.ask(new GroupRequest.RepeatEffect(third, 0, false));
+    group.runSeconds(1);
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  private EffectId emitWithChosenKey() {
+    var reply = app.run(tx -> tx.emit(Effect.call("pay", "/other", "").withIdempotencyKey("key")));
+    group.runSeconds(1);
+    return ((GroupReply.Done) reply).effects().getFirst();
+  }
+}
