@@ -38,19 +38,22 @@ public record ReconfigurationPlanner(
    */
   public @Nullable Reconfiguration nextReconfiguration(int featureLevel) {
     // A learner with no room may never catch up, so it waits for all that have some. Of two
-    // repairs, the one under way goes on, or each would keep undoing the other's copy.
+    // repairs, the one under way goes on, or each would keep undoing the other's copy. A member
+    // that is to leave rejoins only if no successor can take its place.
     return Stream.concat(rejoinings(), replacements())
         .filter(step -> clusterHealth.featureLevelOf(step.learner()) >= featureLevel)
         .min(
             Comparator.comparing((Reconfiguration it) -> lacksRoom(it.learner()))
+                .thenComparing(it -> !isRepair(it))
+                .thenComparing(it -> !assigned().contains(it.learner().node()))
                 .thenComparing(it -> !(isRepair(it) && it.learner().equals(primaryRole.learner()))))
         .orElse(null);
   }
 
-  /** The steps for members that are back with another disk. */
+  /** The steps for members that are back with another disk, even if they are to leave. */
   private Stream<Reconfiguration> rejoinings() {
     return members.slots().stream()
-        .filter(member -> assigned().contains(member.node()) && clusterHealth.of(member) == null)
+        .filter(member -> clusterHealth.of(member) == null)
         .flatMap(
             member ->
                 Stream.ofNullable(clusterHealth.up().get(member.node()))

@@ -301,9 +301,23 @@ public record ClusterStatus(
           throw new IllegalArgumentException(
               "node %d would take on replicas, but does not answer: %s"
                   .formatted(node, unreachable.get(node)));
+        } else if (map.node(node).isEmpty() && isBehind(node, group)) {
+          throw new IllegalArgumentException(
+              "node %d runs an earlier version than the members of group %d, which would never take it on; upgrade it first"
+                  .formatted(node, group.group()));
         }
       }
     }
+  }
+
+  /** A group rises to the lowest feature level of its members. */
+  private boolean isBehind(int node, Group group) {
+    NodeStatus joiner = answers.get(node);
+    return joiner != null
+        && group.members().stream()
+            .map(answers::get)
+            .filter(Objects::nonNull)
+            .allMatch(it -> it.condition().featureLevel() > joiner.featureLevel());
   }
 
   private void checkListens(NodeEntry wanted) {

@@ -1,5 +1,6 @@
 package dev.semel.server.admin;
 
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.Host;
 import dev.semel.host.port.Loop;
 import dev.semel.host.status.GroupStatus;
@@ -90,7 +91,7 @@ public final class Healer {
       return new LivenessReport(
           map == null ? "" : map.cluster(),
           self,
-          Hearing.NONE,
+          new Hearing(0, Map.of(), FeatureLevel.HIGHEST),
           healAfterMillis,
           0,
           0,

@@ -1,6 +1,7 @@
 package dev.semel.server.admin;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.format.Deployment;
@@ -18,7 +19,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,14 +86,28 @@ public record NodeStatus(
    * drained only has to vote.
    */
   public Optional<String> whyNotReady(@Nullable ClusterMap map) {
+    return whyUnfit(map, List.of());
+  }
+
+  /**
+   * Only others can tell a node with an empty disk that a group which it is to leave counts on it.
+   */
+  private Optional<String> whyUnfit(@Nullable ClusterMap map, Collection<NodeStatus> others) {
     NodeEntry entry = map == null ? null : map.node(node).orElse(null);
     if (state != State.SERVING || map == null || entry == null) {
       return whyNotServing().or(() -> Optional.of("the node is not in the cluster map"));
     }
     Map<Integer, String> states = groups.stream().collect(toMap(Group::group, Group::state));
+    Set<Integer> counting =
+        Stream.concat(
+                groups.stream(),
+                others.stream().flatMap(it -> it.groups.stream()).filter(it -> it.view != null))
+            .filter(it -> it.members.contains(node))
+            .map(Group::group)
+            .collect(toSet());
     List<Integer> wanted =
         IntStream.range(0, map.groups())
-            .filter(it -> map.placement().get(it).contains(node))
+            .filter(it -> map.placement().get(it).contains(node) || counting.contains(it))
             .boxed()
             .toList();
     for (int group : wanted) {
@@ -120,7 +137,7 @@ public record NodeStatus(
         neededAndMissed().stream()
             .filter(peer -> others.stream().anyMatch(it -> it.node != peer && it.vouchesFor(peer)))
             .toList();
-    return whyNotReady(map)
+    return whyUnfit(map, others)
         .or(
             () ->
                 cutOff.isEmpty()
@@ -143,6 +160,21 @@ public record NodeStatus(
   /** A node of an earlier release does not say whom it hears, and passes for hearing all. */
   boolean hears(int peer) {
     return liveness == null || !liveness.hearing().misses(peer);
+  }
+
+  /**
+   * Whether the peer sends it heartbeats, as those do that take it for a member of their groups.
+   */
+  boolean isInTouchWith(int peer) {
+    return liveness != null && liveness.hearing().unheardMillis().containsKey(peer) && hears(peer);
+  }
+
+  /** The highest that it may support. A blank node of level 9 or below names none. */
+  int featureLevel() {
+    int named =
+        Math.max(
+            condition.featureLevel(), liveness == null ? 0 : liveness.hearing().featureLevel());
+    return named == 0 ? FeatureLevel.ASKED_HOLDERS : named;
   }
 
   private boolean vouchesFor(int peer) {

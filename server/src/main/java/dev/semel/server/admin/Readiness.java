@@ -15,35 +15,65 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what a node needs to judge itself as {@code semel status} judges it. */
-public record Readiness(
-    Supplier<NodeStatus> own,
-    Supplier<@Nullable ClusterMap> map,
-    Function<NodeEntry, CompletableFuture<NodeStatus>> peers) {
+public final class Readiness {
   /** Together these outlast a hand-over, and are half of the time that a probe is given. */
   private static final int REPEATS = 10;
 
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private final Supplier<NodeStatus> own;
+  private final Supplier<@Nullable ClusterMap> map;
+  private final Function<NodeEntry, CompletableFuture<NodeStatus>> peers;
+
+  /**
+   * Whether peers have shown that no group counts on a replica which this node lacks. That stays so
+   * while it runs, since a node becomes a member only with its replica.
+   */
+  private volatile boolean holdsAll;
+
+  public Readiness(
+      Supplier<NodeStatus> own,
+      Supplier<@Nullable ClusterMap> map,
+      Function<NodeEntry, CompletableFuture<NodeStatus>> peers) {
+    this.own = own;
+    this.map = map;
+    this.peers = peers;
+  }
+
   public void addTo(Router router, Executor blocking) {
     router.add("GET", AdminRoutes.READY, Access.OPEN, AdminRoutes.probe(blocking, this::whyNot));
   }
 
-  /** It blocks while a group changes its view, and while it asks peers about a silent member. */
+  /** It blocks while a group changes its view, and while it asks peers. */
   Optional<String> whyNot() {
     NodeStatus status = own.get();
     for (int i = 0; i < REPEATS && isChangingView(status); i++) {
       LockSupport.parkNanos(PAUSE_NANOS);
       status = own.get();
     }
-    int self = status.node();
-    NodeStatus settled = status;
-    List<NodeEntry> asked =
-        status.neededAndMissed().isEmpty() || status.whyNotReady(map.get()).isPresent()
-            ? List.of()
-            : status.nodes().stream()
-                .filter(it -> it.id() != self && settled.hears(it.id()))
-                .toList();
-    return status.whyNotReady(map.get(), NodeStatuses.of(asked, peers).answers().values());
+    ClusterMap current = map.get();
+    if (current == null || status.whyNotReady(current).isPresent()) {
+      return status.whyNotReady(current);
+    }
+    NodeStatuses others = NodeStatuses.of(peersToAsk(status, current), peers);
+    Optional<String> why = status.whyNotReady(current, others.answers().values());
+    if (why.isEmpty() && !others.answers().isEmpty() && others.unreachable().isEmpty()) {
+      holdsAll = true;
+    }
+    return why;
+  }
+
+  private List<NodeEntry> peersToAsk(NodeStatus status, ClusterMap current) {
+    boolean mayLack = !holdsAll && status.groups().size() < current.groups();
+    boolean asksAround = !status.neededAndMissed().isEmpty();
+    return current.nodes().stream()
+        .filter(it -> it.id() != status.node() && status.hears(it.id()))
+        .filter(
+            it ->
+                (mayLack && (status.groups().isEmpty() || status.isInTouchWith(it.id())))
+                    || (asksAround
+                        && status.nodes().stream().anyMatch(near -> near.id() == it.id())))
+        .toList();
   }
 
   private static boolean isChangingView(NodeStatus status) {

@@ -247,8 +247,7 @@ class ClusterStatusTest {
   void aProbeOutlastsAHandOverButNotAViewChangeThatIsStuck() {
     answerAllWell();
     NodeStatus well = answers.get(2);
-    String json = new String(StatusJson.write(well), UTF_8).replace("backup", "view-change");
-    NodeStatus changing = StatusJson.read(json.getBytes(UTF_8), NodeStatus.class);
+    NodeStatus changing = inState(well, "view-change");
 
     assertThat(
             new Readiness(List.of(changing, changing, well).iterator()::next, () -> MAP, null)
@@ -287,6 +286,49 @@ class ClusterStatusTest {
 
     assertThat(answers.get(6).whyNotReady(placedOn(1, 2, 3, 4, 6)))
         .contains("its replica of group 0 is missing");
+  }
+
+  @Test
+  void aMemberThatIsToLeaveIsNotReadyWithoutItsReplica() {
+    ClusterMap moving = placedOn(1, 2, 3, 4, 6);
+    answerAllWell();
+    NodeStatus well = answers.get(5);
+    String json = new String(StatusJson.write(answers.get(6)), UTF_8);
+    answers.put(
+        5,
+        StatusJson.read(
+            json.replaceAll("(\"node\" ?: ?)6", "$15").getBytes(UTF_8), NodeStatus.class));
+    Readiness readiness =
+        new Readiness(
+            () -> answers.get(5), () -> moving, it -> completedFuture(answers.get(it.id())));
+    assertThat(readiness.whyNot()).contains("its replica of group 0 is missing");
+
+    answers.put(5, inState(well, "catching-up"));
+    assertThat(readiness.whyNot()).contains("its replica of group 0 is catching-up");
+
+    answers.put(5, well);
+    assertThat(readiness.whyNot()).isEmpty();
+  }
+
+  @Test
+  void aNodeOfAnEarlierReleaseIsNotAddedToGroupsThatHaveLeftItBehind() {
+    NodeHealth current =
+        StatusJson.read("{\"featureLevel\": 10}".getBytes(UTF_8), NodeHealth.class);
+    ClusterMap five = MAP.next(MAP.nodes().subList(0, 5), MAP.placement());
+    ClusterMap next = MapChanges.replace(five, 5, node(6));
+    ClusterStatus status = new ClusterStatus(five, answers, Map.of());
+    MEMBERS.forEach(node -> answer(node, null, MEMBERS, current));
+    answer(6, null, MEMBERS);
+    assertThatThrownBy(() -> status.checkSafe(next))
+        .hasMessageContaining("node 6 runs an earlier version than the members of group 0");
+
+    answer(6, null, MEMBERS, current);
+    assertThatCode(() -> status.checkSafe(next)).doesNotThrowAnyException();
+  }
+
+  private static NodeStatus inState(NodeStatus backup, String state) {
+    String json = new String(StatusJson.write(backup), UTF_8).replace("backup", state);
+    return StatusJson.read(json.getBytes(UTF_8), NodeStatus.class);
   }
 
   private static NodeHealth health(boolean canLead, boolean warm) {

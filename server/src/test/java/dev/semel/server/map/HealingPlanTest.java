@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HealingPlanTest {
   private static final long HEAL_AFTER = 60_000;
@@ -20,7 +21,17 @@ class HealingPlanTest {
   private long roomBytes = 1 << 30;
   private int featureLevel = FeatureLevel.HIGHEST;
   private final Map<Integer, String> reportedZones = new HashMap<>();
+  private final Map<Integer, Integer> ownLevels = new HashMap<>();
   private Map<Integer, Long> groupBytes;
+
+  @Test
+  @ExpectedToFail("Known issue: healing-picks-a-node-of-an-earlier-release")
+  void aNodeOfAnEarlierReleaseGetsNoReplicaOfGroupsThatHaveLeftItBehind() {
+    ClusterMap map = PlacementTest.cluster(7, 0);
+    ownLevels.put(7, FeatureLevel.HIGHEST - 1);
+
+    assertThat(replicas(plan(map, 1).next().orElseThrow(), 7)).isEqualTo(replicas(map, 7));
+  }
 
   @Test
   void ofTwoDeadNodesOneGoesFirstAndTheOtherGetsNothingOfIt() {
@@ -215,7 +226,8 @@ class HealingPlanTest {
                   return new LivenessReport(
                       map.cluster(),
                       id,
-                      new Hearing(10 * HEAL_AFTER, unheard, featureLevel),
+                      new Hearing(
+                          10 * HEAL_AFTER, unheard, ownLevels.getOrDefault(id, featureLevel)),
                       healAfterMillis,
                       0,
                       0,

@@ -235,6 +235,29 @@ class HostScriptsTest {
   }
 
   @Test
+  void aLeaverWithAnEmptyDiskYieldsItsSnapshotToItsSuccessor() {
+    ScriptedCluster semel = new ScriptedCluster(6, 1, SETTINGS);
+    for (int stored = 0; stored < 3 * SNAPSHOT_BYTES_PER_SECOND; stored += RECORD_BYTES) {
+      semel.store(0, RECORD_BYTES);
+    }
+    Machine leaver = semel.cluster.machine(semel.cluster.assignment().groups().get(0).getLast());
+    leaver.wipe();
+    leaver.start();
+    semel.run(SECOND);
+    semel.assign(
+        List.of(
+            semel.cluster.machines().stream()
+                .filter(m -> !m.equals(leaver))
+                .map(Machine::node)
+                .toList()),
+        Set.of());
+
+    semel.await("a step is made", () -> status(semel.primary(0), 0).orElseThrow().epoch() > 0);
+    assertThat(status(semel.primary(0), 0).orElseThrow().members())
+        .noneMatch(it -> it.node() == leaver.node());
+  }
+
+  @Test
   void aLeaverDropsItsCopyThoughEveryMemberThatItKnewHasANewDisk() {
     ScriptedCluster semel = new ScriptedCluster(6, 1, SETTINGS);
     List<Integer> before = semel.cluster.assignment().groups().getFirst();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.Machine;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +48,26 @@ class ZoneScriptsTest {
 
     semel.cluster.machine(joiners.get(2)).start();
     semel.await("the group has moved", () -> checkedMembers().equals(wanted));
+  }
+
+  @Test
+  void aLeaverWithAnEmptyDiskRejoinsWhileItsSuccessorIsDown() {
+    joiners.forEach(node -> semel.cluster.machine(node).kill());
+    Set<Integer> wanted = move("abcab", "abc");
+    Machine emptied = semel.cluster.machine(founders.get(2));
+    emptied.wipe();
+    emptied.start();
+
+    semel.await("it is a member with its new disk", () -> isMember(emptied));
+
+    joiners.forEach(node -> semel.cluster.machine(node).start());
+    semel.await("the group has moved", () -> checkedMembers().equals(wanted));
+  }
+
+  private static boolean isMember(Machine machine) {
+    return ScriptedCluster.status(machine, 0)
+        .filter(it -> it.members().contains(machine.member()))
+        .isPresent();
   }
 
   /** Each letter is a node's zone. The first three founders are to leave. */
