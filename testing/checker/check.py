@@ -23,6 +23,7 @@ def judge(record: Json) -> tuple[Lists, Lists, dict[str, int]]:
     calls = check_effects.judge(case, check_commands.judge(case))
     check_flows.judge(case)
     check_nodes.judge_waits(case, check_nodes.judge(case), calls, check_effects.judge_views(case))
+    check_nodes.judge_rates(case)
     return case.wrong, case.notes, +case.counts
 
 

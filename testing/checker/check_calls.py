@@ -1,10 +1,11 @@
 """The rules for the calls of Flow.java."""
 
+import itertools
 import json
 import math
 
 from journals import Flows
-from records import Case, group_of, many
+from records import Case, Json, group_of, many
 
 
 def judge(case: Case, flows: Flows) -> None:
@@ -56,6 +57,9 @@ def judge(case: Case, flows: Flows) -> None:
                 events,
             )
         need(len(acts) <= 1 or shared, "P3 a call acts at most once", events, decided, twins[0])
+        successes = [(each, claim_end(case, stalls, each)) for each in acts if shared and each["status"] == 200]
+        if shared:
+            judge_equal_calls(case, tag, successes, [each["emitted"]["t0"] for each in emitted])
         for each in given_up if acts and not shared else ():
             if each["s"] == 200 and not (rewound and era(each) < len(restores)):
                 need(
@@ -96,8 +100,17 @@ def judge(case: Case, flows: Flows) -> None:
                     effect["cancelled"]["t0"] if effect["cancelled"] else math.inf,
                 )
                 asked = lapsed if restores or any(t < end["t0"] for t in troubles) else max(lapsed, end["t0"] - 1)
+                binding = [act for act, until in successes if effect["emitted"]["t0"] < until]
+                holders = {each["id"] for each in events if each["t"] < min(asked, end["t0"])}
                 need(
-                    not shared or not any(each["status"] == 200 and each["t"] < min(asked, end["t0"]) for each in acts),
+                    restores or not any(act["id"] in holders for act in binding),
+                    "P8/P12 a withdrawal waits for an equal call that holds its key",
+                    end,
+                    events,
+                    effect,
+                )
+                need(
+                    not any(act["t"] < min(asked, end["t0"]) for act in binding),
                     "P8/P12 a call is not withdrawn once an equal one with its key has succeeded",
                     end,
                     events,
@@ -191,6 +204,43 @@ def judge(case: Case, flows: Flows) -> None:
                 key,
                 events,
             )
+
+
+def claim_end(case: Case, stalls: list[float], act: Json) -> float:
+    """The earliest end of the claim to this act's key, which is twice `key-lifetime` after the last attempt claimed it."""
+    until = -math.inf
+    for attempt in case.seen[act["tag"]]:
+        if attempt is act or act["t"] < attempt["t"] < until:
+            # A pause of up to 20 s may lie between the claim and the call's arrival.
+            delay = case.plan["timeout"] + 1 + 20 * any(-3 < t - attempt["t"] < 8 for t in stalls)
+            until = max(until, attempt["t"] - delay + 2 * case.plan["key_seconds"])
+    return until
+
+
+def judge_equal_calls(case: Case, tag: str, successes: list[tuple[Json, float]], emissions: list[float]) -> None:
+    """A success binds the equal calls that are emitted before its claim ends. A refusal binds none."""
+    for (first, until), (second, _) in itertools.pairwise(successes):
+        case.need(
+            any(until < t < second["t"] for t in emissions)
+            or any(
+                each["id"] == second["id"] and each["verb"].startswith("repeat") for each in case.decisions.get(tag, [])
+            )
+            or case.rewound,
+            "ED9 equal calls succeed once while the claim lasts",
+            first,
+            second,
+        )
+    for row in case.listed.get(tag, []):
+        t0, t1, state, may_have_acted = row[:4]
+        case.need(
+            may_have_acted
+            or state in ("outcome-pending", "refused")  # It may have ended before the other was sent.
+            or not any(act["t"] < t0 and t1 < until for act, until in successes)
+            or case.rewound,
+            "OP1 an open call's ACTED is no only if no equal call has succeeded",
+            row,
+            successes,
+        )
 
 
 def judge_restores(case: Case, flows: Flows) -> None:

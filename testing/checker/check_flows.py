@@ -156,11 +156,18 @@ def judge_runs(case: Case, flows: Flows) -> None:
                 counts["timers unscheduled"] += bool(timers.pop(slot, None))
             for timer in step.get("timers", []):
                 due = (timer["at"] if "at" in timer else line.get("now", 0) + timer["after"]) / 1000
+                # A worker's `after` counts from when its answer is taken, which is before the key's next run.
+                latest = due
+                if plan["worker"] and "at" not in timer:
+                    taken = lines[line["n"]]["t0"] if line["n"] < len(lines) else math.inf
+                    ahead = 5.1 if {"clock", "bare"} & set(plan["faults"]) else 0.01
+                    latest = wall(taken) + ahead + timer["after"] / 1000
                 timers[timer["name"]] = {
                     "id": timer["step"]["id"],
                     "name": timer["name"],
                     "due": due,
-                    "exact": due > wall(line["t1"]) + 0.01,
+                    "latest": latest,
+                    "exact": due == latest and due > wall(line["t1"]) + 0.01,
                     "set": line["t1"],
                 }
             for effect in step.get("effects", []):
@@ -179,7 +186,8 @@ def judge_runs(case: Case, flows: Flows) -> None:
         shown = {(key, name): due for each in by["timers"] for key, name, due in each["lines"]}
         for slot in shown.keys() | waiting.keys():
             need(
-                slot in waiting and shown.get(slot) == round(waiting[slot]["due"] * 1000),
+                slot in waiting
+                and waiting[slot]["due"] - 0.0005 < shown.get(slot, 0) / 1000 < waiting[slot]["latest"] + 0.0005,
                 "P10 a timer has fired or still waits",
                 slot,
                 waiting.get(slot),

@@ -6,17 +6,23 @@ import math
 import re
 from typing import Any
 
-from records import Case, Json, Lists, is_answer, many
+from records import PLANNED, Case, Json, Lists, is_answer, many
+
+# Why a call that shares its key becomes unknown with no fault.
+KEY_REASONS = (
+    "it was not sent, because its idempotency key belongs to a different call",
+    "another effect may have used its key",
+)
 
 
 def judge(case: Case) -> list[list[Any]]:
     """Gives the faults of nodes, each with its beginning, end, kind and nodes."""
     plan, faults, notes, counts, by = case.plan, case.faults, case.notes, case.counts, case.by
     seen, listed, need = case.seen, case.listed, case.need
-    if set(plan["faults"]) <= {"roll", "members", "burst", "backlog"}:
+    if set(plan["faults"]) <= PLANNED:
         for tag, rows in listed.items():
             need(
-                all(row[2] != "unknown" for row in rows),
+                all(row[2] != "unknown" or tag.startswith("fs") and row[5].startswith(KEY_REASONS) for row in rows),
                 "E26 a planned hand-over leaves nothing unknown",
                 tag,
                 rows[-1],
@@ -61,6 +67,12 @@ def judge(case: Case) -> list[list[Any]]:
             "BR14 only an outage leaves a gap in the archive",
             event,
         )
+        need(
+            event["e"] != "members" or 2 * max(map(event["zones"].count, event["zones"])) < len(event["zones"]),
+            "MZ3 every group outlives any one zone",
+            event,
+        )
+        need(event["e"] != "permitted" or not event["silent"], "OP10 every group serves after a permitted stop", event)
         need(event["e"] != "gave-up", "BR4 a restore's checklist can be followed", event)
         need(
             event["e"] not in ("phase", "healed") or event["finished"],
@@ -105,6 +117,26 @@ def judge(case: Case) -> list[list[Any]]:
                         (round(event["t1"] - event["t0"], 2), event)
                     )
     return spans
+
+
+def judge_rates(case: Case) -> None:
+    """Calls that a fault has held up may arrive together, so such a stretch is only noted."""
+    nodes = {each["node"] for each in case.faults if each["e"] == "start"}
+    ends = [
+        each["t"]
+        for each in case.faults
+        if each["e"] == "end" and not each["kind"].startswith(("backlog", "burst", "churn", "deploy", "lull", "timers"))
+    ]
+    for name, rate in case.plan["rates"].items():
+        times = [each["t"] for each in case.record["services"] if "tag" in each and each["dest"] == name]
+        for index, began in enumerate(times):
+            calls = bisect.bisect(times, began + 10) - index
+            case.counts[f"most {name} calls in 10 s"] = max(calls, case.counts[f"most {name} calls in 10 s"])
+            if calls > rate * 10.1 + len(nodes):
+                if any(-3 < t - began < 10 for t in ends):
+                    case.notes["ED29 a declared rate was exceeded after a fault"].append((calls, name, began))
+                else:
+                    case.need(False, "ED29 a declared rate holds", calls, name, began)
 
 
 def judge_waits(case: Case, spans: list[list[Any]], calls: dict[str, Json], shown: Lists) -> None:

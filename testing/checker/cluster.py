@@ -18,7 +18,22 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from settings import HERE, KINDS, PORT, SEMEL, faults, folder, now, options, plan, roaming, skewed, state
+from settings import (
+    HERE,
+    KINDS,
+    PORT,
+    SEMEL,
+    WORKER_PORT,
+    faults,
+    folder,
+    now,
+    options,
+    plan,
+    roaming,
+    skewed,
+    state,
+    zone_of,
+)
 
 Process = subprocess.Popen[bytes]
 Rules = list[tuple[str, str]]
@@ -30,6 +45,8 @@ offsets: dict[int, int] = {}
 members: list[int] = list(state["nodes"])
 booting: set[int] = set()
 held: set[int] = set()
+upgraded: set[int] = set()
+operating = threading.Lock()  # `may-stop` reserves nothing, so no change of nodes may begin before its stop.
 tainted: dict[int, float] = {}
 lock, over = threading.RLock(), threading.Event()
 events = open(folder / "faults.jsonl", "a", buffering=1)
@@ -64,9 +81,13 @@ def publish(name: str, content: object) -> None:
         os.replace(folder / "next", folder / name)
 
 
+def program(is_upgraded: bool) -> object:
+    return options.old.resolve() / "bin/semel" if options.old and not is_upgraded else SEMEL
+
+
 def cli(*words: object) -> subprocess.CompletedProcess[str]:
     return sh(
-        SEMEL,
+        program(bool(upgraded)),
         *words,
         "--config",
         folder / "cluster.toml",
@@ -110,12 +131,17 @@ def write_cluster_file(listed: list[int]) -> None:
     text = f'groups = {plan["groups"]}\nloops = {plan["loops"]}\napplications = ["jars/0/apps.jar"]\nidempotency-retention = "{options.forget or 604800}s"\n'
     text += (
         f'erasure-delay = "{plan["erasure"]}s"\n'
-        + 'heal-after = "6s"\n' * ("heal" in faults)
+        + 'heal-after = "6s"\n' * ("heal" in faults or options.zones)
         + '[security]\ndirectory = "certs"\n' * plan["tls"]
     )
     text += "".join(
         f'[[nodes]]\nid = {node}\nhttp = "10.77.0.{node}:{PORT}"\npeer = "10.77.0.{node}:{PORT + 1}"\nwebhooks = "10.77.0.{node}:{PORT + 2}"\n'
+        + f'zone = "{zone_of(node)}"\n' * options.zones
         for node in listed
+    )
+    text += (
+        f'[remote.flow]\nurl = "http://10.77.0.100:{WORKER_PORT}"\ntoken = "{"t0ken-f0r-a-test" * 2}"\n'
+        * options.worker
     )
     text += '[webhooks.hook]\nscheme = "standard-webhooks"\nsecret = "whsec_MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="\napp = "flow"\ncommand = "do"\nkey = "{key}"\n'
     text += (
@@ -125,6 +151,7 @@ def write_cluster_file(listed: list[int]) -> None:
     for name, kind in KINDS.items():
         h2 = plan["h2"] and (name != "once" or options.seed % 3 == 0)
         text += f'[destinations.{name}]\nkind = "{kind}"\nurl = "http://10.77.0.100:{plan["services"][name] + 10 * h2}"\nhttp = "{2 if h2 else 1.1}"\ntimeout = "{plan["timeout"]}s"\n'
+        text += f"calls-per-second = {options.cps}\n" * (name in plan["rates"])
         text += 'provider = "http-status"\n' * (kind != "fenced")
         text += f'key-lifetime = "{plan["key_seconds"]}s"\n' * (name == "keyed") + 'probe-path = "/health"\n' * (
             name == "once" and options.seed % 2
@@ -197,7 +224,7 @@ def start(node: int) -> None:
         f"node-{node}",
         [
             *inside(node),
-            SEMEL,
+            program(node in upgraded),
             "node",
             "--config",
             "cluster.toml",
@@ -325,6 +352,10 @@ def start_service(name: str) -> None:
         f"service-{name}",
         [sys.executable, HERE / "service.py", folder, name, name, plan["services"][name], plan["key_seconds"]],
     )
+
+
+def start_worker() -> None:
+    services["worker"] = spawn("worker", [sys.executable, "-B", HERE / "worker.py", WORKER_PORT])
 
 
 def insist(*words: object) -> None:

@@ -42,10 +42,10 @@ def soon(choices: list[int]) -> int:
 
 def call(name: str) -> Json:
     made = {"tag": name, "destination": rng.choice(plan["destinations"]), "no": chance(0.15), "pad": pad()}
-    if made["destination"] == "keyed" and chance(0.3):
+    if made["destination"] == "keyed" and chance(plan["shared"]):
         made["key"] = f"chosen-{name}"
-        if chance(0.3):  # Calls of one second share a key. Most are equal, and a few clash.
-            shared = f"fs{int(now())}"
+        if chance(plan["shared"]):  # Calls of one second share up to four keys. Most are equal, and a few clash.
+            shared = f"fs{int(now())}x{rng.randrange(1 + int(plan['shared'] * 3))}"
             made |= {
                 "key": shared,
                 "tag": shared + rng.choice("aaaab"),

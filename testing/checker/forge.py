@@ -24,7 +24,8 @@ def forgeries(record: Json) -> Iterator[tuple[Any, ...]]:
         return next(each for each in events[len(events) // 3 :] + events if test(each))
 
     def result(each: Any) -> Any:
-        return (each.get("r") or {}).get("result") or {}
+        found = (each.get("r") or {}).get("result")
+        return found if isinstance(found, dict) else {}  # A webhook's is a word.
 
     def reply(event: Json, **change: Any) -> Json:
         return event | {"r": event["r"] | {"result": result(event) | change}}

@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable
 from typing import Any
 
-from records import Json
+from records import PLANNED, Json
 
 
 def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
@@ -87,9 +87,25 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
             lambda line, effect: line.get("withdrawn") and "name" not in effect and effect["tag"] == effect["id"]
         )
 
-    def withdrawn_twin() -> Any:
-        name = run(lambda line, effect: line.get("withdrawn") and effect.get("tag", "").startswith("fs"))
-        return parts[name[:-1]]["tag"]
+    def success_before_withdrawal() -> Any:
+        name = run(
+            lambda line, effect: line.get("withdrawn")
+            and effect.get("tag", "").startswith("fs")
+            and effect["id"].rsplit(".", 1)[0] in lines
+        )
+        emitted = lines[name.rsplit(".", 1)[0]][0]["t0"] / 1e9
+        return act() | {"tag": parts[name[:-1]]["tag"], "t": emitted - 0.1}
+
+    def shared_success() -> Any:
+        return next(each for each in acts.values() if each["tag"].startswith("fs"))
+
+    def listed(act: Json, state: str) -> Json:
+        row = [act["id"], act["tag"], state, False, 0, ""]
+        return {"e": "list", "t0": act["t"] + 0.01, "t1": act["t"] + 0.02, "s": 200, "r": {"effects": [row]}}
+
+    def timers_shifted(millis: int) -> Any:
+        found = find("timers", lambda each: each["lines"])
+        return swap(found, lines=[[key, name, due + millis] for key, name, due in found["lines"]])
 
     def act() -> Any:
         return acts[called()[:-1]]
@@ -273,18 +289,20 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         "P8/P12": lambda: line(
             run(lambda line, effect: line.get("ok") and effect.get("tag", "").startswith("fs")), withdrawn=True
         ),
-        "P8/P12 a call": lambda: (None, act() | {"tag": withdrawn_twin(), "t": 0}),
+        "P8/P12 a call": lambda: (None, success_before_withdrawal()),
+        "P8/P12 a withdrawal": lambda: not restores
+        and (None, (held := success_before_withdrawal()) | {"e": "call", "res": "429/0"}, held | {"t": 10**9}),
+        "ED9": lambda: (None, shared_success() | {"id": "forged", "t": shared_success()["t"] + 0.01}),
+        "OP1 an open": lambda: (None, listed(shared_success(), "waiting")),
+        "E26": lambda: set(plan["faults"]) <= PLANNED and (None, listed(shared_success(), "unknown")),
+        "P10 a timer has fired": lambda: timers_shifted(-6000),
+        "P10 a timer has fired or": lambda: timers_shifted(30_000),
+        "MZ3": lambda: (None, {"e": "members", "t": 0, "wall": "", "group": 0, "zones": list("aaabc")}),
+        "OP10": lambda: (None, {"e": "permitted", "t": 0, "wall": "", "silent": [0]}),
+        "ED29": lambda: plan["rates"]
+        and (None, *[act() | {"e": "call", "res": "429/0", "t": 10**9}] * (11 * plan["rates"]["once"] + 20)),
         "BR7 a finding": lambda: (acts[finding("closed")],),
-        "OP1 ACTED": lambda: (
-            None,
-            {
-                "e": "list",
-                "t0": act()["t"] + 1,
-                "t1": act()["t"] + 2,
-                "s": 200,
-                "r": {"effects": [[act()["id"], act()["tag"], "waiting", False, 0, ""]]},
-            },
-        ),
+        "OP1 ACTED": lambda: (None, listed(act(), "waiting")),
         "P12 a withdrawn": lambda: (None, act() | {"tag": withdrawn()[:-1]}),
         "P12/TM6": lambda: line(withdrawn(), t1=0),
         "TM5": lambda: line(withdrawn(), status=200),

@@ -18,6 +18,7 @@ from cluster import (
     members,
     nodes,
     note,
+    operating,
     over,
     provide,
     publish,
@@ -28,6 +29,7 @@ from cluster import (
     spaces,
     start,
     start_service,
+    start_worker,
     stop,
     tainted,
     write_cluster_file,
@@ -52,6 +54,20 @@ def service_lane(rng: random.Random) -> None:
         note("end", kind="service-" + kind, service=name)
 
 
+def worker_lane(rng: random.Random) -> None:
+    while not over.wait(rng.choice([3, 6, 12])):
+        kind, worker = rng.choice(["kill", "pause"]), services["worker"]
+        note("begin", kind="worker-" + kind)
+        worker.send_signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+        rest(rng, [0.2, 1, 3, 6])
+        if kind == "kill":
+            worker.wait()
+            start_worker()
+        else:
+            worker.send_signal(signal.SIGCONT)
+        note("end", kind="worker-" + kind)
+
+
 def backlog_lane(rng: random.Random) -> None:
     while not over.wait(rng.choice([3, 10, 20])):
         name = rng.choice(list(KINDS))
@@ -69,7 +85,7 @@ def clock_lane(rng: random.Random) -> None:
 
 
 def deploy_lane(rng: random.Random) -> None:
-    """Deploys and rolls back. It ends on a jar that is not faulty."""
+    """Deploys and rolls back. A second rollback keeps the jar. It ends on a jar that is not faulty."""
     sure, number = [0], 0
     while not over.wait(rng.choice([1, 4, 10])) or not sure or sure[-1] % 3 == 2:
         back, number, began = len(sure) > 1 and rng.random() < 0.3 and "restore" not in faults, number + 1, now()
@@ -82,7 +98,7 @@ def deploy_lane(rng: random.Random) -> None:
             said=(done.stdout + done.stderr)[-200:],
         )
         note("end", kind="deploy")
-        sure = [] if done.returncode else sure + [sure[-2] if back else number]
+        sure = [] if done.returncode else [sure[-2]] * 2 if back else sure + [number]
         if over.is_set() and state.get("closing") or state.get("restoring"):
             sure = []
             time.sleep(2)
@@ -230,7 +246,8 @@ def churn_lane(rng: random.Random) -> None:
         words = rng.choice(
             [f"add {new}", f"replace {old} {new}"] * bool(new) + [f"remove {old}"] * (len(joined) > 5)
         ).split()
-        done = cli("nodes", *words, "--no-wait")
+        with operating:
+            done = cli("nodes", *words, "--no-wait")
         note("end", kind="churn-" + words[0], words=words, code=done.returncode, said=done.stderr[-200:])
         if not done.returncode:
             joined = (joined | {new} if words[0] != "remove" else joined) - ({old} if words[0] != "add" else set())

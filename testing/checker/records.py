@@ -14,6 +14,7 @@ from typing import Any
 Json = dict[str, Any]
 Lists = dict[Any, list[Any]]
 FENCED = ("fenced", "reserving")
+PLANNED = {"roll", "members", "burst", "backlog"}  # With only these faults, every hand-over is planned.
 
 
 def many() -> Lists:

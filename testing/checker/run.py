@@ -38,6 +38,7 @@ from cluster import (
     spawn,
     start,
     start_service,
+    start_worker,
     stop,
     watch,
     watch_cores,
@@ -57,7 +58,9 @@ from other_faults import (
     member_lane,
     service_lane,
     timers_lane,
+    worker_lane,
 )
+from planned_stops import may_stop_lane, upgrade_lane, watch_members
 from restores import restore_lane
 from settings import HERE, KINDS, faults, folder, now, options, plan, shapes, skewed, state
 
@@ -110,7 +113,9 @@ def main() -> None:
         sh("bash", "-c", 'source bin/launch.sh; find_java javac; echo "$JAVA_HOME/bin"').stdout.strip()
     )
     (folder / "classes/META-INF/services").mkdir(parents=True)
-    (folder / "classes/META-INF/services/dev.semel.api.Application").write_text("Tally\nFlow\n")
+    (folder / "classes/META-INF/services/dev.semel.api.Application").write_text(
+        "Tally\n" + "Flow\n" * (not options.worker)
+    )
     sh(
         tools / "javac",
         "-cp",
@@ -131,6 +136,8 @@ def main() -> None:
     for name in KINDS:
         publish(f"mode-{name}", {"noise": 0.002 * ("services" in faults)})
         start_service(name)
+    if options.worker:
+        start_worker()
     if plan["h2"]:
         temporary = "".join(
             f"{each}_temp_path {folder}/images;" for each in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
@@ -174,6 +181,8 @@ def main() -> None:
     ]
     lane(watch, 0)
     lane(watch_cores, 0)
+    if options.zones:
+        lane(watch_members, 0)
     time.sleep(3)
     for source, target in [("{}", "{}.old"), ("{}.old", "{}")] * options.lose:
         stop(list(members))
@@ -202,6 +211,8 @@ def main() -> None:
         )
         if name in faults
     ]
+    tasks += [worker_lane] * (options.worker and "services" in faults)
+    tasks += [upgrade_lane] * bool(options.old) + [may_stop_lane] * options.zones
     lanes = [lane(task, number) for number, task in enumerate(tasks)]
     time.sleep(options.seconds)
     over.set()

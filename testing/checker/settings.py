@@ -75,6 +75,13 @@ parser.add_argument(
 parser.add_argument(
     "--folder", help="for the record and the logs; by default a temporary one, kept only after a failure"
 )
+parser.add_argument("--old", type=pathlib.Path, help="a built earlier checkout, from which the run upgrades")
+parser.add_argument("--worker", action="store_true", help="run Flow as a worker, which the fault `services` also hits")
+parser.add_argument("--zones", action="store_true", help="use three zones, and make the stops that Semel permits")
+parser.add_argument(
+    "--shared", type=float, default=0.3, help="the share of keyed calls that choose a key, and of those that share it"
+)
+parser.add_argument("--cps", type=int, default=0, help="calls-per-second for the fenced and the at-most-once service")
 options = parser.parse_args()
 if not os.environ.get(
     "RECORD_INSIDE"
@@ -89,6 +96,10 @@ words = options.faults.split(",")
 faults = [each for each in ALL if (each in words or "all" in words) and "-" + each not in words]
 if shapes := [each for each in ("members", "churn", "heal", "restore") if each in faults]:  # These exclude each other.
     faults = [each for each in faults if each not in shapes or each == shapes[options.seed % len(shapes)]]
+if options.worker and "deploy" in faults:
+    parser.error("a worker has no jar, so --worker needs faults without deploy")
+if options.old and shapes or options.zones and "restore" in faults:
+    parser.error("--old needs faults without members, churn, heal and restore, and --zones without restore")
 skewed, roaming = {"clock", "bare"} & set(faults), {"churn", "heal"} & set(faults)
 rng = random.Random(options.seed)
 folder = pathlib.Path(options.folder or tempfile.mkdtemp(prefix="semel-record-")).resolve()
@@ -100,6 +111,11 @@ def chosen(given: int | None, choices: list[int]) -> int:
     return drawn if given is None else given
 
 
+def zone_of(node: int) -> str:
+    return ZONES[node % len(ZONES)]
+
+
+ZONES, WORKER_PORT = "abc", 20050
 PORT, KINDS = 20001, {"fenced": "fenced", "reserving": "fenced", "keyed": "idempotency-key", "once": "at-most-once"}
 plan: Json = {
     "seed": options.seed,
@@ -123,6 +139,9 @@ plan: Json = {
 }
 plan |= {
     "flows": options.flows,
+    "shared": options.shared,
+    "worker": options.worker,
+    "rates": dict.fromkeys(["fenced", "once"], options.cps) if options.cps else {},
     "wall": time.time() - now(),
     "backup": chosen(options.backup, [0, 1]) or "restore" in faults,
     "erasure": rng.choice([5, 86400]),

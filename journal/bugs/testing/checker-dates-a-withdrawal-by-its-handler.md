@@ -11,6 +11,8 @@ Status: fixed.
 
 **Fix.** Only a success counts. It must not precede the cancellation or deadline, nor, before the run's first fault, the handler by over a second.
 
+That was too weak, as a model that checked it found: it passed a withdrawal while an equal call held the key and succeeded later. A second rule forbids that, except in runs with restores.
+
 **What was not chosen.** Holding the key until the handler has committed would close that window. It needs a third commit for each withdrawal, and the call that came a millisecond later would act all the same.
 
-**Test.** `check.py --forge P8/P12` plants a success before a withdrawn twin's lapse. Both kept records now pass.
+**Test.** `check.py --forge P8/P12` plants a success before a withdrawn twin's lapse, and a holder that succeeds after it. Both kept records now pass.
