@@ -27,7 +27,7 @@ The key's row now has the first time, the account, and the *holders*: the effect
 
 No outcome waits for its report, which would add a commit to every chain. So a report can be lost with its primary. The other effect then becomes unknown. A cancelled one [asks whether the holder is still open](../../bugs/effects/cancelled-call-waits-for-a-lost-report.md), and pins the row if it is not. A refusal does not free the key for a different call, since the provider may replay it.
 
-**Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent once every heard peer is at level 8. Nodes that share no group do not hear each other, so the nodes of a group that leaves a claim unanswered are asked for heartbeats. If those show level 7, the claim goes again in the old form. With ten nodes and two groups, one of them upgraded, that delayed a call by 2.1 s.
+**Upgrades.** The row's new fields follow the old ones, which is all that a level 7 node reads. The new claim has its own tag on the wire, and is sent unless a heard node [of the key's group](../../bugs/effects/upgraded-group-pays-twice.md) is below level 8. Nodes that share no group do not hear each other, so the nodes of a group that leaves a claim unanswered are asked for heartbeats. If those show level 7, the claim goes again in the old form. With ten nodes and two groups, one of them upgraded, that delayed a call by 2.1 s.
 
 At first every unanswered claim was tried in the old form. That form claims the key whatever was asked, and has no age, so plain outages gave [a false success](../../bugs/effects/outage-turns-a-clash-into-success.md) and [a double charge](../../bugs/effects/outage-lets-a-waiting-twin-pay-again.md). Now a node sends it only while it hears one that would send it too. The key's group keeps its guards against that form, since earlier releases still fall back to it. `OpenClaimsTest` and `SharedKeyUpgradeTest.anOutageOfTheKeysGroupSendsNoClaimOfTheOldForm` test the rule.
 

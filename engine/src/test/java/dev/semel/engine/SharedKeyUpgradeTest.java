@@ -22,6 +22,17 @@ class SharedKeyUpgradeTest extends SharedKeyFixture {
   }
 
   @Test
+  void anOldNodeOfAnotherGroupLetsNoLateTwinActAgain() {
+    start();
+    emit("first");
+    group.otherGroupsLevel = FeatureLevel.RECORDED_DOUBTS - 1;
+    group.runSeconds(120);
+    emit("late");
+    assertThat(pay.calls).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
   void aCancellationDuringAnUpgradeClaimsNothing() {
     group.featureLevel = FeatureLevel.RECORDED_DOUBTS - 1;
     start();

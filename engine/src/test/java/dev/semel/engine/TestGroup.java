@@ -116,6 +116,9 @@ final class TestGroup {
   /** What the members support. */
   int featureLevel = Engine.FEATURE_LEVEL;
 
+  /** That of the heard nodes which hold only other groups. */
+  int otherGroupsLevel = Engine.FEATURE_LEVEL;
+
   long wallMillis = 1_800_000_000_000L;
 
   /** Whether only a bare majority is up, and one of its clocks is an hour slow. */
@@ -549,6 +552,11 @@ final class TestGroup {
 
     @Override
     public int peersLevel() {
+      return Math.min(featureLevel, otherGroupsLevel);
+    }
+
+    @Override
+    public int levelOfGroupFor(GroupRequest.Claim claim) {
       return featureLevel;
     }
 

@@ -365,9 +365,9 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   /** A node below level 8 reads no other form. That one always claims the key, and has no age. */
   private boolean needsOldForm(ClaimKey claim) {
     Purpose purpose = Objects.requireNonNull(claim.use()).purpose();
-    int peersLevel = ports.peersLevel(); // It is 0 until a new process has first looked.
-    return peersLevel > 0
-        && peersLevel < FeatureLevel.RECORDED_DOUBTS
+    int level = ports.levelOfGroupFor(claim);
+    return level > 0
+        && level < FeatureLevel.RECORDED_DOUBTS
         && purpose != Purpose.RELEASE
         && purpose != Purpose.REFUSED;
   }
