@@ -4,7 +4,7 @@ Status: in force.
 
 A worker with one thread goes on with a run that has timed out. Each earlier rule moved the stall to another pattern: many handlers, new keys, or a mended worker.
 
-**The rule.** A run is a trial if its handler, its key or it has timed out and had no answer since. Trials go one at a time, to a free worker. After a new run has blocked the worker, new runs whose handler or key has a strike rest for two timeouts. After a repeat has, repeats rest for 2 to 16 timeouts, by those strikes. Both rests are the node's, for all handlers.
+**The rule.** A run is a trial if its handler, its key or it has timed out and had no answer since. Trials go one at a time, to a free worker. After a new run has blocked the worker, new runs whose handler or key has a strike rest for two timeouts. A key with no strike rests only if the blocking run's key had none either, or [a slow key would shut it out](../../bugs/applications/slow-key-shuts-out-its-handlers-other-keys.md). After a repeat has, repeats rest for 2 to 16 timeouts, by those strikes. Both rests are the node's, for all handlers.
 
 It replaced a rest for each handler, the count of blocks in a row, three tests of what seems slow, and the [queue for slow handlers](lanes-for-a-worker.md).
 

@@ -31,9 +31,13 @@ final class SlowRuns {
     private volatile long newNanos;
     private volatile long repeatNanos;
 
+    /** The same for a new run whose key had no strike. Only that casts doubt on other such keys. */
+    private volatile long newKeyNanos;
+
     Blocks(long longAgoNanos) {
       newNanos = longAgoNanos;
       repeatNanos = longAgoNanos;
+      newKeyNanos = longAgoNanos;
     }
   }
 
@@ -46,6 +50,7 @@ final class SlowRuns {
   private final long timeoutNanos;
   private final Blocks blocks;
   private boolean lastTrialRepeats;
+  private boolean lastTrialsKeyIsNew;
   private long lastTrialNanos;
 
   /** How many trials may be sent, and since when that has been none. */
@@ -76,7 +81,8 @@ final class SlowRuns {
     Timeouts own = timedOut.get(run.self);
     int strikes = Math.max(strikesOf(run.key), strikesOf(run.handler));
     if (own == null) {
-      return nowNanos - blocks.newNanos < restNanos(Math.min(1, strikes));
+      long blockedNanos = strikesOf(run.key) == 0 ? blocks.newKeyNanos : blocks.newNanos;
+      return nowNanos - blockedNanos < restNanos(Math.min(1, strikes));
     }
     return (own.strikes > 1 && nowNanos - own.lastNanos < restNanos(own.strikes))
         || nowNanos - blocks.repeatNanos < restNanos(Math.max(own.strikes, strikes));
@@ -97,6 +103,7 @@ final class SlowRuns {
 
   void onTrialSent(Run run, long nowNanos) {
     lastTrialRepeats = timedOut.containsKey(run.self);
+    lastTrialsKeyIsNew = strikesOf(run.key) == 0;
     permits = Math.max(0, permits - 1);
     lastTrialNanos = nowNanos;
     closedNanos = nowNanos;
@@ -116,6 +123,9 @@ final class SlowRuns {
         blocks.repeatNanos = nowNanos;
       } else if (blocked) {
         blocks.newNanos = nowNanos;
+        if (lastTrialsKeyIsNew) {
+          blocks.newKeyNanos = nowNanos;
+        }
       }
     }
   }

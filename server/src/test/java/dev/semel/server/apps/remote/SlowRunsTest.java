@@ -29,7 +29,7 @@ class SlowRunsTest {
     assertThat(slow.isResting(SlowRuns.Run.of("report", "ada", 7), 6 * TIMEOUT))
         .as("a new input")
         .isEqualTo(blocks);
-    assertThat(slow.isResting(SlowRuns.Run.of("report", "bob", 8), 6 * TIMEOUT)).isEqualTo(blocks);
+    assertThat(slow.isResting(SlowRuns.Run.of("report", "bob", 8), 6 * TIMEOUT)).isFalse();
     assertThat(slow.isResting(SlowRuns.Run.of("take", "ada", 9), 6 * TIMEOUT)).isFalse();
 
     if (blocks) {
@@ -57,6 +57,18 @@ class SlowRunsTest {
     }
     assertThat(slow.isResting(SlowRuns.Run.of("add", "tea", 10), 38 * TIMEOUT)).isTrue();
     assertThat(slow.isResting(SlowRuns.Run.of("add", "tea", 10), 40 * TIMEOUT)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 10})
+  void aHandlersOtherKeysRestOnlyWhileNewKeysBlockTheWorker(int slowKeys) {
+    SlowRuns slow = new SlowRuns(TIMEOUT, new SlowRuns.Blocks(-100 * TIMEOUT), 0);
+    for (int i = 0; i < 10; i++) {
+      block(slow, SlowRuns.Run.of("add", "slow" + i % slowKeys, i), 4 * TIMEOUT * i);
+    }
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "slow0", 10), 38 * TIMEOUT)).isTrue();
+    assertThat(slow.isResting(SlowRuns.Run.of("add", "other", 10), 38 * TIMEOUT))
+        .isEqualTo(slowKeys == 10);
   }
 
   @Test
