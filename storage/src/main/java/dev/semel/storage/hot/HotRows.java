@@ -94,11 +94,15 @@ public final class HotRows {
     int length = log.file().length();
     boolean isStale =
         length >= logBytes / 32 && log.index().rows() > (2 + stagger) * log.index().liveRows();
-    if ((!isStale && length < logBytes * (0.7 + stagger / 4)) || folder.freeBytes() < 4L * length) {
+    // Only live rows are copied. A guess at their size saves reading the log at every checkpoint.
+    long guessBytes = (long) length * log.index().liveRows() / Math.max(1, log.index().rows());
+    if ((!isStale && length < logBytes * (0.7 + stagger / 4)) || !fits(guessBytes, folder)) {
       return this;
     }
     RowLog.Live live = log.live(RowLog.read(log.file(), folder));
-    if (live.rows().isEmpty() || live.length() > logBytes * MOST_LIVE_SHARE) {
+    if (!fits(live.length(), folder)) {
+      return this;
+    } else if (live.rows().isEmpty() || live.length() > logBytes * MOST_LIVE_SHARE) {
       List<Change> rows = live.sorted();
       for (int from = 0; from < rows.size(); from += EVICTED_A_BATCH) {
         evict.accept(
@@ -174,6 +178,10 @@ public final class HotRows {
         new HotRows(new RowLog(longer, index), transientRow, tagMask),
         ordered,
         () -> index.add(new RowBytes(out.array()), out.size(), before.file().length()));
+  }
+
+  private static boolean fits(long copiedBytes, BlockFolder folder) {
+    return folder.freeBytes() >= 4 * copiedBytes;
   }
 
   private static BlockFile newFile(BlockFolder folder) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
+import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.wal.FakeDisk;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HotRowsTest {
   private static final int KEYS = 60;
 
-  private final BlockFolder folder = new BlockFolder(new FakeDisk(Runnable::run));
+  private final FakeDisk disk = new FakeDisk(Runnable::run);
+  private final BlockFolder folder = new BlockFolder(disk);
   private final Map<Byte, String> ordered = new HashMap<>();
   private HotRows rows = HotRows.NONE;
   private int orderedWrites;
@@ -54,6 +57,29 @@ class HotRowsTest {
       assertThat(rows.files().rowLog().length()).isLessThan(3 * KEYS * 32);
     }
     assertThat(orderedWrites).isZero();
+  }
+
+  /** The rows that stay are the log's largest, so its average row understates them. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "2, true", "5, false"})
+  void deletionsShrinkTheLogOnAFullDiskIfTheRestHasRoomToBeCopied(int kept, boolean shrinks) {
+    for (int key = 0; key < KEYS; key++) {
+      write(List.of(new Change(key(key), new byte[key < kept ? 240 : 40], Row.PERMANENT)), 40_000);
+    }
+    int length = rows.files().rowLog().length();
+    disk.setFreeBytes(length);
+    write(
+        IntStream.range(kept, KEYS)
+            .mapToObj(it -> new Change(key(it), null, Row.PERMANENT))
+            .toList(),
+        40_000);
+    write(List.of(), 40_000);
+
+    long left = rows.files().all().stream().mapToLong(BlockFile::bytes).sum();
+    assertThat(left < length).isEqualTo(shrinks);
+    for (int key = 0; key < KEYS; key++) {
+      assertThat(rows.find(key(key), folder)).isEqualTo(key < kept ? new byte[240] : null);
+    }
   }
 
   @Test

@@ -38,6 +38,7 @@ public final class FakeDisk implements Disk {
   private Map<String, File> names = new TreeMap<>();
   private Map<String, File> durableNames = new TreeMap<>();
   private final LongAdder reads = new LongAdder();
+  private volatile long freeBytes = Long.MAX_VALUE;
   private int changes;
   private int failAt = -1;
   private int created;
@@ -188,7 +189,12 @@ public final class FakeDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return Long.MAX_VALUE;
+    return freeBytes;
+  }
+
+  /** Sets what {@link #freeBytes} reports. Writes do not lower it. */
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
   }
 
   @Override
