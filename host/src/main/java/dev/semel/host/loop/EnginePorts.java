@@ -3,7 +3,6 @@ package dev.semel.host.loop;
 import dev.semel.format.effect.Terms;
 import dev.semel.host.relay.GroupRelay;
 import dev.semel.host.relay.OpenClaims;
-import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.port.AgreedTime;
@@ -13,7 +12,6 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Sender;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -79,13 +77,7 @@ record EnginePorts(
 
   @Override
   public int levelOfGroupFor(GroupRequest.Claim claim) {
-    ClusterHealth health = cluster.health();
-    return cluster.nodesOf(claim.groupAmong(cluster.groupCount())).stream()
-        .map(health.up()::get)
-        .filter(Objects::nonNull)
-        .mapToInt(node -> node.nodeHealth().featureLevel())
-        .min()
-        .orElse(0);
+    return cluster.levelsHeardIn(claim.groupAmong(cluster.groupCount())).min().orElse(0);
   }
 
   @Override

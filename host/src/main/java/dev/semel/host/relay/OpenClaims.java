@@ -1,5 +1,7 @@
 package dev.semel.host.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.request.GroupReply;
@@ -9,6 +11,7 @@ import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.state.ArchiveGate;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,13 +27,15 @@ public final class OpenClaims {
   private static final class Open {
     final Claim claim;
     final Consumer<GroupReply> then;
-    final long endNanos;
+    final long askedNanos;
+    final boolean isArchived;
     long sentNanos;
 
-    Open(Claim claim, Consumer<GroupReply> then, long endNanos) {
+    Open(Claim claim, Consumer<GroupReply> then, long askedNanos, boolean isArchived) {
       this.claim = claim;
       this.then = then;
-      this.endNanos = endNanos;
+      this.askedNanos = askedNanos;
+      this.isArchived = isArchived;
     }
   }
 
@@ -49,10 +54,8 @@ public final class OpenClaims {
 
   /** In a cluster that {@code isArchived}, the answer about a key waits for the archive too. */
   public void claim(Claim claim, boolean isArchived, Consumer<GroupReply> then) {
-    long archiveNanos =
-        isArchived && claim instanceof ClaimKey ? ArchiveGate.LONGEST_WAIT_NANOS : 0;
     long nonce = tasks.random().nextLong();
-    Open asked = new Open(claim, then, tasks.nanos() + PATIENCE_NANOS + archiveNanos);
+    Open asked = new Open(claim, then, tasks.nanos(), isArchived && claim instanceof ClaimKey);
     open.put(nonce, asked);
     send(nonce, asked, false);
   }
@@ -69,16 +72,27 @@ public final class OpenClaims {
     if (open.isEmpty()) {
       return;
     }
-    List<Open> lapsed =
-        open.values().stream().filter(asked -> nowNanos - asked.endNanos > 0).toList();
-    open.values().removeIf(asked -> nowNanos - asked.endNanos > 0);
-    lapsed.forEach(asked -> asked.then.accept(new NotPrimary(NotPrimary.UNKNOWN)));
+    List<Long> lapsed =
+        open.entrySet().stream()
+            .filter(each -> hasLapsed(each.getValue(), nowNanos))
+            .map(Map.Entry::getKey)
+            .toList();
+    lapsed.forEach(
+        nonce ->
+            requireNonNull(open.remove(nonce)).then.accept(new NotPrimary(NotPrimary.UNKNOWN)));
     open.forEach(
         (nonce, asked) -> {
           if (nowNanos - asked.sentNanos > RESEND_NANOS) {
             send(nonce, asked, true);
           }
         });
+  }
+
+  private boolean hasLapsed(Open asked, long nowNanos) {
+    long overdueNanos = nowNanos - asked.askedNanos - PATIENCE_NANOS;
+    return overdueNanos > ArchiveGate.LONGEST_WAIT_NANOS
+        || (overdueNanos > 0
+            && !(asked.isArchived && relay.mayAwaitArchive(asked.claim.groupAmong(groupCount))));
   }
 
   private void send(long nonce, Open asked, boolean unanswered) {

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.port.Assignment;
 import dev.semel.host.runtime.GroupTasks;
+import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.status.MemberClocks;
+import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.Parcel;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.vsr.log.Member;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,6 +22,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OpenClaimsTest {
   /** Group 0 on node 1, whose parcels are all lost. */
@@ -68,8 +74,20 @@ class OpenClaimsTest {
           new MemberClocks(1, () -> 0, asker::nanos));
   private final OpenClaims claims = new OpenClaims(asker, 2, new GroupRelay(asker, cluster, asker));
 
+  @ParameterizedTest
+  @CsvSource({"1, 8", "3, 7"})
+  void aClaimDoesNotWaitForTheArchiveOfAGroupThatCannotAnswer(int heard, int level) {
+    hear(heard, level);
+    List<GroupReply> replies = new ArrayList<>();
+    claims.claim(CLAIM, true, replies::add);
+
+    tickAt(3);
+    assertThat(replies).hasSize(1);
+  }
+
   @Test
   void aClaimWaitsLongerIfItsAnswerWaitsForAnArchive() {
+    hear(2, 8);
     List<String> lapsed = new ArrayList<>();
     claims.claim(CLAIM, true, _ -> lapsed.add("archived"));
     claims.claim(CLAIM, false, _ -> lapsed.add("plain"));
@@ -87,6 +105,31 @@ class OpenClaimsTest {
 
     tickAt(1);
     assertThat(cluster.askedAbout).containsExactly(2, 3, 4);
+  }
+
+  private void hear(int nodes, int level) {
+    NodeHealth unknown = NodeHealth.UNKNOWN;
+    var health =
+        new NodeHealth(
+            0,
+            0,
+            0,
+            false,
+            true,
+            true,
+            true,
+            false,
+            false,
+            level,
+            unknown.load(),
+            List.of(),
+            List.of(),
+            unknown.disk());
+    Map<Integer, ClusterHealth.Node> up = new HashMap<>();
+    for (int node = 2; node < 2 + nodes; node++) {
+      up.put(node, new ClusterHealth.Node(new Member(node, 1), health));
+    }
+    cluster.publish(new ClusterHealth(cluster.self, up, 1, cluster.health().room(), null));
   }
 
   private void tickAt(int seconds) {
