@@ -32,6 +32,9 @@ final class AcrossHistories implements Checker {
   /** Their intents. A call inside a gap is listed with none. */
   private final Set<Integer> listedIntents = new HashSet<>();
 
+  /** The effects that an operator has asked a later history than their own to repeat. */
+  private final Set<EffectId> repeatedLater = new HashSet<>();
+
   AcrossHistories(Losses losses) {
     this.losses = losses;
   }
@@ -52,6 +55,9 @@ final class AcrossHistories implements Checker {
     for (Finding finding : findings) {
       if (finding.kind() == Finding.Kind.IN_A_GAP) {
         listed.add(finding.id());
+        repeatedLater.stream()
+            .filter(it -> standInFor(it).equals(finding.id()))
+            .forEach(listed::add);
         continue;
       }
       int intent = EmittedEffect.numberIn(finding.row().intent().path());
@@ -69,6 +75,12 @@ final class AcrossHistories implements Checker {
       }
       listed.add(finding.id());
       listedIntents.add(intent);
+    }
+  }
+
+  void onRepeated(EffectId id, long history) {
+    if (history != id.cluster()) {
+      repeatedLater.add(id);
     }
   }
 
@@ -97,7 +109,8 @@ final class AcrossHistories implements Checker {
   private @Nullable String brokenRule(Order order, int step) {
     int intent = order.calls.get(step).number();
     EffectId success = successOf(intent);
-    boolean isAccounted = success == null || isListed(success) || losses.isUnrecorded(success);
+    boolean isAccounted =
+        success == null || listed.contains(success) || losses.isUnrecorded(success);
     if (order.state != Order.State.SETTLED) {
       return isAccounted || listedIntents.contains(intent)
           ? null
@@ -112,10 +125,9 @@ final class AcrossHistories implements Checker {
     return isTrue ? null : "true outcomes across histories";
   }
 
-  /** The sequence 0 stands for the inherited effects that closed inside a gap. */
-  private boolean isListed(EffectId id) {
-    return listed.contains(id)
-        || listed.contains(new EffectId(id.cluster(), id.group(), id.destination(), 0));
+  /** The ID under which a restore lists an inherited effect that was repeated inside a gap. */
+  private static EffectId standInFor(EffectId id) {
+    return new EffectId(id.cluster(), id.group(), id.destination(), 0);
   }
 
   private @Nullable EffectId successOf(int intent) {

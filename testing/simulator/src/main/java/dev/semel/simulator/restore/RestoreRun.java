@@ -25,6 +25,7 @@ import dev.semel.simulator.world.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -133,7 +134,7 @@ public final class RestoreRun {
     if (!archive.effectsWait()) {
       losses.openGate();
     }
-    users = new Users(world, history, cluster, services.ledger(), orders, retries, isExact);
+    users = newUsers();
     releases = new Releases(world, history, cluster, losses, Releases.Manner.CAREFUL, true);
     times = new CallTimes(prng, tool::nowMillis);
     history.add(times);
@@ -383,8 +384,21 @@ public final class RestoreRun {
     plans.add(plan);
     cluster = restored.cluster();
     cluster.archiveTo(archive);
-    users = new Users(world, history, cluster, services.ledger(), orders, retries, isExact);
+    users = newUsers();
     releases = new Releases(world, history, cluster, losses, manner, isIntact);
+  }
+
+  private Users newUsers() {
+    long present = HexFormat.fromHexDigitsToLong(histories().getLast());
+    return new Users(
+        world,
+        history,
+        cluster,
+        services.ledger(),
+        orders,
+        retries,
+        isExact,
+        id -> checker.onRepeated(id, present));
   }
 
   private RestoreRequest requestOf(boolean takeOver, RestoreOptions options) {

@@ -2,6 +2,7 @@ package dev.semel.simulator.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
@@ -30,6 +31,7 @@ final class Users {
   /** Whether every restore so far was to the end of an archive that lacked no call. */
   private final boolean isExact;
 
+  private final Consumer<EffectId> onRepeat;
   private boolean superseded;
 
   Users(
@@ -39,13 +41,15 @@ final class Users {
       ProviderLedger ledger,
       List<Order> orders,
       boolean retries,
-      boolean isExact) {
+      boolean isExact,
+      Consumer<EffectId> onRepeat) {
     this.world = world;
     this.history = history;
     this.cluster = cluster;
     this.ledger = ledger;
     this.orders = orders;
     this.isExact = isExact;
+    this.onRepeat = onRepeat;
 
     orders.forEach(
         order -> order.state = order.mayBeLost && !retries ? State.READING : State.SENDING);
@@ -130,10 +134,15 @@ final class Users {
     boolean done = found == ProviderLedger.Finding.DONE;
     if (found != ProviderLedger.Finding.UNDER_WAY) {
       ServiceAnswer answer = new ServiceAnswer(done, done ? 200 : 402, new byte[0]);
+      boolean repeats =
+          found == ProviderLedger.Finding.NOTHING
+              && !effect.detail().contains("the receiver has closed it");
+      if (repeats) {
+        onRepeat.accept(effect.id());
+      }
       ask(
           effect.id().group(),
-          found == ProviderLedger.Finding.NOTHING
-                  && !effect.detail().contains("the receiver has closed it")
+          repeats
               ? new GroupRequest.RepeatEffect(effect.id(), effect.repeats())
               : new GroupRequest.ResolveEffect(
                   effect.id(), answer, effect.state(), effect.repeats()),

@@ -1,9 +1,11 @@
 package dev.semel.simulator.restore;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.StreamSegment;
 import dev.semel.backup.layout.StreamWriter;
 import dev.semel.engine.restore.Finding;
@@ -37,6 +39,12 @@ class AcrossHistoriesTest {
   private static final ObservedCall SENT = new ObservedCall(1, Provider.SMS, SECOND, 5, INTENT);
   private static final Event SUCCESS = new Event.Acted(SENT, 201, true);
   private static final Entry EMISSION = new Entry(1, 5, 0, Entry.Kind.DECISIONS, new byte[0]);
+  private static final EffectRow ROW =
+      new EffectRow(
+          1,
+          AppKey.of(OrderApp.NAME, "0"),
+          new Intent("", "", CALL.path(), new byte[0]),
+          EffectProgress.PLAIN);
 
   private final Losses losses = new Losses();
   private final AcrossHistories checker = new AcrossHistories(losses);
@@ -89,14 +97,36 @@ class AcrossHistoriesTest {
 
   @Test
   void aCallThatDidNotWaitMustBeListedIfTheStorageHasItsEntry() throws IOException {
-    var _ =
-        new StreamWriter(storage, 1)
-            .append(0, List.of(new StreamSegment.Run(0, List.of(EMISSION))), List.of());
+    storeEmission(EMISSION.op());
     actUngated(SENT);
     var _ = losses.onEnded(storage, 1);
 
     assertThatThrownBy(() -> compareAs(Order.State.DROPPED)).isInstanceOf(Violation.class);
     assertThatThrownBy(() -> compareAs(Order.State.LOST)).isInstanceOf(Violation.class);
+  }
+
+  @Test
+  void anEntryThatNoMarkHasJoinedCannotBeRead() throws IOException {
+    storeEmission(0);
+    actUngated(SENT);
+
+    assertThat(losses.onEnded(storage, 1)).containsExactly(SENT);
+  }
+
+  @Test
+  void theSequenceZeroStandsOnlyForWhatALaterHistorysOperatorHasRepeated() {
+    EffectId zero = new EffectId(SECOND.cluster(), SECOND.group(), SECOND.destination(), 0);
+    List<Finding> gap =
+        List.of(new Finding(Finding.Kind.IN_A_GAP, zero, "sms", ROW, EffectProgress.PLAIN));
+    checker.observe(SUCCESS);
+    checker.onRepeated(SECOND, SECOND.cluster());
+    checker.onRestored(gap);
+    assertThatThrownBy(() -> compareAs(Order.State.DROPPED)).isInstanceOf(Violation.class);
+
+    checker.onRepeated(SECOND, 3);
+    assertThatThrownBy(() -> compareAs(Order.State.DROPPED)).isInstanceOf(Violation.class);
+    checker.onRestored(gap);
+    assertThatCode(() -> compareAs(Order.State.DROPPED)).doesNotThrowAnyException();
   }
 
   @Test
@@ -126,6 +156,14 @@ class AcrossHistoriesTest {
     assertThatThrownBy(losses::onUnwittingRelease).isInstanceOf(Violation.class);
   }
 
+  /** A node stores each run with its group's mark, and a restore reads only as far as that says. */
+  private void storeEmission(long archivedOp) throws IOException {
+    Mark mark = new Mark(0, EMISSION.op(), EMISSION.op(), archivedOp, 0, 0);
+    var _ =
+        new StreamWriter(storage, 1)
+            .append(0, List.of(new StreamSegment.Run(0, List.of(EMISSION))), List.of(mark));
+  }
+
   private void actUngated(ObservedCall... calls) {
     losses.openGate();
     Stream.of(calls).forEach(call -> losses.onEmitted(0, call.intent()));
@@ -139,17 +177,11 @@ class AcrossHistoriesTest {
   }
 
   private void list(EffectId id, boolean succeeded) {
-    EffectRow row =
-        new EffectRow(
-            1,
-            AppKey.of(OrderApp.NAME, "0"),
-            new Intent("", "", CALL.path(), new byte[0]),
-            EffectProgress.PLAIN);
     ServiceAnswer answer = new ServiceAnswer(succeeded, succeeded ? 201 : 402, new byte[0]);
     checker.onRestored(
         List.of(
             new Finding(
-                Finding.Kind.DROPPED, id, "sms", row, new EffectProgress.Answered(answer))));
+                Finding.Kind.DROPPED, id, "sms", ROW, new EffectProgress.Answered(answer))));
   }
 
   private void compareWithRefusal() {
