@@ -8,11 +8,15 @@ Status: open.
 
 **Fixed where the primary has heard the absent members.** It runs their clocks on from their last heartbeats. They never give the time themselves: they vouch for the heard clocks that they agree with, and those decide if together they are a majority. A withdrawal then comes 5 s late, which is how far agreeing clocks may differ.
 
-**What is left.** The call still waits, until its deadline has passed on the slowest clock or a member returns, in two cases:
+**Fixed where a fast backup has kept its lead.** With one node of three down, only the primary's own clock agrees with the absent member. Its vouching was refused whenever a heard clock was ahead, in case the primary's machine had stood still with both of its clocks. That was a guess: a standstill adds to the lead of every heard clock. So an absent member now vouches if those leads have not changed since 5 s before its last heartbeat. To mislead this, two machines must stand still together, for just as long as the backup was fast, or its clock must be set back by that length during the standstill. With three real processes, a backup two days fast and the other one killed, the call was still pending after 25 s before the fix, and succeeded after it.
 
-- The primary has not heard the absent members since it started. Two right clocks beside a slow one then look just like two fast clocks beside a right one.
-- Only the primary's own clock agrees with them, and a heard one is ahead. That looks just like a primary whose machine stood still with both of its clocks.
+**What is left.** The call waits, until its deadline has passed on the slowest clock or a member returns, in two cases. In each, two runs give the primary the same readings, with at most one wrong clock of three. The deadline lies between its clock and its backup's.
 
-Withdrawing at once would lose calls that are in time, and sending would make late ones.
+| Case | The call is in time | The call is late |
+|---|---|---|
+| The primary has not heard the absent member since it started | The backup is a day fast | The primary is a day slow |
+| The backup's lead appeared or changed after the member left | The backup's clock jumps a day ahead | Both machines are suspended for a day, and only the backup's clock has been corrected |
 
-**Test.** `MemberClocksTest.absentMembersVouchForTheRightClocksOfABareMajority`. `aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard` is expected to fail.
+Sending makes a late call in the second run, and withdrawing loses a timely one in the first. The monotonic times in heartbeats are the same in both runs too. Only a third clock tells them apart.
+
+**Test.** `MemberClocksTest.absentMembersVouchForTheRightClocksOfABareMajority` and `theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead`. `aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard` is expected to fail.

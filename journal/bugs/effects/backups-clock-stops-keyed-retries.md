@@ -8,11 +8,18 @@ Status: open.
 
 **Fixed while the clocks keep their distance.** They then agree on a mark's age, so each is compared with itself.
 
+**Fixed when a member leaves beside a backup that was already fast.** The absent member now [vouches for the primary's clock](../applications/deadline-waits-for-the-clocks.md). With three real processes and a backup two days fast, a call got 503 and the other backup was killed. Its retry was still pending 25 s after the service's return before the fix, and succeeded after it.
+
 **What is left.** The retry still waits, with the reason "its deadline passed", or becomes unknown, in these cases. Nothing is doubled.
 
-- The distance has changed since the first attempt, or a member has left or returned. A backup's clock that jumps ahead looks just like a primary whose machine stood still with both clocks, and whose key has expired.
-- The key's age dates from another primary, another effect or a restart of all nodes. No distance is stored with it.
+- The distance has changed since the first attempt, or a member has returned.
+- No absent member vouches for a clock, and the key's age dates from another primary, another effect or a restart of all nodes. No distance is stored with it. Storing one in marks and claims has not been tried.
 
-**What a fix needs.** In one run a slow backup's clock is mended by 200 s. In another a fast primary's machine stands still for 200 s, and its key expires. The wall times in the heartbeats are the same in both, so they would have to carry their senders' monotonic times too. That has not been tried.
+**Why monotonic times are no fix for the first.** We guessed that heartbeats would only have to carry their senders' monotonic times. They already do, and these two runs still give the same readings of all four clocks. Keys last 100 s, and the third member is down.
 
-**Test.** `WrongClockTest.aLoneBackupsWrongClockStopsNoRetry`. `mendingThatClockStopsNoRetry` is expected to fail.
+1. The backup is 200 s slow at the first attempt, and is then mended. The key is young.
+2. The primary is 200 s fast at the first attempt. Both machines are then suspended for 200 s, and the backup's wall clock is corrected as it wakes. The key has expired.
+
+Most wall clocks are right whenever a call could start, so a retry in the second run would break the promise. A backup that jumps ahead has the same twin, with a primary that was right and is not yet corrected.
+
+**Test.** `WrongClockTest.aLoneBackupsWrongClockStopsNoRetry` and `MemberClocksTest.theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead`. `WrongClockTest.mendingThatClockStopsNoRetry` is expected to fail.

@@ -1,5 +1,7 @@
 package dev.semel.host.status;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -50,18 +52,35 @@ public final class MemberClocks {
       return holdsAt(ownMillis - now) && now >= spanStart && now - spanStart <= TOLERANCE_MILLIS;
     }
 
+    /** Adds one heartbeat, which is given as a span of its own. */
+    Samples then(Samples beat) {
+      if (!holdsAt(beat.ownOffset)) {
+        // Heartbeats that have queued up come first, so the peer counts only a span later.
+        return new Samples(
+            beat.shown, beat.spanStart + SPAN_MILLIS, beat.offset, beat.offset, beat.ownOffset);
+      }
+      return beat.spanStart - spanStart < SPAN_MILLIS
+          ? new Samples(
+              beat.shown, spanStart, Math.max(beat.offset, offset), earlierOffset, beat.ownOffset)
+          : new Samples(beat.shown, beat.spanStart, beat.offset, offset, beat.ownOffset);
+    }
+
     long clockAt(long now) {
       return now + Math.max(offset, earlierOffset);
     }
   }
 
+  /** A peer's offset has stayed near this one since that monotonic time. */
+  private record Steady(long offset, long since) {}
+
   /** The clock of a member that is heard, and the last reading that it has really shown. */
-  private record Heard(long clock, long shown, boolean isOwn) {}
+  private record Heard(int node, long clock, long shown) {}
 
   private final int self;
   private final LongSupplier wallMillis;
   private final LongSupplier nanoTime;
   private final Map<Integer, Samples> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, Steady> steady = new ConcurrentHashMap<>();
 
   public MemberClocks(int self, LongSupplier wallMillis, LongSupplier nanoTime) {
     this.self = self;
@@ -100,20 +119,14 @@ public final class MemberClocks {
     peers.compute(
         node,
         (_, last) -> {
-          if (last == null) {
-            return new Samples(sentMillis, now, offset, offset, ownOffset);
-          } else if (!last.holdsAt(ownOffset)) {
-            // Heartbeats that have queued up come first, so the peer counts only a span later.
-            return new Samples(sentMillis, now + SPAN_MILLIS, offset, offset, ownOffset);
-          }
-          return now - last.spanStart < SPAN_MILLIS
-              ? new Samples(
-                  sentMillis,
-                  last.spanStart,
-                  Math.max(offset, last.offset),
-                  last.earlierOffset,
-                  ownOffset)
-              : new Samples(sentMillis, now, offset, last.offset, ownOffset);
+          Samples beat = new Samples(sentMillis, now, offset, offset, ownOffset);
+          Samples next = last == null ? beat : last.then(beat);
+          steady.merge(
+              node,
+              new Steady(next.clockAt(now) - now, now),
+              (old, fresh) ->
+                  Math.abs(fresh.offset - old.offset) <= TOLERANCE_MILLIS ? old : fresh);
+          return next;
         });
   }
 
@@ -189,29 +202,44 @@ public final class MemberClocks {
    */
   private List<Heard> vouchedFor(Members members, long now, long own) {
     List<Heard> heard = new ArrayList<>();
-    List<Long> absent = new ArrayList<>();
+    List<Samples> absent = new ArrayList<>();
     for (Member member : members.slots()) {
       Samples peer = peers.get(member.node());
       if (member.node() == self) {
-        heard.add(new Heard(own, own, true));
+        heard.add(new Heard(self, own, own));
       } else if (peer != null && peer.countsAt(now, own)) {
-        heard.add(new Heard(peer.clockAt(now), peer.shown - 1, false));
+        heard.add(new Heard(member.node(), peer.clockAt(now), peer.shown - 1));
       } else if (peer != null) {
-        absent.add(peer.clockAt(now));
+        absent.add(peer);
       }
     }
     for (Heard candidate : heard.size() < members.majority() ? List.<Heard>of() : heard) {
       LongPredicate agrees = clock -> Math.abs(clock - candidate.clock) <= TOLERANCE_MILLIS;
       List<Heard> agreeing = heard.stream().filter(it -> agrees.test(it.clock)).toList();
-      // If both of this machine's clocks have stood still, the absent ones look as slow as its own.
-      boolean mayHaveStood =
-          agreeing.stream().allMatch(Heard::isOwn) && heard.stream().anyMatch(it -> it.clock > own);
-      if (!mayHaveStood
-          && agreeing.size() + absent.stream().filter(agrees::test).count() >= members.majority()) {
+      boolean isAlone = agreeing.stream().allMatch(it -> it.node == self);
+      long since = isAlone ? runningSince(heard, own) : Long.MIN_VALUE;
+      long vouching =
+          absent.stream()
+              .filter(it -> it.spanStart >= since && agrees.test(it.clockAt(now)))
+              .count();
+      if (agreeing.size() + vouching >= members.majority()) {
         return agreeing;
       }
     }
     return List.of();
+  }
+
+  /**
+   * The monotonic time since which this machine's clocks have not both stood still. A standstill
+   * makes the absent members look as slow as its own clock, and adds to the lead of the heard ones.
+   * The heartbeats that come just after it may have been sent before it.
+   */
+  private long runningSince(List<Heard> heard, long own) {
+    return heard.stream()
+        .filter(it -> it.clock > own)
+        .mapToLong(it -> requireNonNull(steady.get(it.node)).since + TOLERANCE_MILLIS)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   private long monotonicMillis() {

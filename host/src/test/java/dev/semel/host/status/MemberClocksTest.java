@@ -7,6 +7,8 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -82,6 +84,42 @@ class MemberClocksTest {
   void aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard() {
     run(0, DAY, 0L, null, null);
     assertDeadlinesOnTime();
+  }
+
+  @Test
+  void theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead() {
+    run(0, DAY, DAY, 0L, 0L);
+    run(0, DAY, DAY, null, null);
+    assertDeadlinesOnTime();
+
+    pass(60_000); // The process is paused, and heartbeats queue up.
+    hear(DAY - 60_000, DAY - 60_000, null, null);
+    run(0, DAY, DAY, null, null);
+    assertDeadlinesOnTime();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60000, 1", "0, 2000, 30", "86400000, 60000, 1"})
+  void aLeadThatHasChangedMayBeThePrimarysStandstill(long firstLead, long stopMillis, int stops) {
+    run(0, firstLead, firstLead, 0L, 0L);
+    run(0, firstLead, firstLead, null, null);
+    for (int stop = 1; stop <= stops; stop++) {
+      trueMillis += stopMillis;
+      run(-stop * stopMillis, 0L, 0L, null, null);
+    }
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
+  }
+
+  @Test
+  void aHeartbeatThatQueuedDuringAStandstillVouchesForNothing() {
+    run(0, 0L, 0L, 0L, 0L);
+    trueMillis += DAY;
+    ownError = -DAY;
+    hear(0L, 0L, null, null);
+    pass(1_000);
+    hear(0L, 0L, -DAY, -DAY);
+    run(-DAY, 0L, 0L, null, null);
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
   }
 
   @Test
