@@ -17,4 +17,14 @@ so none can serve as the trial. Only `probe-path`, or a `replies.retry` rule on 
 **Tried and failed.** With gaps that go on growing, an outage of five minutes left five unknown beyond the first ten, and none of the other 35 effects went within 50 s of its end.
 A guessed `OPTIONS` probe [told up from down at 3 of 10 set-ups](../../decisions/effects/one-judge.md), and held effects for minutes at some of the others.
 
+A longer gap only trades unknown effects for waiting. These are from one node in the engine's test group, with 100 effects. Each cell has the unknown effects, the ten that open the breaker included, and the wait after the service's return.
+
+| Longest gap | Outage of 1 minute | 5 minutes | 30 minutes |
+|---|---|---|---|
+| 45 s, as now | 14, 39 s | 19, 24 s | 52, 9 s |
+| 300 s | 14, 102 s | 15, 162 s | 20, 162 s |
+| None | 14, 102 s | 15, 186 s | 17, 2,574 s |
+
+The same trials fall on calls whose key a keyed destination's provider ignores, if no keyed call closes the breaker first. Such a destination cannot set `probe-path`.
+
 **Test.** `AmbiguousServiceTest.anOutageBehindAGatewayLeavesNoMoreUnknownOnceTheBreakerIsOpen` is expected to fail.

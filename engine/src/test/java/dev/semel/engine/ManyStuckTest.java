@@ -8,6 +8,7 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.report.EffectReport;
@@ -272,6 +273,55 @@ class ManyStuckTest {
     assertThat(group.report("ship").open()).isZero();
     assertThat(pay.calls).filteredOn(body -> body.contains("bad")).hasSize(20);
     assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void aHandOverWithLittleRoomFirstLogsTheAnswersOfCallsWhoseKeyIsIgnored() {
+    String large = "{\"page\":\"" + "x".repeat(30_000) + "\"}";
+    pay.instead = body -> FakeServices.response(200, body.contains("keyed") ? large : "{}");
+    Scripted app = emitWithSlowOutcomes(256, 30, "keyed", "other");
+    runTurns(6);
+    assertThat(group.primary.unloggedAnswers()).isGreaterThan(50);
+    group.diskRoom = new DiskRoom(1 << 20, 1 << 20, 1 << 20);
+    group.primary.quiesce();
+    app.onOutcome = (_, _) -> {};
+    group.diskRoom = DiskRoom.AMPLE;
+    group.newView(group.log.size());
+    group.runSeconds(10);
+
+    assertThat(group.report("pay").unknown()).isZero();
+    assertThat(pay.calls).as("keyed answers found no room").hasSizeGreaterThan(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 9, 12})
+  void aCrashLeavesNoMoreCallsWhoseKeyIsIgnoredUnknownThanTheConcurrency(int turns) {
+    Scripted app = emitWithSlowOutcomes(8, 60, "other");
+    runTurns(turns);
+    app.onOutcome = (_, _) -> {};
+    group.newView(group.log.size());
+    group.runSeconds(10);
+
+    assertThat(group.report("pay").unknown()).isBetween(1L, 8L);
+    assertThat(group.report("pay").open()).isEqualTo(group.report("pay").unknown());
+  }
+
+  private Scripted emitWithSlowOutcomes(int concurrency, int each, String... paths) {
+    Scripted app = new Scripted(group);
+    app.onOutcome = (_, _) -> group.freeze(Duration.ofMillis(50));
+    group.destinations = List.of(UnkeyedOperationTest.PAY.withConcurrency(concurrency));
+    group.newView();
+    group.submit(
+        app.command(
+            tx -> {
+              for (String path : paths) {
+                for (int i = 0; i < each; i++) {
+                  tx.emit(Effect.call("pay", "/" + path, path).then(Scripted.OUTCOME, ""));
+                }
+              }
+              return 0;
+            }));
+    return app;
   }
 
   private Scripted gatherOutcomesThatFailSlowly(DestinationKind kind) {

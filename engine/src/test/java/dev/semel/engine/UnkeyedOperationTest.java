@@ -17,17 +17,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A keyed destination's provider ignores the key on some paths. */
 class UnkeyedOperationTest {
+  private static final ApiOperations OPERATIONS =
+      new ApiOperations("POST", "", ApiOperations.matching(List.of("POST /keyed")));
+  static final Destination PAY =
+      Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+          .withReplies(
+              new ReplyRules(List.of(), List.of(), List.of(), List.of(), OPERATIONS, true));
+
   private final TestGroup group = new TestGroup(1);
   private final Scripted app = new Scripted(group);
   private final FakeServices.Service pay = group.services.get("pay");
 
   UnkeyedOperationTest() {
-    var operations = new ApiOperations("POST", "", ApiOperations.matching(List.of("POST /keyed")));
-    var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
-    group.destinations =
-        List.of(
-            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
-                .withReplies(rules));
+    group.destinations = List.of(PAY);
     group.newView();
   }
 

@@ -1,6 +1,5 @@
 package dev.semel.outbox;
 
-import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
@@ -404,9 +403,7 @@ public final class Outbox {
     liftUnusedMarks();
     // The log may lack room for all. A new primary could not ask for an at-most-once answer again,
     // and would not believe a repeated keyed refusal, so those go first.
-    for (DestinationQueue queue : queues) {
-      queue.driver().logAnswers(_ -> queue.kind() == DestinationKind.AT_MOST_ONCE);
-    }
+    List.of(queues).forEach(queue -> queue.driver().logAnswers(effect -> effect.isUnrepeatable));
     List.of(queues)
         .forEach(queue -> queue.driver().logAnswers(effect -> !effect.answer().succeeded()));
     List.of(queues).forEach(queue -> queue.driver().logAnswers(_ -> true));

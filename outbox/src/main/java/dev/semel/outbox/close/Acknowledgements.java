@@ -70,6 +70,7 @@ public final class Acknowledgements {
   // are only in memory.
   private int handling;
   private int unlogged;
+  private int unloggedUnrepeatable;
 
   /** How many of those needed no call, as in a take-over. Fewer calls would not bring fewer. */
   private int uncalled;
@@ -119,6 +120,11 @@ public final class Acknowledgements {
   /** How many answers the end of the view would lose. */
   public int unlogged() {
     return unlogged;
+  }
+
+  /** How many of those it would leave unknown. */
+  public int unloggedUnrepeatable() {
+    return unloggedUnrepeatable;
   }
 
   /** Queues an answer for the effect's handler. */
@@ -318,6 +324,7 @@ public final class Acknowledgements {
     }
     if (!effect.isAnswered()) { // A logged answer counts as a part of the row.
       unlogged += sign;
+      unloggedUnrepeatable += effect.isUnrepeatable ? sign : 0;
       table.memory().addAnswer((long) sign * effect.answer().body().length);
     }
     table.memory().addActive((long) sign * effect.bytes());

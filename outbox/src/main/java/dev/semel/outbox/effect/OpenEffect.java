@@ -3,12 +3,14 @@ package dev.semel.outbox.effect;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
 import dev.semel.outbox.limit.Permit;
+import dev.semel.primary.port.Destination;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ public final class OpenEffect {
   public final String path;
   public final byte[] body;
   public final @Nullable Shape shape;
+
+  /** Whether its service would act on a second call, so that a lost answer leaves it unknown. */
+  public final boolean isUnrepeatable;
 
   private EffectRow row;
   private boolean answered;
@@ -76,6 +81,9 @@ public final class OpenEffect {
     path = row.intent().path();
     body = row.intent().body();
     shape = row.shapeAsSent();
+    Destination destination = destinationState.channel().destination();
+    isUnrepeatable =
+        destination.kind() != DestinationKind.FENCED && !destination.honoursKey(row.intent());
     if (row.progress() instanceof EffectProgress.Marked mark) {
       firstRefusalMillis = mark.firstRefusalMillis();
     }

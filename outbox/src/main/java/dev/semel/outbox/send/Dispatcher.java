@@ -30,10 +30,8 @@ import dev.semel.primary.report.Counters;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -94,10 +92,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private long cutShortNanos;
 
-  /** The calls in flight that a third party would act on again, by their effects' sequences. */
-  private final Set<Long> unrepeatable = new HashSet<>();
-
   private int inFlight;
+  private int unrepeatableInFlight;
   private long heldUntilNanos;
   private long unrepeatableHeldUntilNanos;
 
@@ -160,7 +156,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   public boolean hasUnrepeatableCalls() {
-    return !unrepeatable.isEmpty();
+    return unrepeatableInFlight > 0;
   }
 
   public boolean isMarking() {
@@ -188,11 +184,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   /**
-   * An at-most-once effect would become unknown at a fail-over until its answer is in the log, so
+   * An unrepeatable effect would become unknown at a fail-over until its answer is in the log, so
    * it keeps its slot till then. The next call's mark is logged later, and must commit first.
    */
   private int used() {
-    return inFlight + marking.size() + (atMostOnce ? acknowledgements.unlogged() : 0);
+    return inFlight + marking.size() + acknowledgements.unloggedUnrepeatable();
   }
 
   /** Before a hand-over, starts no unrepeatable call for a moment, or with {@code all} none. */
@@ -203,13 +199,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
-  private boolean isUnrepeatable(OpenEffect effect) {
-    return !protocol.keepsAnswers()
-        && !destinationState.channel().destination().honoursKey(effect.row().intent());
-  }
-
   private boolean isHeldBack(OpenEffect effect, long nowNanos) {
-    return nowNanos - unrepeatableHeldUntilNanos < 0 && isUnrepeatable(effect);
+    return nowNanos - unrepeatableHeldUntilNanos < 0 && effect.isUnrepeatable;
   }
 
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
@@ -362,9 +353,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /** A trial that fails leaves its effect unknown, unless the provider honours its key. */
   private boolean passesBreaker(OpenEffect effect, long nowNanos) {
     AddressState address = destinationState.address();
-    return address.whyOpen() == null
-        || destinationState.channel().destination().honoursKey(effect.row().intent())
-        || address.takeCostlyTrial(nowNanos);
+    return address.whyOpen() == null || !effect.isUnrepeatable || address.takeCostlyTrial(nowNanos);
   }
 
   private EffectProgress.@Nullable Marked firstMark(OpenEffect effect) {
@@ -387,9 +376,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     effect.startCall();
     inFlight++;
-    if (isUnrepeatable(effect)) {
-      unrepeatable.add(effect.sequence);
-    }
+    unrepeatableInFlight += effect.isUnrepeatable ? 1 : 0;
     counts.sent++;
     memory.addActive(effect.bytes());
     if (effect.choosesKey) {
@@ -496,9 +483,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private void endCall(OpenEffect effect, Result.OfSend result) {
     inFlight--;
-    if (hasUnrepeatableCalls()) {
-      unrepeatable.remove(effect.sequence);
-    }
+    unrepeatableInFlight -= effect.isUnrepeatable ? 1 : 0;
     long nowNanos = ports.nanos();
     effect.onCallEnded(nowNanos);
     destinationState.stoppedCalls().onCallEnded(effect.sequence);

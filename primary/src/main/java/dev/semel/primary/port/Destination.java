@@ -2,9 +2,11 @@ package dev.semel.primary.port;
 
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.Shape;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An outside service, as this node's configuration declares it. Each group gives the name a number
@@ -100,8 +102,11 @@ public record Destination(
 
   /** Whether a key makes it safe to repeat this call. A provider may ignore keys on some paths. */
   public boolean honoursKey(Intent call) {
-    return kind == DestinationKind.IDEMPOTENCY_KEY
-        && replies.allowsRepeat(call.path(), call.shape());
+    return honoursKey(call.path(), call.shape());
+  }
+
+  public boolean honoursKey(String path, @Nullable Shape shape) {
+    return kind == DestinationKind.IDEMPOTENCY_KEY && replies.allowsRepeat(path, shape);
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.semel.server.destinations;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 
-import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Shape;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
@@ -98,6 +97,11 @@ final class ShapedExchange extends EffectExchange {
       return endpoint.settings.methodOf(call);
     }
 
+    boolean isUnrepeatable() {
+      return !endpoint.settings.fenced()
+          && !endpoint.settings.destination.honoursKey(call.path(), call.shape());
+    }
+
     boolean mustNotStart() {
       return (call instanceof EffectCall.ThirdParty it && it.deadline().hasPassed())
           || obstacle() != null;
@@ -110,11 +114,10 @@ final class ShapedExchange extends EffectExchange {
     @Nullable String obstacle() {
       DestinationSettings settings = endpoint.settings;
       // Keyed calls go on with a refused token, since only one path may be forbidden to it.
-      boolean needsSureToken = settings.kind() == DestinationKind.AT_MOST_ONCE;
       if (endpoint.tokens != null
           && (token == null
               || token.isSpent()
-              || (needsSureToken && endpoint.tokens.awaitsSuccessor(token)))) {
+              || (endpoint.tokens.awaitsSuccessor(token) && isUnrepeatable()))) {
         return Objects.requireNonNullElse(
             endpoint.tokens.failure(), "it waits for a new OAuth token");
       }
@@ -140,10 +143,7 @@ final class ShapedExchange extends EffectExchange {
       }
       Meaning meaning =
           endpoint.settings.destination.replies().read(call.path(), call.shape(), reply).meaning();
-      token.onRefused(
-          endpoint.settings.kind() == DestinationKind.AT_MOST_ONCE
-              && meaning != Meaning.RETRY
-              && meaning != Meaning.REFUSED);
+      token.onRefused(isUnrepeatable() && meaning != Meaning.RETRY && meaning != Meaning.REFUSED);
       String why = reply + " refused the OAuth token";
       return switch (meaning) {
         case REFUSED -> new Result.Failed(why, false, 0, reply.status());

@@ -130,6 +130,17 @@ class ShapedCallsTest {
   }
 
   @Test
+  void norDoesACallWhoseKeyTheProviderIgnores() throws IOException {
+    startWithTokens("provider = 'paypal'", "replies.doubt = [{ status = 401, field = 'error' }]");
+    issuerIsUp = false;
+    revoked = "Bearer t1";
+    assertThat(rig.send("/act")).hasToString("HTTP 401");
+
+    assertNotTaken(rig.send("/act"), "token");
+    assertThat(rig.send("/v2/checkout/orders")).hasToString("HTTP 401");
+  }
+
+  @Test
   void tokensThatHaveWorkedDoNotLengthenTheNextOnesPause() throws IOException {
     startWithTokens("replies.unknown = [401]");
     for (int i = 1; i <= 14; i++) {
@@ -281,6 +292,10 @@ class ShapedCallsTest {
   }
 
   private void startWithTokens(String rule) throws IOException {
+    startWithTokens(ONCE, rule);
+  }
+
+  private void startWithTokens(String kind, String rule) throws IOException {
     String issuer =
         rig.serve(
             (_, out) ->
@@ -290,7 +305,7 @@ class ShapedCallsTest {
                         "{'access_token': 't%d', 'expires_in': %d}"
                             .formatted(issued.incrementAndGet(), lifeSeconds))));
     rig.start(
-        ONCE,
+        kind,
         service(),
         rule,
         "oauth = { token-url = '%s/token', client-id = 'shop', client-secret = '${env:API_KEY}', scope = ['a', 'b'] }"
