@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PurgeTest {
   private static final int RECORDS = 1200;
@@ -88,13 +88,64 @@ class PurgeTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: purged-key-stalls-while-the-archive-is-away")
   void aPurgedKeysNextCommandRunsThoughCheckpointsWait() {
     group.newView();
     app.run(Transaction::purge);
     var reply = group.submit(app.command(PurgeTest::fill));
     group.runSeconds(10);
     assertThat(reply).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSweepWithNoCheckpointFindsStoredAndUnstoredRowsOfEveryKind(boolean failsOver) {
+    group.newView();
+    app.run(tx -> tx.put("stored", "secret"));
+    group.checkpoint();
+    GroupRequest before = app.command(PurgeTest::fill);
+    group.ask(before);
+    group.ask(app.command("anna", PurgeTest::fill));
+    app.run(tx -> tx.schedule("t", Duration.ofDays(1), "run", new byte[0]));
+    app.run(
+        tx -> {
+          tx.purge();
+          tx.put("kept", 1);
+        });
+    if (failsOver) {
+      group.newView();
+    }
+    var later = group.submit(app.command(tx -> tx.names("", null, 9)));
+    group.runSeconds(7);
+
+    assertThat(later).isDone();
+    assertThat(TestGroup.body(later.join())).isEqualTo("[\"kept\"]");
+    assertThat(found("anna")).isEqualTo("" + RECORDS);
+    assertThat(problem(group.ask(before))).isEqualTo(Problem.PURGED);
+    assertThat(group.primary.report().timers().pending()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalThatNoCheckpointHadStoredIsErasedAfterSuchASweep(boolean failsOver) {
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    group.services.get("pay").instead =
+        _ -> FakeServices.response(402, "{}", "idempotent-replayed", "true");
+    app.run(tx -> tx.emit(Effect.call("pay", "/secret", 1)));
+    group.runSeconds(1);
+    app.run(Transaction::purge);
+    if (failsOver) {
+      group.newView();
+    }
+    var later = group.submit(app.command(_ -> 0));
+    group.runSeconds(7);
+    assertThat(later).isDone();
+    sweep();
+    sweep();
+
+    assertThat(group.report("pay").refused()).isOne();
+    assertThat(group.ask(new GroupRequest.ListEffects(null, false, null, 9)))
+        .asString()
+        .doesNotContain("secret");
   }
 
   @Test

@@ -27,6 +27,9 @@ enum KeyRows {
               Stream.of(PERMANENT_RECORDS, EXPIRING_RECORDS, ANSWERS))
           .toList();
 
+  /** In memory both kinds of record are found together, and a sweep spares counts among these. */
+  static final List<KeyRows> UNSTORED = ALL.stream().filter(it -> it != PERMANENT_RECORDS).toList();
+
   /** It has no default, so that a new table must say what a purge does to it. */
   private static Stream<KeyRows> sweptIn(SystemTable table) {
     return switch (table) {
@@ -54,11 +57,17 @@ enum KeyRows {
   /** It may wait for a disk. */
   KeyPage page(Rows rows, AppKey appKey, byte @Nullable [] cursor) {
     return switch (this) {
-      case TIMERS -> permanent(rows, TimerTable.rowKey(appKey, ""), cursor);
-      case PERMANENT_RECORDS -> permanent(rows, appKey.firstRecordKey(), cursor);
-      case EXPIRING_RECORDS ->
-          rows.expiringKeys(appKey.firstRecordKey(), Long.MAX_VALUE, cursor, PAGE);
-      case ANSWERS -> rows.expiringKeys(appKey.idempotencyRecord(""), Long.MAX_VALUE, cursor, PAGE);
+      case TIMERS, PERMANENT_RECORDS -> permanent(rows, prefix(appKey), cursor);
+      case EXPIRING_RECORDS, ANSWERS ->
+          rows.expiringKeys(prefix(appKey), Long.MAX_VALUE, cursor, PAGE);
+    };
+  }
+
+  byte[] prefix(AppKey appKey) {
+    return switch (this) {
+      case TIMERS -> TimerTable.rowKey(appKey, "");
+      case PERMANENT_RECORDS, EXPIRING_RECORDS -> appKey.firstRecordKey();
+      case ANSWERS -> appKey.idempotencyRecord("");
     };
   }
 

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -42,16 +43,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's purges. One row commits with the handler's decision, and from then on hides the key's
- * other rows and keeps its handlers from writing. Once a checkpoint has stored all of those rows, a
- * <i>sweep</i> lists and removes them. A <i>pass</i> then marks the key's earlier calls and
- * messages as orphans, in their own rows, and the purge's row goes. So a purge never waits for an
- * effect.
+ * other rows and keeps its handlers from writing. Once a checkpoint has stored all of those rows,
+ * or is overdue while a handler waits, a <i>sweep</i> lists and removes them. A <i>pass</i> then
+ * marks the key's earlier calls and messages as orphans, in their own rows, and the purge's row
+ * goes. So a purge never waits for an effect.
  */
 public final class Purges {
   /** No more are taken while this many have a row, since a new primary must load them all. */
   private static final int MOST_PURGES = 10_000;
 
   private static final int SWEEPS_AT_ONCE = 8;
+
+  /** Checkpoints usually come sooner. A sweep with none must search all the unstored rows. */
+  private static final long CHECKPOINT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record Pass(EffectPass calls, OrphanPass messages, Runnable onEnded) {}
 
@@ -207,9 +211,7 @@ public final class Purges {
       return;
     }
     do {
-      while (started.size() < SWEEPS_AT_ONCE
-          && !unstarted.isEmpty()
-          && unstarted.element().op <= checkpointOp) {
+      while (!unstarted.isEmpty() && unstarted.element().mayStart()) {
         started.add(unstarted.remove());
       }
     } while (started.removeIf(Sweep::advance));
@@ -332,9 +334,14 @@ public final class Purges {
   /** A later primary starts it afresh, which is safe since nothing else writes to the key. */
   private final class Sweep {
     /** The store has all of the key's rows once it has reached this op. */
-    final long op;
+    private final long op;
 
+    private final long beganNanos = ports.nanos();
     private final Purge purge;
+
+    /** These come first, or a checkpoint could move a row to a kind that has been listed. */
+    private final ArrayDeque<KeyRows> unstoredKinds = new ArrayDeque<>(KeyRows.UNSTORED);
+
     private final ArrayDeque<KeyRows> kinds = new ArrayDeque<>(KeyRows.ALL);
     private final ArrayDeque<byte[]> found = new ArrayDeque<>(0);
     private KeyRows foundKind = KeyRows.TIMERS;
@@ -346,12 +353,25 @@ public final class Purges {
       this.op = op;
     }
 
+    boolean mayStart() {
+      return op <= checkpointOp
+          ? started.size() < SWEEPS_AT_ONCE
+          : started.isEmpty()
+              && !signals.isEmpty()
+              && ports.nanos() - beganNanos >= CHECKPOINT_WAIT_NANOS;
+    }
+
     /** Takes its next steps, and returns whether it has ended. */
     boolean advance() {
       while (!found.isEmpty() && log.hasRoomForFreeing()) {
         remove(found.remove());
       }
       if (!found.isEmpty() || readsUnderWay > 0 || !log.hasRoomForFreeing()) {
+        return false;
+      } else if (op > checkpointOp && !unstoredKinds.isEmpty()) {
+        readsUnderWay++;
+        KeyRows kind = unstoredKinds.remove();
+        pending.listings().unstored(kind.prefix(purge.appKey()), keys -> onFound(kind, keys));
         return false;
       } else if (!kinds.isEmpty()) {
         readsUnderWay++;
@@ -367,12 +387,16 @@ public final class Purges {
       return true;
     }
 
-    /** A count of calls stays, since a call that lost it could get an earlier one's key. */
     private void onListed(KeyPage page) {
-      readsUnderWay--;
       cursor = page.next();
-      foundKind = cursor == null ? kinds.remove() : kinds.element();
-      for (byte[] key : page.keys()) {
+      onFound(cursor == null ? kinds.remove() : kinds.element(), page.keys());
+    }
+
+    /** A count of calls stays, since a call that lost it could get an earlier one's key. */
+    private void onFound(KeyRows kind, List<byte[]> keys) {
+      readsUnderWay--;
+      foundKind = kind;
+      for (byte[] key : keys) {
         if (purge.hides(key)
             && !(foundKind == KeyRows.EXPIRING_RECORDS && purge.appKey().isCallCount(key))) {
           found.add(key);

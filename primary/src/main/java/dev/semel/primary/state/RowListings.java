@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -136,6 +137,29 @@ public final class RowListings {
       at = range.rows.end;
     }
     return listed;
+  }
+
+  /**
+   * Finds, off the loop, the keys of one family's rows that may differ from the store. They are in
+   * no order, may repeat, and include deleted rows.
+   */
+  public void unstored(byte[] family, Consumer<List<byte[]>> then) {
+    RowIndex.Pin pin = index.pin(List.of());
+    List<RowPage.Keys> pages = index.pinWrittenAfter(storedOp, pin);
+    InheritedRows logged = inherited.get();
+    ports.background(
+        () -> {
+          List<byte[]> keys = new ArrayList<>();
+          pages.forEach(page -> page.forEach(family, keys::add));
+          if (logged != null) {
+            logged.forEachKey(family, keys::add);
+          }
+          return keys;
+        },
+        keys -> {
+          pin.release();
+          then.accept(keys);
+        });
   }
 
   /** The bucket of a deleted row is {@link Change#NOTHING}. */
