@@ -9,10 +9,12 @@ It takes three faults in one group: the old disk, and the absence of both other 
 **How it showed.** Nodes 1, 2 and 3 acknowledge a command. Node 3's volume is put back, and it boots with 4 and 5. After `restart-wait` they go on
 without the command.
 
-**Why no fix is possible.** Take two runs in which 4 and 5 are down. In the first, the power fails at time T, machines 1 and 2 never return, and 3, 4
+**Why no fix is possible without an archive.** Take two runs in which 4 and 5 are down. In the first, the power fails at time T, machines 1 and 2 never return, and 3, 4
 and 5 boot. In the second, volume 3 is snapshotted at T, a command is acknowledged, the power fails, the volume is put back, and the same three boot.
 Their disks and all their messages are equal in both. The first has only two faults, so the group must serve; then it serves in the second too. By the
 same two runs, with 4 and 5 up throughout, members that saw node 3 stop at T cannot tell whether it then ran on behind a partition.
+
+**With an archive the two runs can differ.** If the lost command was uploaded, the archive has it only in the second. The group then shows `forked` and holds its effects, [but still answers](../restore/forked-group-answers.md), and that can be fixed. The runs still look alike if the command was not yet uploaded, or while the archive is out of reach.
 
 **Any two faults are safe with no mark on the disk,** because the third holder's log is awaited. That holder counts as a third fault only once it has been away for `restart-wait`.
 

@@ -97,8 +97,11 @@ public final class PlanDraft {
    * Whether a plan's ledger has no gap that an earlier plan's lacked. The parent may have gone on
    * beyond one, pruned its first entries, which a plan reads if its source is older, or let that
    * source expire.
+   *
+   * @param before the parent's manifest from before the earlier plan was made
    */
-  boolean hasNoNewGap(RestorePlan earlier, RestorePlan plan) throws IOException {
+  boolean hasNoNewGap(RestorePlan earlier, @Nullable HistoryManifest before, RestorePlan plan)
+      throws IOException {
     if (!archive
         .histories()
         .containsAll(plan.groups().stream().map(it -> it.source().history()).toList())) {
@@ -106,7 +109,10 @@ public final class PlanDraft {
     }
     HistoryManifest manifest = archive.history(plan.parent()).manifests().latest();
     if (manifest != null
-        && manifest.streams().values().stream().anyMatch(it -> it.first() > 1)
+        && manifest.streams().keySet().stream()
+            .anyMatch(
+                it ->
+                    manifest.stream(it).first() > (before == null ? 1 : before.stream(it).first()))
         && plan.groups().stream()
             .anyMatch(it -> it.complete() && !it.source().history().equals(plan.parent()))) {
       return false;

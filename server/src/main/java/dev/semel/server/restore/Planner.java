@@ -126,7 +126,11 @@ public final class Planner {
         // A trial takes time, in which a witness may learn more or die, and the archive may gain a
         // gap or prune a checkpoint.
         boolean isTried = false;
-        for (int trials = 0; !isTried && trials < MOST_TRIALS; trials++) {
+        for (int trials = 0; !isTried; trials++) {
+          if (trials == MOST_TRIALS) {
+            throw new IllegalArgumentException(
+                "the old cluster left a gap in the archive, or pruned it, during each trial, so it has not been shut out. Stop the old nodes, or wait until `semel backup status` succeeds, and run this again");
+          }
           trial.run(plan);
           if (isTheirs) {
             survivors.drain(parent, addresses);
@@ -137,8 +141,10 @@ public final class Planner {
                   .toList();
           PlanDraft draft = new PlanDraft(archive, url, request);
           RestorePlan tried = plan;
+          HistoryManifest before = manifest;
+          manifest = last.manifests().latest();
           plan = draft.plan(line, heard, wallMillis.getAsLong(), random);
-          isTried = !plan.hasLedger() || draft.hasNoNewGap(tried, plan);
+          isTried = !plan.hasLedger() || draft.hasNoNewGap(tried, before, plan);
         }
         // A node that has seen the seal tells less, so an interruption must not lose these.
         for (Shortfall each : heard) {

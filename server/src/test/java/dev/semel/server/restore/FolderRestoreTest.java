@@ -144,6 +144,59 @@ class FolderRestoreTest {
   }
 
   @Test
+  void aTakeOverSealsNothingIfEveryTrialIsFollowedByAGap() throws IOException {
+    archive(1, decide(1, 10));
+    Planner planner = planner(true, millis(5), Trust.INCOMPLETE);
+    Planner.Trial gap =
+        _ -> {
+          decide(1, 30);
+          checkpoint(1, 40);
+        };
+
+    assertThatThrownBy(() -> planner.planFor(1, false, () -> millis(50), random, gap))
+        .hasMessageContaining("Stop the old nodes");
+    assertThat(history.isSealed()).isFalse();
+    assertThat(restore(planner).lastEntryMillis()).isEqualTo(START);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterHistorysPruningRepeatsATrialOnlyIfItIsNew(boolean isNew) throws IOException {
+    archive(1, decide(1, 10));
+    RestorePlan first = planner(true, null, Trust.AS_FOUND).planFor(1, false, millis(20), random);
+    ArchivedHistory later = archive.history(first.map().cluster());
+    Description description = history.manifests().latest().description();
+    StreamWriter writer = new StreamWriter(later, 1);
+    for (int segment = 0; segment < 4; segment++) {
+      writer.append(millis(30), List.of(), List.of());
+    }
+    later.publish(description, millis(30));
+    for (int group = 0; group < 2; group++) {
+      decide(group, 30);
+      old.store().flush();
+      try (StateStore.Snapshot snapshot =
+          old.store().openSnapshot(group, StateStore.noInventory(), false)) {
+        later.checkpoints(group).upload(snapshot, millis(30), 1);
+      }
+    }
+    if (!isNew) {
+      var _ = Retention.prune(later, description, millis(40), START);
+    }
+    List<RestorePlan> tried = new ArrayList<>();
+    Planner.Trial pruning =
+        plan -> {
+          tried.add(plan);
+          var _ = Retention.prune(later, description, millis(40), START);
+        };
+
+    var _ =
+        planner(true, millis(5), Trust.AS_FOUND)
+            .planFor(1, true, () -> millis(50), random, pruning);
+
+    assertThat(tried).hasSize(isNew ? 2 : 1);
+  }
+
+  @Test
   @ExpectedToFail("Known issue: drain-adds-a-gap-after-the-trial")
   void aGapThatArrivesWithTheSealIsRefusedBeforeIt() throws IOException {
     archive(1, decide(1, 10));

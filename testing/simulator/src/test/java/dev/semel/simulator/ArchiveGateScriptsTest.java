@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing leaves a group unless its very log is in the storage that the log names. */
 class ArchiveGateScriptsTest {
@@ -160,6 +161,22 @@ class ArchiveGateScriptsTest {
     assertThat(states()).containsExactly(State.ATTACHED);
     assertThat(end().latest().op()).isGreaterThan(abandonedOp);
     assertThat(end().complete()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: forked-group-answers")
+  void aGroupThatKnowsOfAForkGivesNoOldAnswer() {
+    Runnable putBack = snapshotDisks();
+    serve(5);
+    GroupRequest.Command acknowledged = command("acknowledged");
+    var _ = ask(acknowledged);
+    serve(5);
+    putBack.run();
+    semel.run(10 * SECOND);
+    assertThat(states()).containsExactly(State.FORKED);
+
+    assertThat(ask(acknowledged))
+        .matches(it -> !(it instanceof GroupReply.Done done) || done.repeated(), "not run again");
   }
 
   @ParameterizedTest
