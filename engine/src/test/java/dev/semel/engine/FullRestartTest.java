@@ -117,6 +117,7 @@ class FullRestartTest {
     pay.instead = _ -> FakeServices.response(status, "{}", "provider", "yes");
     group.restartAll(snapshot);
     group.runSeconds(40);
+    assertThat(pay.sent).hasSize(1 + open);
     assertThat(group.report("pay").open()).isEqualTo(open);
     assertThat(group.report("pay").hold() == null).isEqualTo(open == 0);
   }
