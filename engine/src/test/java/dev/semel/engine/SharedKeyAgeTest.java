@@ -62,6 +62,23 @@ class SharedKeyAgeTest extends SharedKeyFixture {
         .allMatch(it -> ((EffectCall.ThirdParty) it).keySinceMillis() <= triedMillis);
   }
 
+  /** A provider may remember a key for longer than it promises to. */
+  @Test
+  void soDoALateRepeatAndATwinThatFollowsIt() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId first = emit("first");
+    long triedMillis = group.wallMillis;
+    group.runSeconds(300);
+    pay.sent.clear();
+    group.ask(new GroupRequest.RepeatEffect(first, 0));
+    group.runSeconds(5);
+    emit("second");
+    assertThat(pay.sent)
+        .hasSizeGreaterThan(1)
+        .allMatch(it -> ((EffectCall.ThirdParty) it).keySinceMillis() <= triedMillis);
+  }
+
   @Test
   void itsAgeLeavesOutAttemptsThatReachedNobody() {
     start();

@@ -207,10 +207,12 @@ public final class ThirdPartyProtocol implements CallProtocol {
         keySinceMillis(effect));
   }
 
-  /** A mark does not date the attempts of other effects, or those from before a repeat. */
-  private long keySinceMillis(OpenEffect effect) {
-    boolean mayBeOlder = effect.sharesKey() || effect.row().repeats() > 0;
-    return markOf(effect).wallMillis() - (mayBeOlder ? destination.keyLifetime().toMillis() : 0);
+  /**
+   * A mark does not date the attempts of other effects, or those from before a repeat. Nor does the
+   * key's lifetime, since a provider may remember a key for longer.
+   */
+  private static long keySinceMillis(OpenEffect effect) {
+    return effect.sharesKey() || effect.row().repeats() > 0 ? 0 : markOf(effect).wallMillis();
   }
 
   /**
