@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** Repeated snapshots take more of the network than a move's or a healing's limit.
 
-**Test.** `BadLinkScriptsTest.andThoughItRewritesItsRowsAtTwiceTheSnapshotsPace`.
+**Test.** `BadLinkScriptsTest.andThoughItRewritesItsRowsAtTwiceTheSnapshotsPace`, which allows 90 s and five snapshots. [The stricter case](group-outruns-its-snapshot.md) still fails.

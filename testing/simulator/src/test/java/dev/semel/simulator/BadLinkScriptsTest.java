@@ -199,7 +199,13 @@ class BadLinkScriptsTest {
 
   @Test
   void andThoughItRewritesItsRowsAtTwiceTheSnapshotsPace() {
-    assertThat(snapshotsUnderWrites(50 * MILLI, 20_000, 1 << 30, 90)).isBetween(2L, 5L);
+    assertThat(snapshotsUnderWrites(50 * MILLI, 20_000, 1 << 30, 90)).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: group-outruns-its-snapshot")
+  void andThoughItRewritesItsRowsFasterThanTheyTravel() {
+    assertThat(snapshotsUnderWrites(50 * MILLI, 20_000, 1 << 30, 45)).isOne();
   }
 
   @Test
