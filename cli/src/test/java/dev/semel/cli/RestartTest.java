@@ -11,6 +11,7 @@ import dev.semel.processes.JavaProcess;
 import dev.semel.server.Halt;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.fixtures.Jars;
+import dev.semel.storage.Folders;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -186,6 +187,24 @@ class RestartTest extends ProcessTest {
 
       eventually(() -> assertThat(cluster.data(node).resolve("set-aside-1")).doesNotExist());
     }
+  }
+
+  @Test
+  void aLoneNodeThatStartsWithoutItsStoreHaltsAndServesOnceThatIsBack() throws Exception {
+    cluster.configure(SMALL, 1).startAll();
+    String disk = cluster.await(ClusterStatus::healthy).answers().get(1).disk();
+    cluster.node(1).kill();
+    Path store = cluster.data(1).resolve("current/store");
+    Path away = Files.move(store, folder.resolve("away"));
+
+    cluster.start(1);
+    awaitLog(1, "no other node has its data");
+    assertThat(cluster.node(1).process().waitFor()).isEqualTo(Halt.FATAL);
+
+    Folders.delete(store);
+    Files.move(away, store);
+    cluster.start(1);
+    assertThat(cluster.await(ClusterStatus::healthy).answers().get(1).disk()).isEqualTo(disk);
   }
 
   private void damage(int node) throws IOException {

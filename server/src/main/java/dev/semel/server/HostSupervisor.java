@@ -145,7 +145,11 @@ public final class HostSupervisor {
   }
 
   private void startAfresh(String why) throws IOException {
-    if (++badDisks > MAX_BAD_DISKS) {
+    if (Objects.requireNonNull(map).nodes().size() == 1) {
+      throw new IOException(
+          "%s; this node leaves %s as it is, since no other node has its data"
+              .formatted(why, folder));
+    } else if (++badDisks > MAX_BAD_DISKS) {
       throw new IOException("the disk under " + folder + " keeps going bad: " + why);
     }
     nextDisk = identities.getAsLong();

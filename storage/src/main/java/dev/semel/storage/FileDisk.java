@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -41,6 +43,10 @@ public final class FileDisk implements Disk, Closeable {
   /** A call that may be repeated, since it names its offset. */
   private interface Call {
     void on(FileChannel file) throws IOException;
+  }
+
+  private interface Lookup<T> {
+    T at(Path path) throws IOException;
   }
 
   private static final class OpenFile {
@@ -100,7 +106,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void create(String name, long size) throws IOException {
-    Files.createFile(folder.resolve(name));
+    inFolder(name, Files::createFile);
     byte[] zeros = new byte[(int) Math.min(size, FILL_BYTES)];
     for (long offset = 0; offset < size; offset += zeros.length) {
       write(name, offset, zeros, (int) Math.min(zeros.length, size - offset));
@@ -113,7 +119,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public long size(String name) throws IOException {
-    return Files.size(folder.resolve(name));
+    return inFolder(name, Files::size);
   }
 
   @Override
@@ -154,14 +160,19 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    inFolder(from, path -> Files.move(path, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
     forget(from);
     forget(to);
   }
 
   @Override
   public void delete(String name) throws IOException {
-    Files.delete(folder.resolve(name));
+    inFolder(
+        name,
+        path -> {
+          Files.delete(path);
+          return path;
+        });
     forget(name);
   }
 
@@ -181,7 +192,12 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncFolder(Runnable whenDurable) throws IOException {
-    Folders.sync(folder);
+    inFolder(
+        "",
+        path -> {
+          Folders.sync(path);
+          return path;
+        });
     whenDurable.run();
   }
 
@@ -190,6 +206,20 @@ public final class FileDisk implements Disk, Closeable {
     closed = true;
     for (String name : open.keySet()) {
       forget(name);
+    }
+  }
+
+  /**
+   * A missing file is damage, for which a node gives up its disk. A missing folder may only have
+   * been moved or unmounted, and on every node at once, so it is reported as a failure instead.
+   */
+  private <T> T inFolder(String name, Lookup<T> lookup) throws IOException {
+    try {
+      return lookup.at(folder.resolve(name));
+    } catch (NoSuchFileException missing) {
+      throw Files.isDirectory(folder)
+          ? missing
+          : new FileSystemException(folder.toString(), null, "the folder is gone");
     }
   }
 
@@ -237,7 +267,7 @@ public final class FileDisk implements Disk, Closeable {
       if (file != null && file.channel.isOpen()) {
         return file.channel;
       }
-      file = new OpenFile(folder.resolve(name), access);
+      file = inFolder(name, path -> new OpenFile(path, access));
       dropped = open.put(name, file);
       if (open.size() > mostOpen) {
         Comparator<Map.Entry<String, OpenFile>> byUse =
