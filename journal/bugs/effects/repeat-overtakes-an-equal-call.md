@@ -8,6 +8,15 @@ Status: fixed.
 
 **Cause.** The wait for a running call looked only at the effect's own calls.
 
-**Fix.** Such an effect can be repeated or resolved only once the effect that holds its key has ended. That one has its own wait. It uses the questions that withdrawals ask from feature level 9, and a holder that has closed is taken off the key, so that a third effect waits for the repeated one.
+**Fix.** The key's holders take turns, in the order of their claims. Such an effect can be repeated or resolved only if it is the first holder, or all before it have closed. Each has its own wait for its own call.
+A repeat claims the key before it is accepted, and then asks again, so of two repeats only one is taken. It uses the questions that withdrawals ask from feature level 9.
+
+**What failed.** The first fix waited for any other holder with no verdict. A model that tested from outside broke it in three ways:
+
+| Case | Result | Because |
+|---|---|---|
+| Equal calls that became unknown at level 8 | None could be settled | All were holders, and each waited for another. |
+| An earlier equal call had been refused | Two acted | The key's row keeps that verdict for its next holder. |
+| Two repeats during a pause | Two acted | A repeat claimed the key only when it was sent. |
 
 **Test.** `SharedUnkeyedCallTest`.

@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
@@ -24,16 +25,23 @@ class SharedUnkeyedCallTest {
 
   SharedUnkeyedCallTest() {
     var operations = new ApiOperations("POST", "", ApiOperations.matching(List.of("POST /keyed")));
-    var rules = new ReplyRules(List.of(), List.of(), List.of(), List.of(), operations, true);
+    var rules =
+        new ReplyRules(
+            List.of(new ReplyRules.Rule(ReplyRules.Match.status(422), ReplyRules.Meaning.REFUSED)),
+            List.of(),
+            List.of(),
+            List.of(),
+            operations,
+            true);
     group.destinations =
         List.of(
             Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
                 .withReplies(rules));
-    group.newView();
   }
 
   @Test
   void anOperatorSettlesTheCallThatHoldsAChosenKeyBeforeAnEqualOne() {
+    group.newView();
     pay.delayMillis = _ -> 5_000;
     pay.instead = _ -> FakeServices.TIMED_OUT;
     EffectId first = emitWithChosenKey();
@@ -56,6 +64,60 @@ class SharedUnkeyedCallTest {
     group.ask(new GroupRequest.RepeatEffect(third, 0, false));
     group.runSeconds(1);
     assertThat(pay.calls).hasSize(2);
+  }
+
+  @Test
+  void anEarlierRefusalDoesNotEndTheWait() {
+    group.newView();
+    pay.instead = _ -> FakeServices.response(422, "{}");
+    emitWithChosenKey();
+    pay.delayMillis = _ -> 5_000;
+    emitWithChosenKey();
+
+    group.ask(new GroupRequest.RepeatEffect(emitWithChosenKey(), 0));
+    group.runSeconds(1);
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  @Test
+  void ofTwoRepeatsDuringAPauseOnlyOneIsTaken() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    giveUp(ids.getFirst());
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    ids.subList(1, 3).forEach(id -> group.ask(new GroupRequest.RepeatEffect(id, 0)));
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(10);
+
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  @Test
+  void callsThatAllHoldTheKeySinceLevel8AreSettledInTurn() {
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    group.featureLevel = FeatureLevel.HIGHEST;
+    group.newView().runSeconds(60);
+
+    ids.reversed().forEach(this::giveUp);
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+    ids.forEach(this::giveUp);
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  private List<EffectId> threeUnknown() {
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emitWithChosenKey(), emitWithChosenKey(), emitWithChosenKey());
+    group.runSeconds(60);
+    assertThat(group.report("pay").unknown()).isEqualTo(3);
+    return ids;
+  }
+
+  private void giveUp(EffectId id) {
+    ServiceAnswer refusal = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(id, refusal, EffectReport.State.UNKNOWN, 0));
+    group.runSeconds(1);
   }
 
   private EffectId emitWithChosenKey() {

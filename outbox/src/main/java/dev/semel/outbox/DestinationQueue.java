@@ -270,7 +270,7 @@ public final class DestinationQueue {
    * Runs {@code then} once the effect is in memory, if it is open, and tells it whether another
    * effect may have done its action, or for an unknown effect, may yet do it.
    */
-  public void fetch(long sequence, Consumer<Boolean> then) {
+  public void fetch(long sequence, boolean isRepeat, Consumer<Boolean> then) {
     loader.fetch(
         sequence,
         () -> {
@@ -281,7 +281,7 @@ public final class DestinationQueue {
           }
           Consumer<Boolean> again = shared -> loader.fetch(sequence, () -> then.accept(shared));
           if (effect.isUnknown()) {
-            keys.awaitsEqualCall(effect, again);
+            keys.awaitsEqualCall(effect, isRepeat, again);
           } else {
             keys.mayBeShared(
                 keys.question(destinationState.channel(), sequence, effect.row()), again);

@@ -173,6 +173,7 @@ public final class Operations {
     reading.add(then);
     queue.fetch(
         change.id().sequence(),
+        change instanceof GroupRequest.RepeatEffect,
         sharesKey -> {
           if (reading.remove(then)) {
             change(queue, change, sharesKey, then);

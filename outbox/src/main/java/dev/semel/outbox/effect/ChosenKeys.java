@@ -173,51 +173,111 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   /** A holder that has closed reports nothing more, whether it had no verdict or that was lost. */
-  private void leaveIfClosed(OpenEffect waiting, String holder, Consumer<Boolean> mayBeOpen) {
+  private void leaveIfClosed(OpenEffect waiting, String holder, Consumer<Boolean> hasLeft) {
     if (level() < FeatureLevel.ASKED_HOLDERS) {
-      mayBeOpen.accept(false);
+      hasLeft.accept(false);
       return;
     }
     ports.claim(
         new FindHolder(EffectId.parse(holder)),
         reply -> {
-          boolean isClosed = reply instanceof HolderFound(boolean open) && !open;
-          if (isClosed) {
-            for (ClaimKey own : claims(waiting, Purpose.LEAVE)) {
-              report(new ClaimKey(own.key(), own.call(), holder, own.seconds(), own.use()));
-            }
-          }
-          if (!log.isStopped()) {
-            mayBeOpen.accept(!isClosed);
+          if (log.isStopped()) {
+            return;
+          } else if (reply instanceof HolderFound(boolean open) && !open) {
+            askAll(
+                claimsAs(holder, waiting, Purpose.LEAVE), null, it -> hasLeft.accept(it != null));
+          } else {
+            hasLeft.accept(false);
           }
         });
   }
 
   /**
-   * Tells {@code then} whether an unknown effect's key is held by an equal call that may yet act.
-   * That is asked only if the provider ignores the key, since a repeat would then act as well.
+   * Tells {@code then} whether an operator must first settle an equal call, which may yet act. That
+   * is asked only if the provider ignores the key, since a repeat would then act as well. Holders
+   * take turns in the order of their claims, and a repeat claims before it is accepted, so at most
+   * one may be sent and none waits for another that waits for it.
    */
-  public void awaitsEqualCall(OpenEffect effect, Consumer<Boolean> then) {
-    if (effect.row().repeats() > 0 || !knowsPurposes() || !actsAtEachCall(effect)) {
+  public void awaitsEqualCall(OpenEffect effect, boolean isRepeat, Consumer<Boolean> then) {
+    if (level() < FeatureLevel.ASKED_HOLDERS || !actsAtEachCall(effect)) {
       then.accept(false);
       return;
     }
-    askEach(
-        claims(effect, Purpose.READ),
-        Standing.SHARED,
+    awaitsTurn(
+        effect,
+        "",
+        waits -> {
+          if (waits || !isRepeat || isTaken(effect.row())) {
+            then.accept(waits);
+            return;
+          }
+          askAll(
+              claims(effect, Purpose.REPEAT),
+              null,
+              claimed -> {
+                if (claimed == null) {
+                  then.accept(true);
+                } else {
+                  awaitsTurn(effect, "", then);
+                }
+              });
+        });
+  }
+
+  /**
+   * A question in nobody's name gets the first holder's, or the first claimant's if none is left.
+   */
+  private void awaitsTurn(OpenEffect effect, String left, Consumer<Boolean> then) {
+    String self = destinationState.channel().effectId(effect.sequence).toString();
+    askAll(
+        claimsAs("", effect, Purpose.READ),
         null,
         claimed -> {
-          if (claimed != null
-              && claimed.standing() == Standing.SHARED
-              && claimed.fate() == Fate.OPEN
-              && !claimed
-                  .first()
-                  .equals(destinationState.channel().effectId(effect.sequence).toString())) {
-            leaveIfClosed(effect, claimed.first(), then);
-          } else {
+          if (claimed == null
+              || claimed.standing() != Standing.SHARED
+              || (claimed.fate() != Fate.OPEN && claimed.fate() != Fate.REFUSED)
+              || List.of(self, left).contains(claimed.first())) {
             then.accept(claimed == null);
+            return;
+          }
+          leaveIfClosed(
+              effect,
+              claimed.first(),
+              hasLeft -> {
+                if (hasLeft) {
+                  awaitsTurn(effect, claimed.first(), then);
+                } else {
+                  then.accept(true);
+                }
+              });
+        });
+  }
+
+  /** Passes on the first answer that is shared, or else the last, or null if one is missing. */
+  private void askAll(
+      List<ClaimKey> claims, @Nullable Claimed soFar, Consumer<@Nullable Claimed> then) {
+    if (claims.isEmpty()) {
+      then.accept(soFar);
+      return;
+    }
+    ports.claim(
+        claims.getFirst(),
+        reply -> {
+          if (log.isStopped()) {
+            return;
+          } else if (reply instanceof Claimed claimed) {
+            boolean isShared = soFar != null && soFar.standing() == Standing.SHARED;
+            askAll(claims.subList(1, claims.size()), isShared ? soFar : claimed, then);
+          } else {
+            then.accept(null);
           }
         });
+  }
+
+  private List<ClaimKey> claimsAs(String name, OpenEffect effect, Purpose purpose) {
+    return claims(effect, purpose).stream()
+        .map(own -> new ClaimKey(own.key(), own.call(), name, own.seconds(), own.use()))
+        .toList();
   }
 
   /** Tells the key's group at once of a verdict that the provider will repeat. */
@@ -277,17 +337,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
       then.accept(!question.isEmpty());
       return;
     }
-    ports.claim(
-        question.getFirst(),
-        reply -> {
-          if (log.isStopped()) {
-            return;
-          } else if (reply instanceof Claimed claimed && claimed.standing() != Standing.SHARED) {
-            mayBeShared(question.subList(1, question.size()), then);
-          } else {
-            then.accept(true);
-          }
-        });
+    askAll(question, null, it -> then.accept(it == null || it.standing() == Standing.SHARED));
   }
 
   /** If not, any question about a key would claim it. */
