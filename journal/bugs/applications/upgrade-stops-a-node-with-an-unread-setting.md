@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** a model that tested from outside.
 
-The cluster file had a name for the next jar, or one left by an old jar, and another setting had its default. The upgraded node exited. No release had this.
+The cluster file had a name for the next jar, or one left by an old jar, and another setting had its default. The upgraded node exited. So did one whose disk was newer than a rename, which stalled the roll. No release had this.
 
 **Cause.** A new rule asked for such names to be listed, which no released manual does.
 

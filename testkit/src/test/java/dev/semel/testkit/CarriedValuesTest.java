@@ -514,6 +514,7 @@ class CarriedValuesTest {
   static final class Address {
     private String postcode;
     @JsonIgnore Instant seenAt;
+    public String[] lines = new String[3];
 
     public String getPostcode() {
       return postcode;
@@ -528,12 +529,17 @@ class CarriedValuesTest {
   static final class Price {
     private final String currency;
     private final List<String> lineItems;
+    final int units;
     String cachedLabel;
 
     @JsonCreator
-    Price(@JsonProperty("code") String code, @JsonProperty("line_items") List<String> lineItems) {
+    Price(
+        @JsonProperty("code") String code,
+        @JsonProperty(value = "per", defaultValue = "1") int per,
+        @JsonProperty("line_items") List<String> lineItems) {
       this.currency = Objects.requireNonNullElse(code, "USD");
       this.lineItems = lineItems;
+      this.units = per;
     }
 
     public String getCurrency() {
@@ -560,6 +566,7 @@ class CarriedValuesTest {
             "{'payment_id':null}", Made.class,
             "{'@type':'Typed'}", Typed.class,
             "{}", Address.class,
+            "{'zip':'N1','lines':[null]}", Address.class,
             "{'line_items':[null]}", Price.class,
             "{'items':[],'cents':{}}", Got.class,
             "{'id':'a','items':[null],'cents':{}}", Got.class)
@@ -568,7 +575,7 @@ class CarriedValuesTest {
               byte[] json = text.replace('\'', '"').getBytes(UTF_8);
               assertThatThrownBy(() -> ValueJson.readInput(json, type), "%s", text)
                   .hasMessageMatching(
-                      "(payment_id|id|items|postcode|lineItems) (is required|must not .*)");
+                      "(payment_id|id|items|postcode|lines|lineItems) (is required|must not .*)");
               assertThatThrownBy(() -> ValueJson.readEvent(json, type), "%s", text)
                   .isInstanceOf(MalformedInput.class);
             });

@@ -83,24 +83,28 @@ final class MissingObjects extends BeanDeserializerModifier {
         unseen.stream()
             .filter(it -> !isNullable(it) && !it.getPrimaryType().isPrimitive())
             .toList();
+    // An array that the input omits may have nulls from its initialiser.
+    List<BeanPropertyDefinition> watched = new ArrayList<>(needed);
+    full.stream().filter(it -> it.getPrimaryType().isArrayType()).forEach(watched::add);
     return new Wrapped(
         standard,
         (inner, parser, context) -> {
-          List<BeanPropertyDefinition> missing = new ArrayList<>();
+          List<BeanPropertyDefinition> omitted = new ArrayList<>();
           JsonParser source = parser;
           if (parser.hasToken(JsonToken.END_OBJECT)) {
             // The object has nothing but its type ID.
-            missing.addAll(needed);
-          } else if (!needed.isEmpty() && Wrapped.isAtObject(parser)) {
+            omitted.addAll(watched);
+          } else if (!watched.isEmpty() && Wrapped.isAtObject(parser)) {
             TokenBuffer object =
                 context.bufferForInputBuffering(parser).deserialize(parser, context);
-            missing.addAll(needed);
-            removeGiven(missing, object, inner);
+            omitted.addAll(watched);
+            removeGiven(omitted, object, inner);
             source = object.asParserOnFirstToken();
           }
           Object value = inner.deserialize(source, context);
-          if (spare.stream().noneMatch(it -> isNullIn(value, it))) {
-            missing.clear();
+          List<BeanPropertyDefinition> missing = new ArrayList<>();
+          if (spare.stream().anyMatch(it -> isNullIn(value, it))) {
+            needed.stream().filter(omitted::contains).forEach(missing::add);
           }
           for (BeanPropertyDefinition field : required) {
             if (isUnset(value, field)) {
@@ -115,7 +119,9 @@ final class MissingObjects extends BeanDeserializerModifier {
             }
           }
           for (BeanPropertyDefinition field : full) {
-            if (isOf(value, field) && holdsNull(accessorOf(field).getValue(value))) {
+            if (!omitted.contains(field)
+                && isOf(value, field)
+                && holdsNull(accessorOf(field).getValue(value))) {
               throw JsonMappingException.wrapWithPath(
                   InvalidNullException.from(context, field.getFullName(), field.getPrimaryType()),
                   value,
