@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartTest extends ProcessTest {
   @Test
@@ -205,6 +206,22 @@ class RestartTest extends ProcessTest {
     Files.move(away, store);
     cluster.start(1);
     assertThat(cluster.await(ClusterStatus::healthy).answers().get(1).disk()).isEqualTo(disk);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: emptied-folder-halts-its-node")
+  void aNodeWhoseFolderIsDeletedUnderItRejoinsWithNoRestart() throws Exception {
+    cluster.configure(SMALL, 3).startAll();
+    Folders.delete(Files.move(cluster.data(2).resolve("current"), folder.resolve("deleted")));
+    try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
+      Traffic traffic = new Traffic(client);
+      while (cluster.node(2).process().isAlive()
+          && !cluster.node(2).output().contains("new disk identity")) {
+        traffic.round();
+      }
+    }
+    assertThat(cluster.node(2).output()).doesNotContain("halting");
+    cluster.await(ClusterStatus::healthy);
   }
 
   private void damage(int node) throws IOException {

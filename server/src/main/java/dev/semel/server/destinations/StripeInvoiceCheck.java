@@ -14,11 +14,12 @@ import java.util.regex.Pattern;
 
 /**
  * Reads the invoice of a Stripe subscription, which is active or in its trial whether its bank
- * debit is paid or pending. Expanding the invoice would change the call's parameters, which its key
- * forbids, and the reply that handlers read. So the finding is added as a header, for the preset's
- * rules.
+ * debit is paid or pending. The reply to a change of one of its items does not even show a decline.
+ * Expanding the invoice would change the call's parameters, which its key forbids, and the reply
+ * that handlers read. So the finding is added as a header, for the preset's rules.
  *
- * @param api the call's target up to {@code /subscriptions}, or to the customer before that
+ * @param api the call's target up to {@code /subscriptions} or {@code /subscription_items}, or to
+ *     the customer before that
  */
 record StripeInvoiceCheck(
     Endpoint endpoint, HttpClient client, String api, EffectCall.ThirdParty call, CallListener next)
@@ -26,7 +27,8 @@ record StripeInvoiceCheck(
   private static final String HEADER = "semel-invoice";
 
   private static final Pattern SUBSCRIPTION =
-      Pattern.compile("([^?]*?)(/customers/[^/?]+)?/subscriptions(/[^/?]+(/resume)?)?/?(\\?.*)?");
+      Pattern.compile(
+          "([^?]*?)(/customers/[^/?]+)?/subscription(s|_items)(/[^/?]+(/resume)?)?/?(\\?.*)?");
 
   /** The listener for a call to Stripe. */
   static CallListener around(
@@ -44,22 +46,35 @@ record StripeInvoiceCheck(
   @Override
   public void accept(long sequence, Result.OfSend result) {
     if (result instanceof Result.Response reply && reply.status() == 200) {
-      JsonDocument subscription = new JsonDocument(reply.body());
-      String invoice = field(subscription, "latest_invoice");
-      if (field(subscription, "status").matches("active|trialing") && invoice.matches("\\w+")) {
-        next.onFurtherRequest();
-        client.send(
-            HttpRequest.get(api + "/invoices/" + invoice, headers()),
-            endpoint.settings.timeoutMillis,
-            new HttpAttempt<Result.OfSend>(
-                endpoint.maxReplyBytes(),
-                found -> withFinding(reply, found),
-                judged -> next.accept(sequence, judged),
-                failed -> next.accept(sequence, unread(failed.why()))));
+      JsonDocument object = new JsonDocument(reply.body());
+      String invoice = field(object, "latest_invoice");
+      String owner = field(object, "subscription");
+      if (field(object, "status").matches("active|trialing") && invoice.matches("\\w+")) {
+        read(sequence, "/invoices/" + invoice, "", reply);
+        return;
+      } else if (field(object, "object").equals("subscription_item") && owner.matches("\\w+")) {
+        read(
+            sequence,
+            "/subscriptions/" + owner + "?expand%5B%5D=latest_invoice",
+            "latest_invoice.",
+            reply);
         return;
       }
     }
     next.accept(sequence, result);
+  }
+
+  /** The names of the invoice's fields begin with {@code within}, in what the target returns. */
+  private void read(long sequence, String target, String within, Result.Response reply) {
+    next.onFurtherRequest();
+    client.send(
+        HttpRequest.get(api + target, headers()),
+        endpoint.settings.timeoutMillis,
+        new HttpAttempt<Result.OfSend>(
+            endpoint.maxReplyBytes(),
+            found -> withFinding(reply, found, within),
+            judged -> next.accept(sequence, judged),
+            failed -> next.accept(sequence, unread(failed.why()))));
   }
 
   /** Those of the call, since they select its account. */
@@ -72,9 +87,14 @@ record StripeInvoiceCheck(
     return token == null ? headers : headers.add("authorization", token.authorization);
   }
 
-  private Result.OfSend withFinding(Result.Response reply, HttpResponse found) {
+  private Result.OfSend withFinding(Result.Response reply, HttpResponse found, String within) {
     JsonDocument invoice = new JsonDocument(found.body());
-    if (found.status() != 200 || !invoice.hasText("status")) {
+    if (found.status() == 200
+        && !within.isEmpty()
+        && invoice.has("id")
+        && !invoice.has("latest_invoice")) {
+      return reply; // The subscription has never been billed.
+    } else if (found.status() != 200 || !invoice.hasText(within + "status")) {
       return unread("HTTP " + found.status());
     }
     // An invoice from before Stripe acted is not this call's. The hour is for clock error.
@@ -84,9 +104,9 @@ record StripeInvoiceCheck(
       sinceMillis = Math.min(sinceMillis, call.wallMillis().getAsLong() - lifetimeMillis);
     }
     long sinceSeconds = sinceMillis / 1000 - 3600;
-    if (field(invoice, "status").matches("paid|draft")
-        || field(invoice, "collection_method").equals("send_invoice")
-        || Long.parseLong(invoice.text("created")) < sinceSeconds) {
+    if (field(invoice, within + "status").matches("paid|draft")
+        || field(invoice, within + "collection_method").equals("send_invoice")
+        || Long.parseLong(invoice.text(within + "created")) < sinceSeconds) {
       return reply;
     }
     return new Result.Response(

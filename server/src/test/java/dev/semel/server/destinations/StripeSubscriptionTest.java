@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The Stripe preset against a service that shows a subscription's invoice only when asked for it.
  */
 class StripeSubscriptionTest {
+  private static final String NO_INVOICE = "";
+
   @TempDir Path folder;
   private int invoiceReply = 200;
   private boolean isReplay;
@@ -116,6 +118,19 @@ class StripeSubscriptionTest {
     assertThat(subscribe("a=1", "open")).isEqualTo(Meaning.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/subscription_items", "/subscription_items/si_1"})
+  void aChangeToAnItemIsJudgedByItsSubscriptionsInvoice(String item) throws IOException {
+    path = item;
+    assertThat(subscribe("proration_behavior=always_invoice", "open")).isEqualTo(Meaning.UNKNOWN);
+    assertThat(subscribe("proration_behavior=always_invoice", "paid")).isEqualTo(Meaning.DONE);
+    createdSeconds -= 6 * 3600;
+    assertThat(subscribe("quantity=2", "open")).isEqualTo(Meaning.DONE);
+    assertThat(subscribe("quantity=2", NO_INVOICE)).isEqualTo(Meaning.DONE);
+    invoiceReply = 403;
+    assertThat(subscribe("quantity=2", NO_INVOICE)).isEqualTo(Meaning.DOUBT);
+  }
+
   @Test
   void theReadOfAnInvoiceIsCounted() throws IOException {
     subscribe("customer=1", "paid");
@@ -139,11 +154,18 @@ class StripeSubscriptionTest {
       String url =
           rig.serve(
               (request, responder) -> {
-                if (request.target().equals("/v1/invoices/in_1")) {
+                boolean isExpanded =
+                    request.target().equals("/v1/subscriptions/sub_1?expand%5B%5D=latest_invoice");
+                if (isExpanded || request.target().equals("/v1/invoices/in_1")) {
                   String invoice =
                       "{'status':'%s','collection_method':'%s','created':%d}"
                           .formatted(invoiceStatus, collection, createdSeconds)
                           .replace('\'', '"');
+                  if (isExpanded) {
+                    invoice =
+                        "{\"id\":\"sub_1\",\"latest_invoice\":%s}"
+                            .formatted(invoiceStatus.equals(NO_INVOICE) ? "null" : invoice);
+                  }
                   boolean isAllowed = "Bearer k".equals(request.headers().get("authorization"));
                   responder.respond(
                       HttpResponse.json(isAllowed ? invoiceReply : 401, invoice.getBytes(UTF_8)));
@@ -155,8 +177,10 @@ class StripeSubscriptionTest {
                         ? "{'status':'" + invoiceStatus + "'}"
                         : "'in_1'";
                 String body =
-                    "{'id':'1','object':'subscription','status':'%s','latest_invoice':%s}"
-                        .formatted(status, invoice)
+                    (path.startsWith("/subscription_items")
+                            ? "{'id':'si_1','object':'subscription_item','subscription':'sub_1'}"
+                            : "{'id':'1','object':'subscription','status':'%s','latest_invoice':%s}"
+                                .formatted(status, invoice))
                         .replace('\'', '"');
                 responder.respond(
                     HttpResponse.json(200, body.getBytes(UTF_8))
