@@ -37,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,8 +48,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * other.
  */
 class RestoreCommandTest extends ProcessTest {
-  private static final String NOT_ARCHIVED = "the archive does not have it yet";
-
   private final EventLoopGroup loops = Transport.loops("services", 1);
   private final List<String> actions = new CopyOnWriteArrayList<>();
   private final AtomicInteger requests = new AtomicInteger();
@@ -443,7 +440,7 @@ class RestoreCommandTest extends ProcessTest {
             assertThat(semel(next, "status", "--json").exitedWith(3).out())
                 .containsIgnoringCase("elsewhere"));
     assertThat(semel(next, "destinations", "resume", "pay").exitedWith(1).out())
-        .contains(NOT_ARCHIVED);
+        .contains("the archive does not have it yet");
     semel(next, "backup", "detach").succeeded();
     order(next, "a");
     changeDestinations(next, "release", "--all");
@@ -524,18 +521,10 @@ class RestoreCommandTest extends ProcessTest {
             .toArray(String[]::new));
   }
 
-  /**
-   * A change is confirmed only if the archive has it within 2 s, so a busy machine needs more
-   * tries.
-   */
   private static Run changeDestinations(LocalCluster on, String... arguments) {
     String[] command =
         Stream.concat(Stream.of("destinations"), Stream.of(arguments)).toArray(String[]::new);
-    return Awaitility.await()
-        .atMost(LocalCluster.PATIENCE)
-        .pollInSameThread()
-        .until(() -> semel(on, command), run -> !(run.out() + run.err()).contains(NOT_ARCHIVED))
-        .succeeded();
+    return semel(on, command).succeeded();
   }
 
   private static int post(LocalCluster on, String target) throws Exception {
