@@ -76,7 +76,8 @@ record LossCheck(Archive archive, ArchivedHistory history) {
    * may have held any group's end, so the note stands until each group has gone further.
    */
   void takeBackDamagedEnds(int groups) throws IOException {
-    for (int stream : history.streams()) {
+    // Abandoning a stream reads its successor's first segment, so a successor is mended first.
+    for (int stream : history.streams().reversed()) {
       long last = history.stream(stream).last();
       if (history.isDamaged(stream, last) && !history.isSealed() && !history.isImported()) {
         LOG.warn(

@@ -92,6 +92,21 @@ class ArchiveWitnessScriptsTest {
   }
 
   @Test
+  void restartedNodesGetPastDamagedEndsOfAnAbandonedStreamAndItsSuccessor() throws IOException {
+    int stream = semel.primary(0).node();
+    semel.cluster.machines().forEach(Machine::kill);
+    history.takeBack(stream, history.stream(stream).last());
+    for (int each : List.of(stream, history.streams().getLast())) {
+      archive.damage(history.stream(each).nameOf(history.stream(each).last()));
+    }
+    restartAll();
+    serve(45);
+
+    archiveAChange();
+    assertThat(end().complete()).isTrue();
+  }
+
+  @Test
   void aLastSegmentThatANewerReleaseMayHaveWrittenIsKept() throws IOException {
     String last = lastSegment();
     semel.cluster.machines().forEach(Machine::kill);
