@@ -7,7 +7,8 @@
 | Page | Status |
 |---|---|
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
-| [A purged key stalls early in an outage of the archive](applications/purged-key-stalls-while-the-archive-is-away.md) | open |
+| [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
+| [A rollback after an upgrade can take a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
@@ -27,9 +28,11 @@
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
+| [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A mended worker was shut out for half a minute](applications/mended-worker-is-shut-out-for-half-a-minute.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
+| [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | fixed |
 | [A new disk refused every deployment after a rename](applications/new-disk-refuses-every-deploy-after-a-rename.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | fixed |
@@ -37,14 +40,13 @@
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
 | [A purge lost a charge's outcome without a trace](applications/purge-loses-a-charges-outcome.md) | fixed |
+| [A purged key stalled early in an outage of the archive](applications/purged-key-stalls-while-the-archive-is-away.md) | fixed |
 | [A purged key's timer raised a false alarm](applications/purge-with-a-timer-raises-a-false-alarm.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
 | [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
-| [A restart only warned of a new setting that was misspelt](applications/restart-takes-a-new-misspelt-setting.md) | fixed |
-| [A rollback after an upgrade took a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | fixed |
 | [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
@@ -52,6 +54,7 @@
 | [A setting of the next jar kept nodes down](applications/new-setting-keeps-nodes-down.md) | fixed |
 | [A setting's old name kept every node from loading its jars](applications/kept-old-name-stops-every-node.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
+| [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
 | [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
 | [A timer that waited for a slow clock lost its records](applications/slow-clock-expires-a-timers-records.md) | fixed |
@@ -72,6 +75,7 @@
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
 | [An upgrade forgot a renamed setting](applications/upgrade-forgets-a-renamed-setting.md) | fixed |
+| [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
@@ -107,31 +111,38 @@
 
 | Page | Status |
 |---|---|
+| [A service whose calls all hang holds other services' calls during a move](cluster/hung-calls-hold-sound-ones-at-a-move.md) | open |
+| [During an upgrade, a repair can wait for a node of the earlier release](cluster/healing-picks-a-node-of-an-earlier-release.md) | open |
 | [A clean stop counted as a partition](cluster/clean-stop-counts-as-a-partition.md) | fixed |
 | [A cluster was called ready although a stop would end its service](cluster/ready-although-a-stop-ends-service.md) | fixed |
 | [A dead node that returned at a new address stayed dead](cluster/dead-node-at-a-new-address-stays-dead.md) | fixed |
 | [A dead node that returned halted the others](cluster/returning-dead-node-halts-the-cluster.md) | fixed |
 | [A dead node that returned put majorities into one region](cluster/returning-dead-node-crowds-a-region.md) | fixed |
+| [A drained node with a full disk kept its group](cluster/drained-node-with-a-full-disk-keeps-its-group.md) | fixed |
 | [A fail-over after restarts in turn passed for a full restart](cluster/rolling-restart-passes-for-a-full-one.md) | fixed |
 | [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
 | [A group of three had its majority in one zone](cluster/three-member-group-lives-in-one-zone.md) | fixed |
 | [A hand-over made a node unready for a moment](cluster/hand-over-makes-a-node-unready.md) | fixed |
 | [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
 | [A leaked token worked until three rolling restarts ended](cluster/leaked-token-needs-restarts.md) | fixed |
+| [A member that was to leave never rejoined with an empty disk](cluster/leaver-with-an-empty-disk-stays-out.md) | fixed |
 | [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
 | [A move put three members of a group in one zone](cluster/moves-put-three-in-one-zone.md) | fixed |
+| [A node of an earlier release was added, and could take no replica](cluster/node-of-an-earlier-release-is-added.md) | fixed |
 | [A node that had been given up and removed stopped the cluster](cluster/removed-node-stops-the-cluster.md) | fixed |
 | [A node that returns at once slows healing down](cluster/early-return-slows-healing.md) | fixed |
 | [A node that was stopped during its boot exited with 143](cluster/stop-during-the-boot.md) | fixed |
 | [A receiver of build e92b62ad took dry runs](cluster/dry-run-is-taken.md) | fixed |
 | [A removal that left only drained members never ended](cluster/remove-leaves-only-drained-members.md) | fixed |
 | [A replacement with swapped nodes said that it was done](cluster/swapped-replace-says-done.md) | fixed |
+| [A shredded operator's token locked a node out](cluster/shredded-operator-token-locks-a-node-out.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
 | [A tracing collector's secret reached the log](cluster/collectors-secret-reaches-the-log.md) | fixed |
 | [Adding a node made slow calls unknown](cluster/optional-move-drops-slow-calls.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
 | [An emptied token file revoked nothing](cluster/emptied-token-file-revokes-nothing.md) | fixed |
 | [An intermediate certificate expired unannounced](cluster/intermediate-expires-unannounced.md) | fixed |
+| [An unreadable secret refused every webhook](cluster/unreadable-secret-refuses-every-webhook.md) | fixed |
 | [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
 | [Commands said "no such path" during an upgrade](cluster/no-such-path-at-an-earlier-release.md) | fixed |
 | [Every user of a machine could read a node's data](cluster/data-folder-is-open-to-all.md) | fixed |
@@ -164,7 +175,8 @@
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
-| [After a power cut, a refusal that no preset knows waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
+| [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
+| [An effect can be given up while an equal keyed call runs](effects/resolve-ignores-an-equal-call.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
@@ -185,6 +197,7 @@
 | [A cancelled call waited for nobody](effects/cancelled-call-waits-for-nobody.md) | fixed |
 | [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
+| [A change to a subscription's item succeeded with its invoice unpaid](effects/items-unpaid-invoice-reads-as-paid.md) | fixed |
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
 | [A compressed OAuth token was never read](effects/compressed-token-is-never-read.md) | fixed |
@@ -203,15 +216,18 @@
 | [A hand-over started unkeyed calls while it waited for others](effects/hand-over-starts-calls-and-drops-them.md) | fixed |
 | [A key that was claimed in the old form acted twice](effects/old-claim-makes-a-key-young.md) | fixed |
 | [A keyed call's refusal was believed after every member had restarted](effects/refusal-is-believed-after-a-full-restart.md) | fixed |
+| [A keyed destination's unkeyed calls missed three protections of at-most-once calls](effects/unkeyed-calls-miss-three-protections.md) | fixed |
 | [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
 | [A late answer about a key halted the primary](effects/late-key-answer-halts-the-primary.md) | fixed |
 | [A late claim took a key that had been given back](effects/late-claim-takes-a-freed-key.md) | fixed |
+| [A late repeat read a pending debit as paid](effects/late-repeat-reads-a-pending-debit-as-paid.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
+| [A paid call read as refused after all disks were put back](effects/paid-call-is-refused-after-snapshots.md) | fixed |
 | [A paid key is withdrawn after a rename](effects/paid-key-is-withdrawn-after-a-rename.md) | fixed |
 | [A paid key was withdrawn after a new token](effects/paid-key-is-withdrawn-after-a-new-token.md) | fixed |
 | [A pause did not hold when a destination went back to an earlier kind](effects/kind-changed-again-ends-a-pause.md) | fixed |
@@ -262,6 +278,7 @@
 | [An effect was withdrawn though its shared key had been paid](effects/shared-key-is-withdrawn-though-paid.md) | fixed |
 | [An effect with a shared key was shown as not having acted](effects/shared-key-shows-as-not-acted.md) | fixed |
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
+| [An operator's repeat was sent while an equal call ran](effects/repeat-overtakes-an-equal-call.md) | fixed |
 | [An outage made every call unknown whose key the provider ignores](effects/outage-makes-unkeyed-calls-unknown.md) | fixed |
 | [An outage turned a clash into a success](effects/outage-turns-a-clash-into-success.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
@@ -286,6 +303,7 @@
 | [Fields of events and answers were changed on their way](effects/filled-text-is-changed.md) | fixed |
 | [Forbidden calls stalled an at-most-once destination with OAuth](effects/forbidden-calls-stall-the-others.md) | fixed |
 | [Giving up a rejected effect closed one that had become unknown](effects/give-up-closes-a-new-unknown.md) | fixed |
+| [Halfway through an upgrade, an upgraded group paid twice](effects/upgraded-group-pays-twice.md) | fixed |
 | [Idle groups kept their part of a declared rate](effects/idle-groups-keep-the-declared-rate.md) | fixed |
 | [Inherited effects that always fail pass for an outage](effects/inherited-failures-pass-for-an-outage.md) | fixed |
 | [Kept refusals counted towards the quota after a fail-over](effects/kept-refusals-fill-the-quota.md) | fixed |
@@ -313,6 +331,7 @@
 | [Two overdue calls with one key acted](effects/two-overdue-calls-with-one-key-act.md) | fixed |
 | [What can still be lost, doubled or wrong](effects/what-level-5-leaves-open.md) | fixed |
 | [What could be lost or doubled at level 6](effects/what-level-6-leaves-open.md) | fixed |
+| [With an archive, a claim that could get no answer took 12 s to fail](effects/upgrade-with-an-archive-delays-calls.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
 | [`discard-refusals` forgot refusals before it listed them](effects/discard-refusals-forgets-before-it-lists.md) | fixed |
 | [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | obsolete |
@@ -454,6 +473,7 @@
 | Page | Status |
 |---|---|
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
+| [A group answers with old values although its archive proves a loss](restore/forked-group-answers.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
@@ -506,6 +526,7 @@
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
 | [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
+| [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
 | [A restore to an earlier time trusted a hybrid clock that ran ahead](restore/cut-trusts-a-fast-hybrid-clock.md) | fixed |
 | [A restore to before a purge lost the calls that the purge had withdrawn](restore/restore-before-a-purge-loses-calls.md) | fixed |
@@ -540,6 +561,7 @@
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
 | [Commands after a gap ran again after a restore to an earlier time](restore/ledger-ends-at-a-gap.md) | fixed |
+| [Damaged ends of a stream and of its successor stopped calls](restore/two-damaged-ends-stop-calls.md) | fixed |
 | [Disks from different moments repeat a message's run](restore/snapshots-of-different-moments.md) | fixed |
 | [Eight sound restarts make a message unknown](restore/eight-restarts-hold-a-message.md) | fixed |
 | [Findings list one action twice, if an operator resolved it in another history](restore/findings-list-a-resolved-call-twice.md) | fixed |
@@ -607,12 +629,14 @@
 | Page | Status |
 |---|---|
 | [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
+| [A node halts if its folder is deleted under it](storage/emptied-folder-halts-its-node.md) | open |
 | [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
 | [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |
 | [A damaged entry in the first format was refused with no cause](storage/damaged-old-entry-names-no-cause.md) | fixed |
 | [A file that was deleted under a node halted it](storage/deleted-file-halts-its-node.md) | fixed |
 | [A flood of reads of one large record stalled its primary](storage/large-reads-stall-the-primary.md) | fixed |
+| [A folder that was away for a moment left its node blank](storage/absent-folder-leaves-a-node-blank.md) | fixed |
 | [A group that always had a call in flight stopped erasing](storage/calls-in-flight-stop-erasure.md) | fixed |
 | [A held key keeps every version that it writes](storage/held-key-keeps-its-overwrites.md) | fixed |
 | [A learner with a full disk held up every other repair of its group](storage/full-learner-blocks-repairs.md) | fixed |
@@ -639,6 +663,7 @@
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
 | [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
 | [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |
+| [Deleted small rows stayed on a full disk](storage/deleted-small-rows-stay-on-a-full-disk.md) | fixed |
 | [Messages and timers did not drain on a full disk](storage/messages-do-not-drain-on-a-full-disk.md) | fixed |
 | [Old dictionaries kept purged keys' data](storage/old-dictionary-keeps-purged-bodies.md) | fixed |
 | [One command that deleted many large records halted each primary](storage/deleting-large-records-halts-nodes.md) | fixed |
@@ -668,6 +693,7 @@
 | [An order read "refused" though a dropped history had made its call](testing/refusal-across-three-histories.md) | fixed |
 | [Larkfield could cancel an order without a refund](testing/progress-expires-before-its-order.md) | fixed |
 | [Random seeds allowed a node to halt at a failed read](testing/seeds-allowed-a-halt-at-a-read.md) | fixed |
+| [Six of the record checker's rules were stricter than the manual](testing/checker-is-stricter-than-the-manual.md) | fixed |
 | [Tests of real nodes failed now and then on a busy machine](testing/harness-tests-fail-on-a-busy-machine.md) | fixed |
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
 | [The record checker dated a withdrawal by its handler, and took a decline for an action](testing/checker-dates-a-withdrawal-by-its-handler.md) | fixed |
@@ -684,16 +710,17 @@
 
 | Page | Status |
 |---|---|
+| [A class that reorders its other fields can undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | open |
+| [A constructor's default can undo a renamed field](values/constructors-default-undoes-a-renamed-field.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | fixed |
+| [A bean's idle field made an old name required](values/beans-idle-field-makes-an-old-name-required.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
 | [A class that knows neither name dropped a rename's note](values/rename-note-is-lost-by-a-carrier.md) | fixed |
-| [A class that reordered its other fields could undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | fixed |
 | [A client's `metadata.order` set the field `order`](values/clients-metadata-sets-a-declared-field.md) | fixed |
 | [A command could not read an object of its own input class](values/own-input-class-strands-timer-and-message.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
 | [A constructor for euros no longer read 25.50](values/euros-as-a-number-are-refused.md) | fixed |
-| [A constructor's default undid a renamed field](values/constructors-default-undoes-a-renamed-field.md) | fixed |
 | [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
 | [A deep input stranded a timer and a message](values/deep-input-strands-timer-and-message.md) | fixed |
 | [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
@@ -707,6 +734,7 @@
 | [A format dropped a stored time's zone](values/format-drops-a-zone.md) | fixed |
 | [A format hid a changed number](values/format-hides-a-changed-number.md) | fixed |
 | [A forwarded input bypassed its accessors](values/forwarded-input-bypasses-its-accessors.md) | fixed |
+| [A getter's text stripped a time's zone](values/derived-text-strips-a-times-zone.md) | fixed |
 | [A helper method changed what a record stored](values/helper-method-changes-a-record.md) | fixed |
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
@@ -759,6 +787,7 @@
 | [An older jar overwrote an enum's new constant with the default](values/older-jar-overwrites-an-enum.md) | fixed |
 | [An older jar stored a fallback over a newer jar's value](values/older-jar-stores-a-fallback.md) | fixed |
 | [An older jar's move to another record drops the newer fields](values/moves-drop-newer-fields.md) | fixed |
+| [An upgrade stranded a record with two names for a field](values/upgrade-strands-a-record-with-two-names.md) | fixed |
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
 | [Inputs lost fields in silence](values/inputs-lose-fields-in-silence.md) | fixed |

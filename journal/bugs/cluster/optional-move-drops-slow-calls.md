@@ -14,4 +14,4 @@ Status: fixed.
 
 **Test.** `CallDrainTest.aChangeThatCanWaitOutlastsSlowCallsAndLetsOthersStartMeanwhile`.
 
-**What a second try at breaking it found.** A drained node with a full disk kept its group for good, because the drain hid that reason to leave. Now no change waits over 3 s for answers that the log does not take. With a destination whose calls all hang for 28 s, a drain takes 83 s where it took 28, and other at-most-once calls wait up to 19 s. That stays: no call is cut short, and holding only the slow destination would need each call's age.
+**What a second try at breaking it found.** A drained node with a full disk kept its group for good, because the drain hid that reason to leave. Now no change waits over 3 s for answers that the log does not take. [Calls that all hang](hung-calls-hold-sound-ones-at-a-move.md) still hold others.

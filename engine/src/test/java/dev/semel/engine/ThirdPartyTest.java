@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThirdPartyTest {
   private static final EffectId CHARGE = EffectId.parse("000000c0ffee-0-1-1");
@@ -102,6 +104,26 @@ class ThirdPartyTest {
     group.newView();
     assertThat(pay.calls).containsExactly("a", "b");
     assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: hung-calls-hold-sound-ones-at-a-move")
+  void aHungCallHoldsNoOtherDestinationForLong() {
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO),
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO));
+    Scripted app = new Scripted(group);
+    group.newView();
+    pay.delayMillis = _ -> 600_000;
+    app.run(tx -> tx.emit(Effect.call("pay", "/", "hung")));
+    assertThat(group.primary.finishCalls()).isFalse();
+    app.run(tx -> tx.emit(Effect.call("ship", "/", "sound")));
+    for (int ticks = 0; ticks < 1000; ticks++) {
+      var _ = group.primary.finishCalls();
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(group.services.get("ship").calls).hasSize(1);
   }
 
   @Test
