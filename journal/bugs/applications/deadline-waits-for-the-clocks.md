@@ -15,8 +15,8 @@ Status: open.
 | Case | The call is in time | The call is late |
 |---|---|---|
 | The primary has not heard the absent member since it started | The backup is a day fast | The primary is a day slow |
-| The backup's lead appeared or changed after the member left | The backup's clock jumps a day ahead | Both machines are suspended for a day, and only the backup's clock has been corrected |
+| One clock's lead appeared or changed after the member left | That clock jumps a day ahead | Both machines are suspended for a day, and only that clock has been corrected |
 
-Sending makes a late call in the second run, and withdrawing loses a timely one in the first. The monotonic times in heartbeats are the same in both runs too. Only a third clock tells them apart.
+Sending makes a late call in the second run, and withdrawing loses a timely one in the first. The monotonic times in heartbeats are the same in both runs too. Only a third clock tells them apart. With three members of five up, the second case [is the same](two-paused-machines-send-a-late-call.md).
 
-**Test.** `MemberClocksTest.absentMembersVouchForTheRightClocksOfABareMajority` and `theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead`. `aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard` is expected to fail.
+**Test.** `MemberClocksTest.absentMembersVouchForTheRightClocksOfABareMajority` and `theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead`. `aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard` and `aDeadlineIsJudgedThoughAClockHasJumpedAheadSinceTheyLeft` are expected to fail.

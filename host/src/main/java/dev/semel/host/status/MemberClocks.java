@@ -70,7 +70,7 @@ public final class MemberClocks {
     }
   }
 
-  /** A peer's offset has stayed near this one since that monotonic time. */
+  /** A clock's offset has stayed near this one since that monotonic time. */
   private record Steady(long offset, long since) {}
 
   /** The clock of a member that is heard, and the last reading that it has really shown. */
@@ -116,18 +116,22 @@ public final class MemberClocks {
     long now = monotonicMillis();
     long offset = sentMillis - now - 1; // Less 1, since both readings are rounded down.
     long ownOffset = ownMillis() - now;
+    noteOffset(self, ownOffset, now);
     peers.compute(
         node,
         (_, last) -> {
           Samples beat = new Samples(sentMillis, now, offset, offset, ownOffset);
           Samples next = last == null ? beat : last.then(beat);
-          steady.merge(
-              node,
-              new Steady(next.clockAt(now) - now, now),
-              (old, fresh) ->
-                  Math.abs(fresh.offset - old.offset) <= TOLERANCE_MILLIS ? old : fresh);
+          noteOffset(node, next.clockAt(now) - now, now);
           return next;
         });
+  }
+
+  private void noteOffset(int node, long offset, long now) {
+    steady.merge(
+        node,
+        new Steady(offset, now),
+        (old, fresh) -> Math.abs(fresh.offset - old.offset) <= TOLERANCE_MILLIS ? old : fresh);
   }
 
   public AgreedTime agreedAmong(Members members) {
@@ -216,8 +220,7 @@ public final class MemberClocks {
     for (Heard candidate : heard.size() < members.majority() ? List.<Heard>of() : heard) {
       LongPredicate agrees = clock -> Math.abs(clock - candidate.clock) <= TOLERANCE_MILLIS;
       List<Heard> agreeing = heard.stream().filter(it -> agrees.test(it.clock)).toList();
-      boolean isAlone = agreeing.stream().allMatch(it -> it.node == self);
-      long since = isAlone ? runningSince(heard, own) : Long.MIN_VALUE;
+      long since = runningSince(heard, candidate);
       long vouching =
           absent.stream()
               .filter(it -> it.spanStart >= since && agrees.test(it.clockAt(now)))
@@ -231,12 +234,13 @@ public final class MemberClocks {
 
   /**
    * The monotonic time since which this machine's clocks have not both stood still. A standstill
-   * makes the absent members look as slow as its own clock, and adds to the lead of the heard ones.
-   * The heartbeats that come just after it may have been sent before it.
+   * makes the absent members look as slow as every clock that shared it, and adds to the lead of
+   * the others, this node's too once it is corrected. The heartbeats that come just after it may
+   * have been sent before it.
    */
-  private long runningSince(List<Heard> heard, long own) {
+  private long runningSince(List<Heard> heard, Heard candidate) {
     return heard.stream()
-        .filter(it -> it.clock > own)
+        .filter(it -> it.clock - candidate.clock > TOLERANCE_MILLIS)
         .mapToLong(it -> requireNonNull(steady.get(it.node)).since + TOLERANCE_MILLIS)
         .max()
         .orElse(Long.MIN_VALUE);
