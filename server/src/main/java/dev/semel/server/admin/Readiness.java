@@ -21,6 +21,11 @@ public final class Readiness {
 
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * A node with no replica cannot tell which peers are down, so it waits only this long for them.
+   */
+  private static final long BLIND_WAIT_MILLIS = 1_000;
+
   private final Supplier<NodeStatus> own;
   private final Supplier<@Nullable ClusterMap> map;
   private final Function<NodeEntry, CompletableFuture<NodeStatus>> peers;
@@ -55,7 +60,12 @@ public final class Readiness {
     if (current == null || status.whyNotReady(current).isPresent()) {
       return status.whyNotReady(current);
     }
-    NodeStatuses others = NodeStatuses.of(peersToAsk(status, current), peers);
+    NodeStatuses others =
+        NodeStatuses.of(
+            peersToAsk(status, current),
+            status.groups().isEmpty()
+                ? peers.andThen(it -> it.orTimeout(BLIND_WAIT_MILLIS, TimeUnit.MILLISECONDS))
+                : peers);
     Optional<String> why = status.whyNotReady(current, others.answers().values());
     if (why.isEmpty() && !others.answers().isEmpty() && others.unreachable().isEmpty()) {
       holdsAll = true;

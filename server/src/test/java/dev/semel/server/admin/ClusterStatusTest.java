@@ -16,11 +16,13 @@ import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.MapChanges;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -308,6 +310,21 @@ class ClusterStatusTest {
 
     answers.put(5, well);
     assertThat(readiness.whyNot()).isEmpty();
+  }
+
+  @Test
+  void aNodeWithNoReplicaIsReadyThoughAnotherNeverAnswers() {
+    answerAllWell();
+    CompletableFuture<NodeStatus> frozen = new CompletableFuture<>();
+    Readiness readiness =
+        new Readiness(
+            () -> answers.get(6),
+            () -> MAP,
+            it -> it.id() == 7 ? frozen : completedFuture(answers.get(it.id())));
+
+    assertThat(CompletableFuture.supplyAsync(readiness::whyNot))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(Optional.empty());
   }
 
   @Test
