@@ -39,6 +39,7 @@ final class ErrandApp implements Application {
   private final List<Errand> errands;
   private final MessagesOnce checker;
   private double failureChance;
+  private boolean failsMessages;
   private int runs;
 
   ErrandApp(Prng prng, Catalogues catalogues, List<Errand> errands, MessagesOnce checker) {
@@ -51,6 +52,12 @@ final class ErrandApp implements Application {
 
   void stopFailing() {
     failureChance = 0;
+  }
+
+  /** Keeps every message open at its sender, and returns what ends that. */
+  Runnable failMessages() {
+    failsMessages = true;
+    return () -> failsMessages = false;
   }
 
   @Override
@@ -87,6 +94,9 @@ final class ErrandApp implements Application {
   }
 
   private int run(Transaction tx, Errand errand) {
+    if (failsMessages && errand.sender() != null) {
+      throw new IllegalStateException("a planned failure of every message");
+    }
     note(tx, RUN + errand.number(), ++runs);
     if (errand.isHeard() && prng.chance(0.15)) {
       throw Refusal.conflict("not this time");

@@ -149,15 +149,41 @@ public final class RestoreRun {
       if (prng.chance(0.2)) {
         drill();
       }
-      Long atMillis = prng.nextBoolean() ? null : times.anyMillis();
-      takeOver(
-          new RestoreOptions(atMillis, null, Trust.AS_FOUND),
-          prng.oneOf(OldCluster.values()),
-          Releases.Manner.CAREFUL);
+      if (!archive.effectsWait() && prng.chance(0.6)) {
+        loseEndOfASendersLog();
+      } else {
+        Long atMillis = prng.nextBoolean() ? null : times.anyMillis();
+        takeOver(
+            new RestoreOptions(atMillis, null, Trust.AS_FOUND),
+            prng.oneOf(OldCluster.values()),
+            Releases.Manner.CAREFUL);
+      }
       start();
       load(left > 1 ? prng.between(8, 40) : prng.between(0, 20));
     }
     settle();
+  }
+
+  /**
+   * Leaves messages unknown. The archive has them as open, and then takes nothing more from one
+   * group's primary, while their targets run them and hear that they are closed.
+   */
+  private void loseEndOfASendersLog() {
+    awaitCalm();
+    Runnable letRun = errands.app.failMessages();
+    loadCalmly(prng.between(8, 16));
+    int group = prng.nextInt(shape.groups());
+    Runnable mend = archive.suffer(FakeArchive.Trouble.DOWN, node -> leads(node, group));
+    letRun.run();
+    loadCalmly(prng.between(4, 24));
+    takeOver(RestoreOptions.NONE, OldCluster.DESTROYED, Releases.Manner.CAREFUL);
+    mend.run();
+  }
+
+  private boolean leads(int node, int group) {
+    var process = cluster.machine(node).process();
+    var host = process == null ? null : process.host();
+    return host != null && host.primary(group) == node;
   }
 
   Cluster cluster() {
