@@ -4,7 +4,7 @@ Status: open.
 
 **Found by** a model that tested from outside, by reading.
 
-**How it shows.** In a cluster of more than five, a group whose members are all upgraded raises its level. If one of them dies, healing or `semel nodes remove` may give its replica to a node that is not upgraded yet. The group serves with one member fewer until that node is upgraded.
+**How it shows.** In a cluster of more than five, a group whose members are all upgraded raises its level. If one of them dies, healing or `semel nodes remove` may give its replica to a node that is not upgraded yet. The group serves with one member fewer until that node is upgraded. Likewise `semel nodes replace` accepts a successor of the earlier release for a dead member, and then waits until it is upgraded.
 
 **Cause.** Placement knows no levels. A liveness report has only the lowest level among a node and its peers, and no report has a group's level.
 

@@ -310,14 +310,13 @@ public record ClusterStatus(
     }
   }
 
-  /** A group rises to the lowest feature level of its members. */
+  /** A group rises to the lowest feature level of its members, and a silent one's is unknown. */
   private boolean isBehind(int node, Group group) {
     NodeStatus joiner = answers.get(node);
     return joiner != null
         && group.members().stream()
             .map(answers::get)
-            .filter(Objects::nonNull)
-            .allMatch(it -> it.condition().featureLevel() > joiner.featureLevel());
+            .allMatch(it -> it != null && it.condition().featureLevel() > joiner.featureLevel());
   }
 
   private void checkListens(NodeEntry wanted) {

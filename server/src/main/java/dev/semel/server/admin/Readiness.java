@@ -74,7 +74,9 @@ public final class Readiness {
   }
 
   private List<NodeEntry> peersToAsk(NodeStatus status, ClusterMap current) {
-    boolean mayLack = !holdsAll && status.groups().size() < current.groups();
+    // A replica knows no members until its first snapshot has arrived.
+    long held = status.groups().stream().filter(it -> !it.members().isEmpty()).count();
+    boolean mayLack = !holdsAll && held < current.groups();
     boolean asksAround = !status.neededAndMissed().isEmpty();
     return current.nodes().stream()
         .filter(it -> it.id() != status.node() && status.hears(it.id()))

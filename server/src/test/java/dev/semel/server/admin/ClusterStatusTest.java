@@ -305,6 +305,15 @@ class ClusterStatusTest {
             () -> answers.get(5), () -> moving, it -> completedFuture(answers.get(it.id())));
     assertThat(readiness.whyNot()).contains("its replica of group 0 is missing");
 
+    unheard.put(5, Map.of(1, 0L));
+    answer(5, null, MEMBERS);
+    String arriving =
+        new String(StatusJson.write(inState(answers.get(5), "catching-up")), UTF_8)
+            .replaceAll("(\"members\" ?: ?)\\[.*?]", "$1[]");
+    answers.put(5, StatusJson.read(arriving.getBytes(UTF_8), NodeStatus.class));
+    assertThat(answers.get(5).groups().getFirst().members()).isEmpty();
+    assertThat(readiness.whyNot()).contains("its replica of group 0 is catching-up");
+
     answers.put(5, inState(well, "catching-up"));
     assertThat(readiness.whyNot()).contains("its replica of group 0 is catching-up");
 
@@ -341,6 +350,20 @@ class ClusterStatusTest {
 
     answer(6, null, MEMBERS, current);
     assertThatCode(() -> status.checkSafe(next)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aDeadMemberMayHaveKeptItsGroupAtItsSuccessorsLevel() {
+    NodeHealth current =
+        StatusJson.read("{\"featureLevel\": 10}".getBytes(UTF_8), NodeHealth.class);
+    ClusterMap five = MAP.next(MAP.nodes().subList(0, 5), MAP.placement());
+    List<Integer> up = List.of(1, 2, 3, 4);
+    up.forEach(node -> answer(node, null, up, current));
+    answer(6, null, MEMBERS);
+    ClusterStatus status = new ClusterStatus(five, answers, Map.of(5, "it is down"));
+
+    assertThatCode(() -> status.checkSafe(MapChanges.replace(five, 5, node(6))))
+        .doesNotThrowAnyException();
   }
 
   private static NodeStatus inState(NodeStatus backup, String state) {
