@@ -8,6 +8,8 @@ A bean had a setter for a field's old name, or a creator with a default, and an 
 
 **Cause.** Any null field was taken as the target of any property that has no field of its own name.
 
-**Fix.** Only a creator's parameter is judged so, and only by final fields, which nothing else can fill. A setter is never required, and changes no other check. An array that the input omits is not searched for nulls, since its initialiser may hold them.
+**Fix.** That check is gone, which leaves [a field that a creator renames](creators-missing-field-runs-as-null.md) unchecked.
 
-**Tests.** In `CarriedValuesTest`: `aFieldThatNoInputFillsMakesNoOtherRequired` and `aBeanNeedsItsFieldsAndElementsHoweverTheyAreSet`.
+**What failed.** Judging only a creator's parameters, and only by final fields, still [refused valid inputs](bean-refuses-inputs-that-the-manual-allows.md).
+
+**Test.** `CarriedValuesTest.aFieldThatNoInputFillsMakesNoOtherRequired`.

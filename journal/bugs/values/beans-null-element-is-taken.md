@@ -1,6 +1,6 @@
 # A null element of a bean's list was taken
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that tested from outside.
 
@@ -8,6 +8,11 @@ Status: fixed.
 
 **Cause.** The rule for elements was applied only to records' components.
 
-**Fix.** The check of a bean's fields also looks at their elements. Inputs that are stored already are not checked, so no timer is stranded.
+| Tried | Why it was dropped |
+|---|---|
+| Searching the finished bean's lists, maps and arrays for nulls | It refused an omitted array whose initialiser has nulls |
+| The same, but sparing an array that the input omits | It [refused](bean-refuses-inputs-that-the-manual-allows.md) such a list too, and nulls that a type argument or a wildcard's bound allows |
 
-**Test.** `CarriedValuesTest.aBeanNeedsItsFieldsAndElementsHoweverTheyAreSet`.
+The finished bean does not show which nulls came from the input. A fix should judge each element as it is read, and follow type variables and wildcards to their annotations.
+
+**Test.** `CarriedValuesTest.aBeanTakesNoNullElement`. It is expected to fail.

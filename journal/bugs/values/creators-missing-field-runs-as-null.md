@@ -1,6 +1,6 @@
 # A field that a creator renames ran as null
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that tested from outside.
 
@@ -8,6 +8,12 @@ An input, an event and a message lacked `amount_refunded`, which a creator puts 
 
 **Cause.** The check looks at the finished object, and such a property has no field or getter of its own name.
 
-**Fix.** If the JSON lacks such a property, and the object is left with a null [final](beans-idle-field-makes-an-old-name-required.md) field that no other property sets, the binding fails. Requiring every such property was rejected: it would refuse a creator that gives a default, and a setter for an old name.
+| Tried | Why it was dropped |
+|---|---|
+| Requiring every such property (considered, not built) | It would refuse a creator that gives a default, and a setter for an old name |
+| Failing if the JSON lacks it and any field that no other property sets is null | [An unrelated field](beans-idle-field-makes-an-old-name-required.md) made whole inputs fail |
+| The same, for a creator's parameters and final fields only | It [refused a creator's default](bean-refuses-inputs-that-the-manual-allows.md) when another, `@Nullable`, parameter was absent |
 
-**Test.** `CarriedValuesTest.aBeanNeedsItsFieldsAndElementsHoweverTheyAreSet`.
+Both attempts guessed which field a parameter fills, and only the creator's code knows that.
+
+**Test.** `CarriedValuesTest.aBeanNeedsAFieldThatItsCreatorRenames`. It is expected to fail.

@@ -8,6 +8,8 @@ A timer's input was read as a class with a `ZonedDateTime`, and a getter that sh
 
 **Cause.** A zone ID was dropped if it arrived as text, even if it also arrived as a time.
 
-**Fix.** It is dropped only if it arrives as nothing but text.
+**Fix.** Each time is judged by its path in the JSON, so a getter's text under another name changes nothing.
+
+**What failed.** Dropping an ID only if it arrived as nothing but text [left it in a text that a getter parses](zone-id-leaks-into-checked-text.md).
 
 **Test.** `CarriedValuesTest.aTimeKeepsItsZoneThoughAGetterShowsItAsText`.

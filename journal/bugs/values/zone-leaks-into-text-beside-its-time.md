@@ -1,6 +1,6 @@
 # A time that was also read as text kept its zone ID there
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that tested from outside.
 
@@ -8,8 +8,13 @@ Two fields held one time. The one that was read as text ended in `[Europe/Paris]
 
 **Cause.** [Zone IDs were dropped](tidy-message-is-stuck-and-zone-leaks.md) by a time's text, so equal times shared one fate. Dropping both had lost a zone, and keeping both leaked one.
 
-**Fix.** The reader gives each of the equal times a zone of its own, reads the document again, and sees which of those zones arrive as text. Only a document with equal times is changed for that reading.
+**Fixed in part.** Each is judged by its path in the JSON. A reader may write a field under another path, as with an alias. Such a field counts as text unless an equal time has moved too.
 
-**What failed.** The first fix judged each time by its path, and guessed where a field with an alias had gone. If both fields had aliases, the text kept its ID.
+**What remains.** If both fields have moved, both keep the ID, so that no zone is lost. A map's text also keeps it if its key is an equal time.
 
-**Test.** The kit's `CarriedValuesTest.oneTimeMayBeReadAsATimeAndAsText` and `soItMayAsAMapsKeyAndItsValue`.
+| Tried | Why it was dropped |
+|---|---|
+| Giving each equal time a made-up zone, reading the document again, and dropping the IDs that arrive as text | A getter that shows a time as text [stripped the time's zone](derived-text-strips-a-times-zone.md) |
+| The same, but dropping only those that arrive as nothing but text | [IDs stayed in text](zone-id-leaks-into-checked-text.md) if a getter parsed it, or a constructor refused the made-up zones |
+
+**Tests.** In the kit's `CarriedValuesTest`, `oneTimeMayBeReadAsATimeAndAsText` passes. `soItMayIfBothFieldsAreRenamed` and `soItMayAsAMapsKeyAndItsValue` are expected to fail.

@@ -244,8 +244,7 @@ public final class Codecs {
   /** As {@link ValueJson#readReply}, but a time that is read as text has no zone ID. */
   public static <T> T readReply(byte[] json, Class<T> type) {
     T whole = ValueJson.readReply(json, type);
-    byte[] fitted =
-        ForeignInput.withoutZoneIdsInText(json, whole, it -> ValueJson.readReply(it, type));
+    byte[] fitted = ForeignInput.withoutZoneIdsInText(json, whole);
     return fitted.length == json.length ? whole : ValueJson.readReply(fitted, type);
   }
 

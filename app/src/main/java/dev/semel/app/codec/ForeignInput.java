@@ -1,25 +1,23 @@
 package dev.semel.app.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.semel.app.json.ValueJson;
 import java.io.IOException;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +33,11 @@ final class ForeignInput {
   private static final String TIME = "(\"[-+0-9]++T[-+0-9:.Z]++)%s([-+\\w/:.~]++\\]\")";
   private static final Pattern ZONED_TIME = Pattern.compile(TIME.formatted("\\["));
   private static final Pattern MARKED_TIME = Pattern.compile(TIME.formatted(Pattern.quote(MARK)));
-  private static final Pattern ZONE_ID = Pattern.compile("\\[[^\\[\\]]*+]");
 
   private static final JsonFactory JSON = new JsonFactory();
 
-  /** A key or a text in a document. The path has no zone IDs. */
-  private record Place(String path, String text) {}
+  /** Where a time with a zone ID stands in a document, as a key or as a value. */
+  private record Place(String path, String time) {}
 
   private ForeignInput() {}
 
@@ -57,107 +54,62 @@ final class ForeignInput {
     if (read.isEmpty()) {
       return attempt(() -> ValueJson.readCarried(plain, target)).isPresent() ? plain : whole;
     }
-    return withoutZoneIdsInText(
-        markZoneIds(whole, value), read.get(), json -> ValueJson.readCarried(json, target));
+    return withoutZoneIdsInText(markZoneIds(whole, value), read.get());
   }
 
   /** Marks the zone IDs of the value's times, and none that it holds as text. */
   static byte[] markZoneIds(byte[] whole, Object value) {
-    Matcher found = ZONED_TIME.matcher(textOf(whole));
+    return respell(whole, ZONED_TIME, value, "$0", "$1" + Matcher.quoteReplacement(MARK) + "$2");
+  }
+
+  /** Drops the marked zone IDs that have ended up as text in what was read, and all marks. */
+  static byte[] withoutZoneIdsInText(byte[] marked, @Nullable Object read) {
+    return respell(marked, MARKED_TIME, read, "$1\"", "$1[$2");
+  }
+
+  private static byte[] respell(
+      byte[] json, Pattern times, @Nullable Object value, String ifText, String ifTime) {
+    // This charset keeps every byte as it is.
+    Matcher found = times.matcher(new String(json, ISO_8859_1));
     if (!found.find()) {
-      return whole;
+      return json;
     }
-    // A client gets a zone ID only in text, though a carried field has another path there.
-    Set<Place> plain = Set.copyOf(placesIn(plainOf(value)).values());
-    Set<String> texts = zonedTextsOf(value);
-    Map<Integer, Place> places = placesIn(whole);
+    Map<Integer, Place> places = placesIn(json);
+    // A client gets a zone ID only in text.
+    Set<Place> asText = placesIn(() -> ValueJson.write(value));
+    Set<Place> asTime = placesIn(() -> ValueJson.writeCarried(requireNonNull(value)));
+    asTime.removeAll(asText);
+    // A field may have moved, as by an alias. It is text if no time with its value has moved.
+    Set<Place> given = new HashSet<>(places.values());
+    Set<String> texts = asText.stream().map(Place::time).collect(toCollection(HashSet::new));
+    asTime.stream().filter(it -> !given.contains(it)).forEach(it -> texts.remove(it.time));
+    given.stream()
+        .filter(it -> texts.contains(it.time) && !asTime.contains(it))
+        .forEach(asText::add);
     return found
-        .replaceAll(
-            it -> {
-              Place place = places.get(it.start());
-              boolean isText =
-                  texts.contains(it.group())
-                      && (place == null
-                          || !plain.contains(new Place(place.path, it.group(1).substring(1))));
-              return isText ? "$0" : "$1" + Matcher.quoteReplacement(MARK) + "$2";
-            })
+        .replaceAll(it -> asText.contains(places.get(it.start())) ? ifText : ifTime)
         .getBytes(ISO_8859_1);
   }
 
-  /**
-   * Drops the marked zone IDs that have ended up only as text in what was read, and all marks. To
-   * tell where each of several equal times has gone, it reads them again with zones of their own.
-   */
-  static byte[] withoutZoneIdsInText(
-      byte[] marked, @Nullable Object read, Function<byte[], ?> reader) {
-    Matcher found = MARKED_TIME.matcher(textOf(marked));
-    if (!found.find()) {
-      return marked;
-    }
-    Set<String> taken = zonedTextsIn(marked);
-    Map<Integer, String> spellings = new HashMap<>();
-    String probe =
-        found.replaceAll(
-            it -> {
-              String own = it.group(1) + "[" + it.group(2);
-              for (int second = spellings.size() + 1; !taken.add(own); second++) {
-                own = it.group(1) + "[UT" + ZoneOffset.ofTotalSeconds(second % 64_800) + "]\"";
-              }
-              spellings.put(it.start(), own);
-              return own;
-            });
-    Object probed = attempt(() -> reader.apply(probe.getBytes(ISO_8859_1))).orElse(null);
-    Set<String> texts = zonedTextsOnlyOf(probed == null ? read : probed);
-    return found
-        .replaceAll(it -> texts.contains(spellings.get(it.start())) ? "$1\"" : "$1[$2")
-        .getBytes(ISO_8859_1);
+  private static Set<Place> placesIn(Supplier<byte[]> writing) {
+    return new HashSet<>(placesIn(attempt(writing).orElse(new byte[0])).values());
   }
 
-  /** A getter may show as text a time that the value also holds as a time. */
-  private static Set<String> zonedTextsOnlyOf(@Nullable Object value) {
-    Set<String> texts = zonedTextsOf(value);
-    if (value != null && !texts.isEmpty()) {
-      byte[] whole = attempt(() -> ValueJson.writeCarried(value)).orElse(new byte[0]);
-      MARKED_TIME
-          .matcher(textOf(markZoneIds(whole, value)))
-          .results()
-          .forEach(it -> texts.remove(it.group(1) + "[" + it.group(2)));
-    }
-    return texts;
-  }
-
-  private static Set<String> zonedTextsOf(@Nullable Object value) {
-    return zonedTextsIn(plainOf(value));
-  }
-
-  private static Set<String> zonedTextsIn(byte[] json) {
-    return ZONED_TIME
-        .matcher(textOf(json))
-        .results()
-        .map(MatchResult::group)
-        .collect(toCollection(HashSet::new));
-  }
-
-  private static byte[] plainOf(@Nullable Object value) {
-    return attempt(() -> ValueJson.write(value)).orElse(new byte[0]);
-  }
-
-  /** This charset keeps every byte as it is. */
-  private static String textOf(byte[] json) {
-    return new String(json, ISO_8859_1);
-  }
-
-  /** Each key and text, by its offset. */
+  /** Each time that has a zone ID, by its offset. */
   private static Map<Integer, Place> placesIn(byte[] json) {
     Map<Integer, Place> places = new HashMap<>();
+    String text = new String(json, ISO_8859_1);
+    Stream.of(ZONED_TIME, MARKED_TIME)
+        .flatMap(it -> it.matcher(text).results())
+        .forEach(it -> places.put(it.start(), new Place("", it.group().replace(MARK, "["))));
     try (JsonParser parser = JSON.createParser(json)) {
-      for (JsonToken token; (token = parser.nextToken()) != null; ) {
-        if (token == JsonToken.FIELD_NAME || token == JsonToken.VALUE_STRING) {
-          String path = token + " " + parser.getParsingContext().pathAsPointer();
-          places.put(
-              (int) parser.currentTokenLocation().getByteOffset(),
-              new Place(ZONE_ID.matcher(path).replaceAll(""), parser.getText()));
-        }
+      while (parser.nextToken() != null) {
+        places.computeIfPresent(
+            (int) parser.currentTokenLocation().getByteOffset(),
+            (_, it) ->
+                new Place(
+                    parser.currentToken() + " " + parser.getParsingContext().pathAsPointer(),
+                    it.time));
       }
     } catch (IOException notJson) {
       // A byte[] may hold anything. Its times have no path.

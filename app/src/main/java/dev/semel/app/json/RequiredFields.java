@@ -82,7 +82,7 @@ public final class RequiredFields extends ValueAnnotations {
   /** Free-form JSON, bound as a map or list of objects, may hold nulls. */
   private Nulls contentNulls(RecordComponent component) {
     return component.getGenericType().getTypeName().endsWith("java.lang.Object>")
-            || hasNullableElements(component.getAnnotatedType(), source)
+            || hasNullableElements(component.getAnnotatedType())
         ? Nulls.SET
         : Nulls.FAIL;
   }
@@ -91,18 +91,17 @@ public final class RequiredFields extends ValueAnnotations {
    * Jackson has one rule for all the depths of a field. For a client each depth must allow nulls.
    * Nobody can mend other inputs, so there one is enough.
    */
-  static boolean hasNullableElements(AnnotatedType type, JsonSource source) {
+  private boolean hasNullableElements(AnnotatedType type) {
     AnnotatedType element = elementOf(type);
     if (element == null) {
       return false;
     } else if (source == JsonSource.INPUT) {
       return hasNullable(element)
-          && (!(element instanceof AnnotatedParameterizedType)
-              || hasNullableElements(element, source));
+          && (!(element instanceof AnnotatedParameterizedType) || hasNullableElements(element));
     }
     return hasNullable(element)
         || element.getType() == Object.class
-        || hasNullableElements(element, source);
+        || hasNullableElements(element);
   }
 
   private static @Nullable AnnotatedType elementOf(AnnotatedType type) {
