@@ -1,6 +1,6 @@
 # Checking the fixes of level 9 from outside
 
-Status: latest.
+Status: superseded by [the check of level 10](checking-the-fixes-of-level-10.md).
 
 Models that had not written the code tested real processes. Three tested 2221adad, and five then tried to break the fixes.
 

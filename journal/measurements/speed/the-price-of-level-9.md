@@ -1,6 +1,6 @@
 # What the fixes up to level 9 cost the headline
 
-Status: latest.
+Status: superseded by [the price of level 10](the-price-of-level-10.md).
 
 **Method.** [The headline's command](../../../docs/performance.md#the-headline), three runs in turn with e93facdb, on a fresh 32-core AMD EPYC virtual machine that ran nothing else. Every audit was clean.
 
