@@ -103,6 +103,7 @@
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
 | [Twenty slow messages starved a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | fixed |
 | [Two events shared one ID](applications/two-events-share-one-id.md) | fixed |
+| [Two paused machines sent a late call, and repeated a keyed one](applications/two-paused-machines-send-a-late-call.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
 | [`semel key show` kept a purged key's timers and refusals for a while](applications/key-show-keeps-a-purged-keys-timer-and-refusals.md) | fixed |
 | [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | obsolete |
@@ -125,6 +126,7 @@
 | [A hand-over made a node unready for a moment](cluster/hand-over-makes-a-node-unready.md) | fixed |
 | [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
 | [A leaked token worked until three rolling restarts ended](cluster/leaked-token-needs-restarts.md) | fixed |
+| [A leaver with an empty disk was ready while it copied](cluster/wiped-leaver-is-ready-while-it-copies.md) | fixed |
 | [A member that was to leave never rejoined with an empty disk](cluster/leaver-with-an-empty-disk-stays-out.md) | fixed |
 | [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
 | [A move put three members of a group in one zone](cluster/moves-put-three-in-one-zone.md) | fixed |
@@ -132,11 +134,13 @@
 | [A node that had been given up and removed stopped the cluster](cluster/removed-node-stops-the-cluster.md) | fixed |
 | [A node that returns at once slows healing down](cluster/early-return-slows-healing.md) | fixed |
 | [A node that was stopped during its boot exited with 143](cluster/stop-during-the-boot.md) | fixed |
+| [A node with no replica failed its probe while another node was frozen](cluster/spare-nodes-probe-hangs.md) | fixed |
 | [A receiver of build e92b62ad took dry runs](cluster/dry-run-is-taken.md) | fixed |
 | [A removal that left only drained members never ended](cluster/remove-leaves-only-drained-members.md) | fixed |
 | [A replacement with swapped nodes said that it was done](cluster/swapped-replace-says-done.md) | fixed |
 | [A shredded operator's token locked a node out](cluster/shredded-operator-token-locks-a-node-out.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
+| [A successor of the dead member's own release was refused](cluster/old-successor-is-refused-though-it-fits.md) | fixed |
 | [A tracing collector's secret reached the log](cluster/collectors-secret-reaches-the-log.md) | fixed |
 | [Adding a node made slow calls unknown](cluster/optional-move-drops-slow-calls.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
@@ -696,6 +700,7 @@
 | [Six of the record checker's rules were stricter than the manual](testing/checker-is-stricter-than-the-manual.md) | fixed |
 | [Tests of real nodes failed now and then on a busy machine](testing/harness-tests-fail-on-a-busy-machine.md) | fixed |
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
+| [The fixed seeds met an unknown message only by luck](testing/unknown-message-reached-by-luck.md) | fixed |
 | [The record checker dated a withdrawal by its handler, and took a decline for an action](testing/checker-dates-a-withdrawal-by-its-handler.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
 | [The simulator believed the restore that it was checking](testing/simulator-believes-the-restore.md) | fixed |
@@ -710,10 +715,14 @@
 
 | Page | Status |
 |---|---|
+| [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | open |
 | [A class that reorders its other fields can undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | open |
 | [A constructor's default can undo a renamed field](values/constructors-default-undoes-a-renamed-field.md) | open |
+| [A field that a creator renames ran as null](values/creators-missing-field-runs-as-null.md) | open |
+| [A null element of a bean's list was taken](values/beans-null-element-is-taken.md) | open |
+| [A time that was also read as text kept its zone ID there](values/zone-leaks-into-text-beside-its-time.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
-| [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | fixed |
+| [A bean refused inputs that the manual allows](values/bean-refuses-inputs-that-the-manual-allows.md) | fixed |
 | [A bean's idle field made an old name required](values/beans-idle-field-makes-an-old-name-required.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
 | [A class that knows neither name dropped a rename's note](values/rename-note-is-lost-by-a-carrier.md) | fixed |
@@ -726,7 +735,6 @@
 | [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
 | [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
 | [A field that JSON never fills was required](values/beans-unread-field-fails-another-class.md) | fixed |
-| [A field that a creator renames ran as null](values/creators-missing-field-runs-as-null.md) | fixed |
 | [A field that was declared after `others` lost its update](values/field-after-others-loses-its-update.md) | fixed |
 | [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
 | [A field's own ignored accessor passed for a helper](values/ignored-own-getter-fails-the-put.md) | fixed |
@@ -747,7 +755,6 @@
 | [A narrower array or key rewrote a code](values/narrower-array-or-key-rewrites-a-code.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
 | [A node ignored Jackson's databind annotations](values/naming-annotation-ignored.md) | fixed |
-| [A null element of a bean's list was taken](values/beans-null-element-is-taken.md) | fixed |
 | [A null read back as zero](values/null-reads-back-as-empty.md) | fixed |
 | [A number passed for a boolean, a letter or a calendar](values/number-passes-for-another-type.md) | fixed |
 | [A number picked an enum's constant by position](values/number-picks-an-enum-by-position.md) | fixed |
@@ -768,10 +775,10 @@
 | [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
 | [A subclass arrived as its superclass](values/input-of-a-subtype-is-not-checked.md) | fixed |
 | [A time lost its date](values/input-time-loses-its-date.md) | fixed |
-| [A time that was also read as text kept its zone ID there](values/zone-leaks-into-text-beside-its-time.md) | fixed |
 | [A timer lost its time zone](values/timer-loses-its-time-zone.md) | fixed |
 | [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
 | [A worker's message left a bean's field null](values/workers-message-leaves-a-beans-field-null.md) | fixed |
+| [A zone ID stayed in a text that its class parsed or checked](values/zone-id-leaks-into-checked-text.md) | fixed |
 | [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
 | [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
 | [An enum's creator overwrote a newer constant](values/enum-fallback-overwrites-a-newer-constant.md) | fixed |
