@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** [An earlier fix](deleted-file-halts-its-node.md) took every missing file for damage. A lone node also set its files aside if it started without its log or its store, as it always had, though it has nobody to copy from.
 
-**Fix.** A file counts as missing only while its folder is there. Otherwise the node halts. A cluster's only node halts on any damage, and sets nothing aside.
+**Fix.** That fix is undone, so a write or a deletion that meets a missing file halts the node. A cluster's only node halts on any damage, and sets nothing aside.
 
-**Cost.** A folder that is really gone [needs a restart](emptied-folder-halts-its-node.md).
+**What failed.** Sparing only a missing folder [was not enough](moved-block-files-leave-a-cluster-blank.md).
 
-**Tests.** `FileDiskTest.aFileCountsAsMissingOnlyWhileItsFolderIsThere` and `RestartTest.aLoneNodeThatStartsWithoutItsStoreHaltsAndServesOnceThatIsBack`.
+**Cost.** A folder that is really gone [needs a restart](deleted-file-halts-its-node.md).
+
+**Tests.** `BlockStoreTest.aWriteOrDeletionThatMeetsAMissingFileIsAFailureAndNotDamage` and `RestartTest.aLoneNodeThatStartsWithoutItsStoreHaltsAndServesOnceThatIsBack`.

@@ -209,7 +209,7 @@ class RestartTest extends ProcessTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: emptied-folder-halts-its-node")
+  @ExpectedToFail("Known issue: deleted-file-halts-its-node")
   void aNodeWhoseFolderIsDeletedUnderItRejoinsWithNoRestart() throws Exception {
     cluster.configure(SMALL, 3).startAll();
     Folders.delete(Files.move(cluster.data(2).resolve("current"), folder.resolve("deleted")));

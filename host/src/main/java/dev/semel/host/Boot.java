@@ -12,7 +12,6 @@ import dev.semel.host.runtime.Lifecycle;
 import dev.semel.rows.GroupChanges;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
-import dev.semel.storage.Disk;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Checkpoint;
@@ -138,11 +137,7 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
 
   @Override
   public void onFailure(IOException cause) {
-    if (Disk.isMissingFile(cause)) {
-      lifecycle.endWithBadDisk("the log has lost its file " + cause.getMessage());
-    } else {
-      lifecycle.endWith(cause);
-    }
+    lifecycle.endWith(cause);
   }
 
   private Identity identity(Replay replay, SharedLog log) throws IOException {

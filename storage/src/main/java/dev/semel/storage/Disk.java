@@ -1,7 +1,6 @@
 package dev.semel.storage;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +13,6 @@ import org.jspecify.annotations.Nullable;
  * covered: those may still be read, but must be made again.
  */
 public interface Disk {
-  /** Whether a call failed because the file that it named is not there. */
-  static boolean isMissingFile(IOException failure) {
-    return failure instanceof NoSuchFileException;
-  }
-
   /** The names of the files, sorted. */
   List<String> list() throws IOException;
 

@@ -9,9 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -43,10 +41,6 @@ public final class FileDisk implements Disk, Closeable {
   /** A call that may be repeated, since it names its offset. */
   private interface Call {
     void on(FileChannel file) throws IOException;
-  }
-
-  private interface Lookup<T> {
-    T at(Path path) throws IOException;
   }
 
   private static final class OpenFile {
@@ -106,7 +100,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void create(String name, long size) throws IOException {
-    inFolder(name, Files::createFile);
+    Files.createFile(folder.resolve(name));
     byte[] zeros = new byte[(int) Math.min(size, FILL_BYTES)];
     for (long offset = 0; offset < size; offset += zeros.length) {
       write(name, offset, zeros, (int) Math.min(zeros.length, size - offset));
@@ -119,7 +113,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public long size(String name) throws IOException {
-    return inFolder(name, Files::size);
+    return Files.size(folder.resolve(name));
   }
 
   @Override
@@ -160,19 +154,14 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    inFolder(from, path -> Files.move(path, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
     forget(from);
     forget(to);
   }
 
   @Override
   public void delete(String name) throws IOException {
-    inFolder(
-        name,
-        path -> {
-          Files.delete(path);
-          return path;
-        });
+    Files.delete(folder.resolve(name));
     forget(name);
   }
 
@@ -192,12 +181,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncFolder(Runnable whenDurable) throws IOException {
-    inFolder(
-        "",
-        path -> {
-          Folders.sync(path);
-          return path;
-        });
+    Folders.sync(folder);
     whenDurable.run();
   }
 
@@ -206,20 +190,6 @@ public final class FileDisk implements Disk, Closeable {
     closed = true;
     for (String name : open.keySet()) {
       forget(name);
-    }
-  }
-
-  /**
-   * A missing file is damage, for which a node gives up its disk. A missing folder may only have
-   * been moved or unmounted, and on every node at once, so it is reported as a failure instead.
-   */
-  private <T> T inFolder(String name, Lookup<T> lookup) throws IOException {
-    try {
-      return lookup.at(folder.resolve(name));
-    } catch (NoSuchFileException missing) {
-      throw Files.isDirectory(folder)
-          ? missing
-          : new FileSystemException(folder.toString(), null, "the folder is gone");
     }
   }
 
@@ -267,7 +237,7 @@ public final class FileDisk implements Disk, Closeable {
       if (file != null && file.channel.isOpen()) {
         return file.channel;
       }
-      file = inFolder(name, path -> new OpenFile(path, access));
+      file = new OpenFile(folder.resolve(name), access);
       dropped = open.put(name, file);
       if (open.size() > mostOpen) {
         Comparator<Map.Entry<String, OpenFile>> byUse =

@@ -1,17 +1,12 @@
 package dev.semel.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,27 +45,6 @@ class FileDiskTest {
       }
       done.set(true);
       reads.get();
-    }
-  }
-
-  @Test
-  void aFileCountsAsMissingOnlyWhileItsFolderIsThere() throws IOException {
-    Path inner = folder.resolve("inner");
-    try (FileDisk disk = new FileDisk(inner)) {
-      assertThatThrownBy(() -> disk.delete("file")).isInstanceOf(NoSuchFileException.class);
-
-      Files.move(inner, folder.resolve("away"));
-      for (ThrowingCallable call :
-          List.<ThrowingCallable>of(
-              () -> disk.create("file", 0),
-              () -> disk.size("file"),
-              () -> disk.read("file", 0, 1),
-              () -> disk.write("file", 0, CONTENT, 1),
-              () -> disk.rename("file", "other"),
-              () -> disk.delete("file"),
-              () -> disk.syncFolder(() -> {}))) {
-        assertThatThrownBy(call).isExactlyInstanceOf(FileSystemException.class);
-      }
     }
   }
 

@@ -269,8 +269,6 @@ public final class BlockFolder implements FileBytes {
   private static <T> T call(Call<T> call) {
     try {
       return call.run();
-    } catch (NoSuchFileException lost) {
-      throw new CorruptStore("the state store has lost its file " + lost.getFile(), lost);
     } catch (IOException cause) {
       throw new UncheckedIOException("the state store failed: " + cause, cause);
     }

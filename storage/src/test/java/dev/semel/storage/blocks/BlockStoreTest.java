@@ -234,7 +234,7 @@ class BlockStoreTest {
   }
 
   @Test
-  void aFileThatVanishesIsDamageWhenItIsToBeWrittenOrDeleted() throws Exception {
+  void aWriteOrDeletionThatMeetsAMissingFileIsAFailureAndNotDamage() throws Exception {
     StoreRig written = filled(10);
     StoreRig dropped = filled(10);
     for (StoreRig rig : List.of(written, dropped)) {
@@ -245,8 +245,9 @@ class BlockStoreTest {
     dropped.store.drop(0);
     dropped.store.flush();
 
-    assertThatThrownBy(() -> write(written, 0, 10, 11)).isInstanceOf(CorruptStore.class);
-    assertThatThrownBy(dropped::letSparesGo).isInstanceOf(CorruptStore.class);
+    assertThatThrownBy(() -> write(written, 0, 10, 11))
+        .isExactlyInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(dropped::letSparesGo).isExactlyInstanceOf(UncheckedIOException.class);
   }
 
   @Test
