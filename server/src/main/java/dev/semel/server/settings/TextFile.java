@@ -11,7 +11,7 @@ public final class TextFile {
 
   /** Its UTF-8 text, without the byte-order mark that Windows programs put first. */
   public static String read(Path file) throws IOException {
-    if (!Files.exists(file) || Files.isDirectory(file)) {
+    if (Files.notExists(file) || Files.isDirectory(file)) {
       throw new BadSetting(file + ": there is no such file");
     }
     try {

@@ -181,6 +181,12 @@ class WebhookSettingsTest {
     for (int i = 0; i < Credentials.BAD_READINGS; i++) {
       assertThatThrownBy(verifier::reload).hasMessageContaining("cannot be read");
     }
+    // Nor can it tell whether a link to itself leads to a file, as in a folder that is shut.
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
+    for (int i = 0; i < Credentials.BAD_READINGS; i++) {
+      assertThatThrownBy(verifier::reload).hasMessageContaining("cannot be read");
+    }
     Files.delete(file);
     Files.writeString(file, "");
     for (int i = 0; i < Credentials.BAD_READINGS; i++) {
