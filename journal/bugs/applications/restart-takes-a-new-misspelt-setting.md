@@ -12,4 +12,6 @@ With `daily-limt` added for `daily-limit`, which had never been set, a restarted
 
 **Tried and undone.** A node refused any unknown name beside a setting that had its default, unless the table listed the name in a new `other-jars` key. Files that followed the released manual have no such list, so [upgraded nodes stopped](upgrade-stops-a-node-with-an-unread-setting.md), and the list itself [hid a missing setting](listed-name-lets-a-restart-take-a-default.md).
 
+**A part that could be fixed.** `fee` had always been 5. A node with a new disk and `fees` in its file charged 0 in the group that it led. With its old disk it exits. Its peers know the name, so these runs do not look alike. But they send one list, of the names that they have now and those that were ever read, and it only excuses names. To refuse by it would stop a node whose setting was rightly removed. A fix needs a second list, and must wait for it before loading the jars.
+
 **Test.** `NodeJarsTest.soDoesOneThatIsSetForTheFirstTime`. It is expected to fail.

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +76,9 @@ public final class NodeJars implements JarStore {
   /** The cluster file's jars, for as long as no deployment is known to have had them. */
   private volatile List<Jar> undeployed = List.of();
 
+  /** Why the node started without the cluster file's jars, if it did. */
+  private volatile @Nullable String refusal;
+
   public NodeJars(
       Path dataFolder,
       Applications loader,
@@ -107,12 +111,17 @@ public final class NodeJars implements JarStore {
       start(file, last);
     } catch (IllegalArgumentException e) {
       // A node that has missed a deployment may have older jars, and the settings for the latest.
-      // A silent peer may know of one, but at a cluster's first start silence is usual.
-      long ifSilent = isBlank ? 0 : Long.MAX_VALUE;
-      if (askPeers.get().stream().allMatch(it -> it.orElse(ifSilent) <= last.number())) {
+      // A silent peer may know of one, unless a majority knows of none at all. At a cluster's first
+      // start silence is usual.
+      List<Optional<Long>> peers = askPeers.get();
+      long silent = peers.stream().filter(Optional::isEmpty).count();
+      boolean hasMajority = 2 * silent <= peers.size();
+      long ifSilent = isBlank || (last.number() == 0 && hasMajority) ? 0 : Long.MAX_VALUE;
+      if (peers.stream().allMatch(it -> it.orElse(ifSilent) <= last.number())) {
         throw new BadSetting(String.valueOf(e.getMessage()));
       }
       LOG.info("fetching the deployed jars in place of the cluster file's: {}", e.getMessage());
+      refusal = String.valueOf(e.getMessage());
     }
     onDeployed(last);
     applications.onCommitted(last);
@@ -149,6 +158,10 @@ public final class NodeJars implements JarStore {
             all.add(why);
           }
         });
+    // Once a deployment is known, the keeper warns of whatever keeps its jars from loading.
+    if (refusal != null && applications.newest().number() == 0) {
+      all.add("it runs no jars until it hears of a deployment or is restarted: " + refusal);
+    }
     if (!undeployed.isEmpty()
         && applications.newest().number() > 0
         && !Deployment.same(undeployed, applications.newest().jars())) {

@@ -189,6 +189,8 @@ class NodeJarsTest {
     String renamed = "['Spinner.jar']\nsettings.spinner.welcome = 'hi'";
     assertThatThrownBy(() -> start(renamed, true, List.of(Optional.empty())))
         .hasMessageContaining("welcome");
+    assertThatThrownBy(() -> start(renamed, List.of(Optional.of(0L), Optional.empty())))
+        .hasMessageContaining("welcome");
     // A founded node may have stopped before it heard that the first jars were deployed.
     start(renamed, List.of(Optional.empty()));
     assertThat(applications.installed().apps()).isEmpty();
@@ -198,6 +200,16 @@ class NodeJarsTest {
         .hasMessageContaining("welcome");
     start(renamed, List.of(Optional.of(1L), Optional.empty()));
     assertThat(applications.installed().apps()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatStartsWithoutItsJarsWarnsUntilItKnowsOfADeployment() throws IOException {
+    Jar jar = JarFiles.describe(Jars.of(folder, Spinner.class));
+    NodeJars jars =
+        start("['Spinner.jar']\nsettings.spinner.welcome = 'hi'", List.of(Optional.empty()));
+    assertThat(jars.warnings()).singleElement().asString().contains("welcome");
+    applications.onCommitted(applications.newest().next(List.of(jar)));
+    assertThat(jars.warnings()).isEmpty();
   }
 
   @Test
