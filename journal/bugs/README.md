@@ -32,6 +32,7 @@
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A mended worker was shut out for half a minute](applications/mended-worker-is-shut-out-for-half-a-minute.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
+| [A misspelt setting started a node with no jars and no warning](applications/bad-setting-starts-a-node-in-silence.md) | fixed |
 | [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | fixed |
 | [A new disk refused every deployment after a rename](applications/new-disk-refuses-every-deploy-after-a-rename.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
@@ -122,6 +123,7 @@
 | [A drained node with a full disk kept its group](cluster/drained-node-with-a-full-disk-keeps-its-group.md) | fixed |
 | [A fail-over after restarts in turn passed for a full restart](cluster/rolling-restart-passes-for-a-full-one.md) | fixed |
 | [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
+| [A folder that could not be searched withdrew a webhook's secret](cluster/unsearchable-folder-withdraws-a-webhook-secret.md) | fixed |
 | [A group of three had its majority in one zone](cluster/three-member-group-lives-in-one-zone.md) | fixed |
 | [A hand-over made a node unready for a moment](cluster/hand-over-makes-a-node-unready.md) | fixed |
 | [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
@@ -633,12 +635,11 @@
 | Page | Status |
 |---|---|
 | [A disk that is really full needs an operator](storage/full-disk-needs-an-operator.md) | open |
-| [A node halts if its folder is deleted under it](storage/emptied-folder-halts-its-node.md) | open |
+| [A node halts if its files are deleted under it](storage/deleted-file-halts-its-node.md) | open |
 | [A backup with no room never caught up](storage/full-backup-keeps-a-dead-tail.md) | fixed |
 | [A change of primary soon after an outage reordered expiry](storage/hand-over-after-an-outage-reorders-expiry.md) | fixed |
 | [A copy that lacked its stamp passed for the original](storage/copy-without-its-stamp-serves-old-data.md) | fixed |
 | [A damaged entry in the first format was refused with no cause](storage/damaged-old-entry-names-no-cause.md) | fixed |
-| [A file that was deleted under a node halted it](storage/deleted-file-halts-its-node.md) | fixed |
 | [A flood of reads of one large record stalled its primary](storage/large-reads-stall-the-primary.md) | fixed |
 | [A folder that was away for a moment left its node blank](storage/absent-folder-leaves-a-node-blank.md) | fixed |
 | [A group that always had a call in flight stopped erasing](storage/calls-in-flight-stop-erasure.md) | fixed |
@@ -665,6 +666,7 @@
 | [An idle key's hold stops its group's expiry on a full disk](storage/idle-held-key-stops-expiry-on-a-full-disk.md) | fixed |
 | [An order that the last release took in an outage may read as placed again](storage/old-order-in-a-wide-bucket.md) | fixed |
 | [An unreadable small file stopped the node](storage/unreadable-small-file-stops-the-node.md) | fixed |
+| [Block files that were away for a moment left a cluster blank](storage/moved-block-files-leave-a-cluster-blank.md) | fixed |
 | [Checkpoints logged uncommitted entries again without a break](storage/checkpoints-run-back-to-back.md) | fixed |
 | [Commands that shared a queue on a slow disk held up other keys](storage/contended-reads-freeze-the-loop.md) | fixed |
 | [Deleted small rows stayed on a full disk](storage/deleted-small-rows-stay-on-a-full-disk.md) | fixed |

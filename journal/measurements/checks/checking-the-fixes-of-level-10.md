@@ -13,7 +13,7 @@ Models that had not written the code tested real processes. Three tested 66d08ff
 | Fixes to restores | 2 | 1 |
 | Fixes to clocks, full disks and readiness | 5 | 2 |
 
-**What it taught.** For the third time, fixes to values and settings broke more than they mended, and most were undone. Their open bugs need a stored fact, and no further guess will do. Two fixes that spared an operator each gave a false outcome or a blank cluster. One limit had never worked, and ordinary use had come to depend on that.
+**What it taught.** For the third time, fixes to values and settings broke more than they mended, and most were undone. Their open bugs need a stored fact, and no further guess will do. Of two fixes that spared an operator, one gave a false outcome and was narrowed, and one left a cluster blank and was undone. One limit had never worked, and ordinary use had come to depend on that.
 
 **What held.** All 154 planted mistakes were caught at 89b1964e. About 4,600 seeds of [restores](sweeping-restores.md) repeated no action. Eleven records of 66d08ff9, with workers, zones, moves and upgrades, showed no loss or double action. They left out restores, quotas, security, regions and the client libraries, and their tester [eased rules](../../bugs/testing/checker-is-stricter-than-the-manual.md) that eight of them broke.
 
@@ -48,5 +48,6 @@ Models that had not written them judged these, by reading. All are still listed 
 - After an archive has moved, two quick restores may choose the same view. A take-over through another `url` without `--moved` drains nothing, and an import shuts out no old node.
 - A refused `repeat` can still claim its key. Equal calls take no turns below feature level 9.
 - Verdicts on chosen keys are not reported while any node of level 7 is heard.
+- A wiped member that is to leave may report ready too early, if its group has no primary or a slow one.
 - `semel status` never mentions a purged key's unheard charge.
 - The leads of level 9 on stripped replay headers, aliases, gaps and hung buckets were real, and have pages.
