@@ -37,6 +37,7 @@ Models that had not written them judged these, by reading. All are still listed 
 
 - The record checker's E26 trusts Semel's reason for a shared key that is taken. Its P10 has no upper bound for a worker's timer on a key with no later run, and TM11 skips those timers' order. Its rule on holders is off in runs with a restore.
 - `Releases` excuses every "restore again" after a fork. `RestoreNoticed` accepts a withdrawal of an unreserved action. `Disasters` plays no purge or clock shift.
+- Two cases of `MemberClocksTest` now let a clock jump before members leave, and not after. The old order looks like a shared standstill, so it is expected to fail. Two clocks that jump together lost their case.
 - The record checker fails an upgrade from e93facdb, whose own primaries withdraw calls falsely.
 
 ## Leads
@@ -48,6 +49,7 @@ Models that had not written them judged these, by reading. All are still listed 
 - After an archive has moved, two quick restores may choose the same view. A take-over through another `url` without `--moved` drains nothing, and an import shuts out no old node.
 - A refused `repeat` can still claim its key. Equal calls take no turns below feature level 9.
 - Verdicts on chosen keys are not reported while any node of level 7 is heard.
+- The clocks' tolerances can hide a standstill of about 10 s, and so can a fast peer that is corrected during it.
 - A wiped member that is to leave may report ready too early, if its group has no primary or a slow one.
 - `semel status` never mentions a purged key's unheard charge.
 - The leads of level 9 on stripped replay headers, aliases, gaps and hung buckets were real, and have pages.

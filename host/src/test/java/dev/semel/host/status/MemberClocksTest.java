@@ -96,6 +96,14 @@ class MemberClocksTest {
     assertDeadlinesOnTime();
   }
 
+  @Test
+  @ExpectedToFail("Known issue: deadline-waits-for-the-clocks")
+  void orThePrimarysHas() {
+    run(0, 0L, 0L, 0L, 0L);
+    run(DAY, 0L, 0L, null, null);
+    assertDeadlinesOnTime();
+  }
+
   /**
    * At most two of the five clocks are left behind. The other heard ones ran, or were corrected.
    */
