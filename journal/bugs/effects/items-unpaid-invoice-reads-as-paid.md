@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [The check of the invoice](stripe-pending-debit-reads-as-paid.md) covered only calls whose reply is a subscription.
 
-**Fix.** The node reads the item's subscription with its latest invoice expanded, and judges that invoice in the same way.
+**Fix.** The node lists the recent invoices of the item's subscription, and judges each in the same way. Reading only the latest [was not enough](item-is-judged-by-a-later-invoice.md).
 
 **Rejected.** Checking only calls that say `always_invoice`. A change of the billing interval bills at once too.
 

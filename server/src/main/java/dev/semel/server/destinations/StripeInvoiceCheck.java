@@ -9,8 +9,10 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.Result;
 import dev.semel.server.template.JsonDocument;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Reads the invoice of a Stripe subscription, which is active or in its trial whether its bank
@@ -50,29 +52,28 @@ record StripeInvoiceCheck(
       String invoice = field(object, "latest_invoice");
       String owner = field(object, "subscription");
       if (field(object, "status").matches("active|trialing") && invoice.matches("\\w+")) {
-        read(sequence, "/invoices/" + invoice, "", reply);
+        read(sequence, "/invoices/" + invoice, reply, it -> isPending(it, "", reply));
         return;
       } else if (field(object, "object").equals("subscription_item") && owner.matches("\\w+")) {
-        read(
-            sequence,
-            "/subscriptions/" + owner + "?expand%5B%5D=latest_invoice",
-            "latest_invoice.",
-            reply);
+        // The reply names no invoice, and the subscription's latest may be another change's.
+        String query =
+            "?subscription=" + owner + "&limit=100&created%5Bgte%5D=" + sinceSeconds(reply);
+        read(sequence, "/invoices" + query, reply, list -> isAnyPending(list, reply));
         return;
       }
     }
     next.accept(sequence, result);
   }
 
-  /** The names of the invoice's fields begin with {@code within}, in what the target returns. */
-  private void read(long sequence, String target, String within, Result.Response reply) {
+  private void read(
+      long sequence, String target, Result.Response reply, Predicate<JsonDocument> isPending) {
     next.onFurtherRequest();
     client.send(
         HttpRequest.get(api + target, headers()),
         endpoint.settings.timeoutMillis,
         new HttpAttempt<Result.OfSend>(
             endpoint.maxReplyBytes(),
-            found -> withFinding(reply, found, within),
+            found -> withFinding(reply, found, isPending),
             judged -> next.accept(sequence, judged),
             failed -> next.accept(sequence, unread(failed.why()))));
   }
@@ -87,26 +88,36 @@ record StripeInvoiceCheck(
     return token == null ? headers : headers.add("authorization", token.authorization);
   }
 
-  private Result.OfSend withFinding(Result.Response reply, HttpResponse found, String within) {
-    JsonDocument invoice = new JsonDocument(found.body());
-    if (found.status() == 200
-        && !within.isEmpty()
-        && invoice.has("id")
-        && !invoice.has("latest_invoice")) {
-      return reply; // The subscription has never been billed.
-    } else if (found.status() != 200 || !invoice.hasText(within + "status")) {
-      return unread("HTTP " + found.status());
-    }
-    // An invoice from before Stripe acted is not this call's. The hour is for clock error.
+  /** A page that is not the whole list may leave an unpaid invoice out. */
+  private boolean isAnyPending(JsonDocument list, Result.Response reply) {
+    return !list.text("has_more").equals("false")
+        || IntStream.range(0, list.value("data").size())
+            .anyMatch(index -> isPending(list, "data." + index + ".", reply));
+  }
+
+  /** The names of the invoice's fields begin with {@code within}. */
+  private boolean isPending(JsonDocument json, String within, Result.Response reply) {
+    return !json.text(within + "status").matches("paid|draft")
+        && !field(json, within + "collection_method").equals("send_invoice")
+        && Long.parseLong(json.text(within + "created")) >= sinceSeconds(reply);
+  }
+
+  /** An invoice from before Stripe acted is not this call's. The hour is for clock error. */
+  private long sinceSeconds(Result.Response reply) {
     long sinceMillis = call.keySinceMillis();
     if (ReplyRules.isSureReplay(reply)) { // A history that a restore has lost may have begun it.
       long lifetimeMillis = endpoint.settings.destination.keyLifetime().toMillis();
       sinceMillis = Math.min(sinceMillis, call.wallMillis().getAsLong() - lifetimeMillis);
     }
-    long sinceSeconds = sinceMillis / 1000 - 3600;
-    if (field(invoice, within + "status").matches("paid|draft")
-        || field(invoice, within + "collection_method").equals("send_invoice")
-        || Long.parseLong(invoice.text(within + "created")) < sinceSeconds) {
+    return Math.max(0, sinceMillis / 1000 - 3600);
+  }
+
+  /** If a field is missing, {@link HttpAttempt} leaves the call in doubt. */
+  private static Result.OfSend withFinding(
+      Result.Response reply, HttpResponse found, Predicate<JsonDocument> isPending) {
+    if (found.status() != 200) {
+      return unread("HTTP " + found.status());
+    } else if (!isPending.test(new JsonDocument(found.body()))) {
       return reply;
     }
     return new Result.Response(

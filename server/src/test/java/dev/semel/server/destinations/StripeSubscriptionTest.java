@@ -23,10 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StripeSubscriptionTest {
   private static final String NO_INVOICE = "";
+  private static final String PAID = "{\"status\":\"paid\"}";
 
   @TempDir Path folder;
   private int invoiceReply = 200;
   private boolean isReplay;
+  private boolean isBilledAgain;
+  private boolean hasMoreInvoices;
   private String path = "/subscriptions";
   private String status = "active";
   private final AtomicInteger furtherRequests = new AtomicInteger();
@@ -132,6 +135,16 @@ class StripeSubscriptionTest {
   }
 
   @Test
+  void aLaterInvoiceDoesNotHideThatOfAChangeToAnItem() throws IOException {
+    path = "/subscription_items/si_1";
+    isBilledAgain = true;
+    assertThat(subscribe("quantity=2", "open")).isEqualTo(Meaning.UNKNOWN);
+    assertThat(subscribe("quantity=2", "paid")).isEqualTo(Meaning.DONE);
+    hasMoreInvoices = true;
+    assertThat(subscribe("quantity=2", "paid")).isEqualTo(Meaning.UNKNOWN);
+  }
+
+  @Test
   void theReadOfAnInvoiceIsCounted() throws IOException {
     subscribe("customer=1", "paid");
     assertThat(furtherRequests).hasValue(1);
@@ -154,17 +167,19 @@ class StripeSubscriptionTest {
       String url =
           rig.serve(
               (request, responder) -> {
-                boolean isExpanded =
-                    request.target().equals("/v1/subscriptions/sub_1?expand%5B%5D=latest_invoice");
-                if (isExpanded || request.target().equals("/v1/invoices/in_1")) {
+                boolean isList = request.target().startsWith("/v1/invoices?subscription=sub_1&");
+                if (isList || request.target().equals("/v1/invoices/in_1")) {
                   String invoice =
                       "{'status':'%s','collection_method':'%s','created':%d}"
                           .formatted(invoiceStatus, collection, createdSeconds)
                           .replace('\'', '"');
-                  if (isExpanded) {
+                  if (isList) {
                     invoice =
-                        "{\"id\":\"sub_1\",\"latest_invoice\":%s}"
-                            .formatted(invoiceStatus.equals(NO_INVOICE) ? "null" : invoice);
+                        "{\"has_more\":%b,\"data\":[%s%s]}"
+                            .formatted(
+                                hasMoreInvoices,
+                                isBilledAgain ? PAID + "," : "",
+                                invoiceStatus.equals(NO_INVOICE) ? "" : invoice);
                   }
                   boolean isAllowed = "Bearer k".equals(request.headers().get("authorization"));
                   responder.respond(
