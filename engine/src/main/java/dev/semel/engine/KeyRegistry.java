@@ -128,7 +128,9 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
     long emitted = Math.max(0, clock.seconds() - age);
     KeyRow before =
         stored == null ? KeyRow.NONE : KeyRow.decode(stored, row.bucket()).asOf(emitted);
+    // A question in nobody's name asks who holds the key now, so the key's past does not matter.
     if ((emitted < before.formerEnd || age > ClaimKey.LONGEST_WAIT.toSeconds())
+        && !claim.effect().isEmpty()
         && !before.claims.vouchFor(claim)) {
       log.await(Waiter.ofRead(KeyClaims.FORGOTTEN, then));
       return;

@@ -16,6 +16,7 @@ import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Equal calls share a chosen key that the provider ignores, so each one that is sent acts. */
 class SharedUnkeyedCallTest {
@@ -106,6 +107,101 @@ class SharedUnkeyedCallTest {
     assertThat(group.report("pay").unknown()).isZero();
   }
 
+  @Test
+  void oldCallsTakeTurnsWithOneThatUsesTheirKeyAgain() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    giveUp(ids.getFirst());
+    group.run(Duration.ofHours(4));
+    pay.delayMillis = _ -> 20_000;
+    EffectId later = emitWithChosenKey();
+    assertThat(pay.calls).hasSize(2);
+
+    repeat(ids.get(1));
+    assertThat(pay.calls).hasSize(2);
+
+    group.runSeconds(60);
+    giveUp(later);
+    repeat(ids.get(1));
+    repeat(ids.get(2));
+    assertThat(pay.calls).hasSize(3);
+    group.runSeconds(60);
+    giveUp(ids.get(1), 1);
+    giveUp(ids.get(2));
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @Test
+  void aCallThatStoodAsideWaitsForAnEqualOneAtTheNewHost() {
+    useUrl("a");
+    List<EffectId> ids = threeUnknown();
+    useUrl("b");
+    giveUp(ids.getFirst());
+    pay.delayMillis = _ -> 20_000;
+    EffectId later = emitWithChosenKey();
+    assertThat(pay.calls).hasSize(2);
+
+    giveUp(ids.get(1));
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+
+    group.runSeconds(60);
+    giveUp(later);
+    ids.forEach(this::giveUp);
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @Test
+  void theHolderAtTheFormerHostIsNotRepeatedWhileAnEqualCallRuns() {
+    repeat(moveAndCallAgain());
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: resolve-after-a-move-asks-one-host")
+  void theHolderAtTheFormerHostIsNotGivenUpWhileAnEqualCallRuns() {
+    giveUp(moveAndCallAgain());
+    assertThat(group.report("pay").unknown()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: bulk-resolve-of-equal-calls-fails")
+  void aHolderThatOnlyAwaitsItsHandlerHoldsNoEqualCallBack() {
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("the handler is broken");
+        };
+    group.newView();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    var call = Effect.call("pay", "/other", "").withIdempotencyKey("key");
+    var reply = app.run(tx -> tx.emit(call.then(Scripted.OUTCOME, "")));
+    group.runSeconds(60);
+    EffectId twin = emitWithChosenKey();
+
+    giveUp(((GroupReply.Done) reply).effects().getFirst());
+    giveUp(twin);
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  /** Returns the effect that holds the key at the former host. */
+  private EffectId moveAndCallAgain() {
+    useUrl("a");
+    List<EffectId> ids = threeUnknown();
+    useUrl("b");
+    pay.delayMillis = _ -> 20_000;
+    emitWithChosenKey();
+    return ids.getFirst();
+  }
+
+  private void useUrl(String url) {
+    group.destinations = List.of(group.destinations.getFirst().withAddresses(List.of(url)));
+    group.newView().runSeconds(60);
+  }
+
+  private void repeat(EffectId id) {
+    group.ask(new GroupRequest.RepeatEffect(id, 0));
+    group.runSeconds(1);
+  }
+
   private List<EffectId> threeUnknown() {
     pay.instead = _ -> FakeServices.TIMED_OUT;
     List<EffectId> ids = List.of(emitWithChosenKey(), emitWithChosenKey(), emitWithChosenKey());
@@ -115,8 +211,12 @@ class SharedUnkeyedCallTest {
   }
 
   private void giveUp(EffectId id) {
+    giveUp(id, 0);
+  }
+
+  private void giveUp(EffectId id, int repeats) {
     ServiceAnswer refusal = new ServiceAnswer(false, 400, new byte[0]);
-    group.ask(new GroupRequest.ResolveEffect(id, refusal, EffectReport.State.UNKNOWN, 0));
+    group.ask(new GroupRequest.ResolveEffect(id, refusal, EffectReport.State.UNKNOWN, repeats));
     group.runSeconds(1);
   }
 

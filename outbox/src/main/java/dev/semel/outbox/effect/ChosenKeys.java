@@ -203,8 +203,11 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
       then.accept(false);
       return;
     }
+    List<ClaimKey> hosts = claimsAs("", effect, Purpose.READ);
     awaitsTurn(
         effect,
+        isRepeat,
+        hosts,
         "",
         waits -> {
           if (waits || !isRepeat || isTaken(effect.row())) {
@@ -218,26 +221,42 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
                 if (claimed == null) {
                   then.accept(true);
                 } else {
-                  awaitsTurn(effect, "", then);
+                  awaitsTurn(effect, isRepeat, hosts, "", then);
                 }
               });
         });
   }
 
   /**
-   * A question in nobody's name gets the first holder's, or the first claimant's if none is left.
+   * A question in nobody's name gets the first holder's, or the first claimant's if none is left. A
+   * resolution asks the hosts only up to one where the effect is first. Beyond that one it could
+   * wait for an effect that waits for it, and then neither could be settled.
    */
-  private void awaitsTurn(OpenEffect effect, String left, Consumer<Boolean> then) {
+  private void awaitsTurn(
+      OpenEffect effect,
+      boolean isRepeat,
+      List<ClaimKey> hosts,
+      String left,
+      Consumer<Boolean> then) {
+    if (hosts.isEmpty()) {
+      then.accept(false);
+      return;
+    }
     String self = destinationState.channel().effectId(effect.sequence).toString();
     askAll(
-        claimsAs("", effect, Purpose.READ),
+        hosts.subList(0, 1),
         null,
         claimed -> {
           if (claimed == null
-              || claimed.standing() != Standing.SHARED
+              || (!isRepeat
+                  && claimed.standing() == Standing.SHARED
+                  && claimed.first().equals(self))) {
+            then.accept(claimed == null);
+            return;
+          } else if (claimed.standing() != Standing.SHARED
               || (claimed.fate() != Fate.OPEN && claimed.fate() != Fate.REFUSED)
               || List.of(self, left).contains(claimed.first())) {
-            then.accept(claimed == null);
+            awaitsTurn(effect, isRepeat, hosts.subList(1, hosts.size()), "", then);
             return;
           }
           leaveIfClosed(
@@ -245,7 +264,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
               claimed.first(),
               hasLeft -> {
                 if (hasLeft) {
-                  awaitsTurn(effect, claimed.first(), then);
+                  awaitsTurn(effect, isRepeat, hosts, claimed.first(), then);
                 } else {
                   then.accept(true);
                 }
