@@ -181,6 +181,8 @@
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
+| [A resolved call holds equal ones back until it has closed](effects/bulk-resolve-of-equal-calls-fails.md) | open |
+| [After a change of host, an effect can be given up while an equal call runs](effects/resolve-after-a-move-asks-one-host.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [An effect can be given up while an equal keyed call runs](effects/resolve-ignores-an-equal-call.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
@@ -204,6 +206,7 @@
 | [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
 | [A change to a subscription's item succeeded with its invoice unpaid](effects/items-unpaid-invoice-reads-as-paid.md) | fixed |
+| [A change to a subscription's item was judged by a later invoice](effects/item-is-judged-by-a-later-invoice.md) | fixed |
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
 | [A compressed OAuth token was never read](effects/compressed-token-is-never-read.md) | fixed |
@@ -318,6 +321,7 @@
 | [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
 | [Many deadlines in a backlog stopped a group](effects/many-deadlines-stop-a-group.md) | fixed |
 | [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
+| [Old equal calls took no turns once their key was used again](effects/reused-key-lets-repeats-overtake.md) | fixed |
 | [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |
 | [One forbidden call starved a destination with OAuth](effects/one-forbidden-call-starves-an-oauth-destination.md) | fixed |
 | [One overdue call held every keyed call after a full restart](effects/one-deadline-holds-keyed-calls-after-a-restart.md) | fixed |
