@@ -185,6 +185,7 @@
 | [After a change of host, an effect can be given up while an equal call runs](effects/resolve-after-a-move-asks-one-host.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [An effect can be given up while an equal keyed call runs](effects/resolve-ignores-an-equal-call.md) | open |
+| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
@@ -695,6 +696,7 @@
 | Page | Status |
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
+| [The simulator forbids a freed key to serve another call](testing/check-forbids-a-freed-key.md) | open |
 | [A cold node's first command failed tests on a slow host](testing/cold-command-fails-the-harness.md) | fixed |
 | [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
 | [A repeat that was only asked for excused a cancelled call](testing/a-refused-repeat-excuses-a-cancelled-call.md) | fixed |

@@ -17,6 +17,8 @@ Models that had not written the code tested real processes. Three tested 66d08ff
 
 **What held.** All 154 planted mistakes were caught at 89b1964e. About 4,600 seeds of [restores](sweeping-restores.md) repeated no action. Eleven records of 66d08ff9, with workers, zones, moves and upgrades, showed no loss or double action. They left out restores, quotas, security, regions and the client libraries, and their tester [eased rules](../../bugs/testing/checker-is-stricter-than-the-manual.md) that eight of them broke.
 
+On 9776fe94 the record checker passed three runs: one of all faults, one of restores, and an upgrade from 66d08ff9. Of 753 new seeds, one [stalled](../../bugs/effects/slow-commits-starve-chosen-keys.md) and one [failed a check](../../bugs/testing/check-forbids-a-freed-key.md).
+
 ## Bugs whose pages claim that no fix exists
 
 Models that had not written them judged these, by reading. All are still listed as open.

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int THREADS = 2;
@@ -40,6 +41,18 @@ class SimulationTest {
   @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L})
   void seedsThatOnceFailedAreClean(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: slow-commits-starve-chosen-keys")
+  void claimsAreAnsweredThoughCommitsAreSlow() {
+    assertThat(Simulation.run(5000396, null).violation()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: check-forbids-a-freed-key")
+  void aWithdrawnCallsKeyMayServeAnother() {
+    assertThat(Simulation.run(5000150, null).violation()).isNull();
   }
 
   /** Another JVM has other identity hashes, and iterates over {@code Set.of} in another order. */
