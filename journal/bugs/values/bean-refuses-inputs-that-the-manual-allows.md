@@ -16,4 +16,4 @@ Five kinds of input that 66d08ff9 takes got 400. No release had this.
 
 **Fix.** Beans are checked as in 66d08ff9. Each of the three newer checks refused one of these inputs, so none was kept. That reopens [null elements](beans-null-element-is-taken.md), [fields that a creator renames](creators-missing-field-runs-as-null.md) and [fields with only a getter](getter-only-bean-runs-with-null.md).
 
-**Tests.** In `CarriedValuesTest`: `aBeanTakesTheNullElementsThatItsClassAllowsOrMakes`, `aCreatorsDefaultHoldsBesideAnAbsentNullableParameter` and `aFieldThatOnlyTheHandlerFillsIsNotRequired`.
+**Tests.** In `BeanInputsTest`: `aBeanTakesTheNullElementsThatItsClassAllowsOrMakes`, `aCreatorsDefaultHoldsBesideAnAbsentNullableParameter` and `aFieldThatOnlyTheHandlerFillsIsNotRequired`.

@@ -12,4 +12,4 @@ A bean had a setter for a field's old name, or a creator with a default, and an 
 
 **What failed.** Judging only a creator's parameters, and only by final fields, still [refused valid inputs](bean-refuses-inputs-that-the-manual-allows.md).
 
-**Test.** `CarriedValuesTest.aFieldThatNoInputFillsMakesNoOtherRequired`.
+**Test.** `BeanInputsTest.aFieldThatNoInputFillsMakesNoOtherRequired`.

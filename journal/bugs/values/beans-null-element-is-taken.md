@@ -15,4 +15,4 @@ Status: open.
 
 The finished bean does not show which nulls came from the input. A fix should judge each element as it is read, and follow type variables and wildcards to their annotations.
 
-**Test.** `CarriedValuesTest.aBeanTakesNoNullElement`. It is expected to fail.
+**Test.** `BeanInputsTest.aBeanTakesNoNullElement`. It is expected to fail.

@@ -10,4 +10,4 @@ No other class could be sent to a command whose bean had `@JsonIncludeProperties
 
 **Fix.** It asks Jackson's deserializer which fields that fills. This also covers `@JsonIgnoreProperties` on a field, and clients' inputs.
 
-**Test.** The kit's `CarriedValuesTest.aFieldThatJsonNeverFillsIsNotRequired`.
+**Test.** The kit's `BeanInputsTest.aFieldThatJsonNeverFillsIsNotRequired`.

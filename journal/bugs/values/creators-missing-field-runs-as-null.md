@@ -16,4 +16,4 @@ An input, an event and a message lacked `amount_refunded`, which a creator puts 
 
 Both attempts guessed which field a parameter fills, and only the creator's code knows that.
 
-**Test.** `CarriedValuesTest.aBeanNeedsAFieldThatItsCreatorRenames`. It is expected to fail.
+**Test.** `BeanInputsTest.aBeanNeedsAFieldThatItsCreatorRenames`. It is expected to fail.

@@ -12,4 +12,4 @@ A timer's input was read as a class with a `ZonedDateTime`, and a getter that sh
 
 **What failed.** Dropping an ID only if it arrived as nothing but text [left it in a text that a getter parses](zone-id-leaks-into-checked-text.md).
 
-**Test.** `CarriedValuesTest.aTimeKeepsItsZoneThoughAGetterShowsItAsText`.
+**Test.** `CarriedTimesTest.aTimeKeepsItsZoneThoughAGetterShowsItAsText`.

@@ -10,4 +10,4 @@ A bean had private fields, getters and no setters. An input that lacked a field 
 
 **What failed.** The check took each field that the reader fills, unless its getter gave a value for null. That [refused beans](bean-refuses-inputs-that-the-manual-allows.md) with a field that only the handler fills, whose inputs every release takes. To Jackson both are a private field with a getter. Requiring them would need an upgrade step: mark the handler's fields `@Nullable`.
 
-**Test.** `CarriedValuesTest.aBeanNeedsAFieldThatHasOnlyAGetter`. It is expected to fail.
+**Test.** `BeanInputsTest.aBeanNeedsAFieldThatHasOnlyAGetter`. It is expected to fail.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **What failed.** The reader checked at first. That stranded timers which an earlier build had set, and refused beans that never write one of their fields.
 
-**Test.** The kit's `CarriedValuesTest.aBeanTakesItsOwnNullsAndNoMissingField`.
+**Test.** The kit's `BeanInputsTest.aBeanTakesItsOwnNullsAndNoMissingField`.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Rejected.** Reading back every reply had stranded flows. Using the canonical constructor would turn a client's forwarded "25" euros into cents.
 
-**Tests.** In the kit's `CarriedValuesTest`: `anInputThatItsSpellingWouldChangeFailsTheSender` and `anAmountInTextWithTwoMeaningsFailsItsReader`.
+**Tests.** In the kit's `CarriedAmountsTest`: `anInputThatItsSpellingWouldChangeFailsTheSender` and `anAmountInTextWithTwoMeaningsFailsItsReader`.

@@ -16,4 +16,4 @@ After a rename that was not noted, and a rollback, the older jar writes `{"limit
 
 **Tried and undone.** Failing the read whenever two names differ [shut records that released builds read rightly](upgrade-strands-a-record-with-two-names.md). Following each name by its identity kept the order in a trial, and was not adopted.
 
-**Tests.** The kit's `CarriedValuesTest.aRunPutsCarriedFieldsBackInTheirStoredOrder`. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue`, and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`, which is expected to fail.
+**Tests.** The kit's `CarriedOrderTest.aRunPutsCarriedFieldsBackInTheirStoredOrder`. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue`, and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`, which is expected to fail.

@@ -12,4 +12,4 @@ A message with an empty list under `NON_EMPTY` was stuck at a class that lacks t
 
 **Fixed for replies.** An outcome handler names a reply's class only as it runs. So the writer spells the bracket of a time's zone ID as a JSON escape, which earlier releases read alike. The reader drops the marked IDs that arrive as text. Inputs now share that code. Cutting every such suffix would have changed users' text. A reply that was logged before the upgrade has no marks. The very same time may be [read both as a time and as text](zone-leaks-into-text-beside-its-time.md).
 
-**Tests.** In the kit's `CarriedValuesTest`: `anEmptyFieldThatIsToBeLeftOutStrandsNoMessage`, `onlyACommandThatReadsATimeGetsItsZoneId` and `aReplysTimeThatIsReadAsTextHasNoZoneId`.
+**Tests.** In the kit's `CarriedTimesTest`: `onlyACommandThatReadsATimeGetsItsZoneId` and `aReplysTimeThatIsReadAsTextHasNoZoneId`. `CarriedValuesTest.anEmptyFieldThatIsToBeLeftOutStrandsNoMessage`.

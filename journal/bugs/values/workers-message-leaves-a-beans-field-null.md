@@ -10,4 +10,4 @@ A worker's message without `currency` ran a jar's command with null. So did a ti
 
 **Fix.** Bytes for a jar's command pass the same check. The reader still cannot refuse them, since that would strand the timers that earlier releases set. It costs one more reading of the bytes, if the command's class cannot be stored.
 
-**Test.** The kit's `CarriedValuesTest.bytesThatLackABeansFieldFailTheSender`.
+**Test.** The kit's `BeanInputsTest.bytesThatLackABeansFieldFailTheSender`.

@@ -10,4 +10,4 @@ A timer's time was read as text, and ended in `[Europe/Paris]`. The class had a 
 
 **Fix.** The second reading is gone, and times are judged by their paths, as in 66d08ff9. It had [broken once before](derived-text-strips-a-times-zone.md), and it ran the application's code on values that nobody sent. That reopens [a rarer leak](zone-leaks-into-text-beside-its-time.md).
 
-**Tests.** In `CarriedValuesTest`: `aTextHasNoZoneIdThoughAGetterParsesIt` and `aTextHasNoZoneIdThoughAConstructorComparesEqualTimes`.
+**Tests.** In `CarriedTimesTest`: `aTextHasNoZoneIdThoughAGetterParsesIt` and `aTextHasNoZoneIdThoughAConstructorComparesEqualTimes`.

@@ -17,4 +17,4 @@ Two fields held one time. The one that was read as text ended in `[Europe/Paris]
 | Giving each equal time a made-up zone, reading the document again, and dropping the IDs that arrive as text | A getter that shows a time as text [stripped the time's zone](derived-text-strips-a-times-zone.md) |
 | The same, but dropping only those that arrive as nothing but text | [IDs stayed in text](zone-id-leaks-into-checked-text.md) if a getter parsed it, or a constructor refused the made-up zones |
 
-**Tests.** In the kit's `CarriedValuesTest`, `oneTimeMayBeReadAsATimeAndAsText` passes. `soItMayIfBothFieldsAreRenamed` and `soItMayAsAMapsKeyAndItsValue` are expected to fail.
+**Tests.** In the kit's `CarriedTimesTest`, `oneTimeMayBeReadAsATimeAndAsText` passes. `soItMayIfBothFieldsAreRenamed` and `soItMayAsAMapsKeyAndItsValue` are expected to fail.

@@ -48,6 +48,10 @@ final class Courier implements Application {
     return Optional.of(courier.arrived.getFirst());
   }
 
+  static void assertArrives(Way way, Object value) {
+    assertThat(carry(way, value, value.getClass())).contains(value);
+  }
+
   /**
    * Stores a value, has a run for each class read it and put it back, and returns the last read.
    */
