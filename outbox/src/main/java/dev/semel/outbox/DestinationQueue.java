@@ -15,6 +15,7 @@ import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
+import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
@@ -281,7 +282,7 @@ public final class DestinationQueue {
           }
           Consumer<Boolean> again = shared -> loader.fetch(sequence, () -> then.accept(shared));
           if (effect.isUnknown()) {
-            keys.awaitsEqualCall(effect, isRepeat, again);
+            new EqualCalls(keys).awaitsEqualCall(effect, isRepeat, again);
           } else {
             keys.mayBeShared(
                 keys.question(destinationState.channel(), sequence, effect.row()), again);

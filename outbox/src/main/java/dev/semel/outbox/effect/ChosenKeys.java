@@ -19,6 +19,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.Waiter;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
     return !effect.isInDoubt() && level() >= FeatureLevel.ASKED_HOLDERS;
   }
 
-  private boolean actsAtEachCall(OpenEffect effect) {
+  boolean actsAtEachCall(OpenEffect effect) {
     Destination destination = destinationState.channel().destination();
     return !destination.honoursKey(effect.row().intent())
         && destination.replies().isPost(effect.shape);
@@ -173,7 +174,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   /** A holder that has closed reports nothing more, whether it had no verdict or that was lost. */
-  private void leaveIfClosed(OpenEffect waiting, String holder, Consumer<Boolean> hasLeft) {
+  void leaveIfClosed(OpenEffect waiting, String holder, Consumer<Boolean> hasLeft) {
     if (level() < FeatureLevel.ASKED_HOLDERS) {
       hasLeft.accept(false);
       return;
@@ -184,116 +185,19 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
           if (log.isStopped()) {
             return;
           } else if (reply instanceof HolderFound(boolean open) && !open) {
-            askAll(
-                claimsAs(holder, waiting, Purpose.LEAVE), null, it -> hasLeft.accept(it != null));
+            askAll(claimsAs(holder, waiting, Purpose.LEAVE), it -> hasLeft.accept(it != null));
           } else {
             hasLeft.accept(false);
           }
         });
   }
 
-  /**
-   * Tells {@code then} whether an operator must first settle an equal call, which may yet act. That
-   * is asked only if the provider ignores the key, since a repeat would then act as well. Holders
-   * take turns in the order of their claims, and a repeat claims before it is accepted, so at most
-   * one may be sent and none waits for another that waits for it.
-   */
-  public void awaitsEqualCall(OpenEffect effect, boolean isRepeat, Consumer<Boolean> then) {
-    if (level() < FeatureLevel.ASKED_HOLDERS || !actsAtEachCall(effect)) {
-      then.accept(false);
-      return;
-    }
-    List<ClaimKey> hosts = claimsAs("", effect, Purpose.READ);
-    awaitsTurn(
-        effect,
-        isRepeat,
-        hosts,
-        "",
-        waits -> {
-          if (waits || !isRepeat || isTaken(effect.row())) {
-            then.accept(waits);
-            return;
-          }
-          askAll(
-              claims(effect, Purpose.REPEAT),
-              null,
-              claimed -> {
-                if (claimed == null) {
-                  then.accept(true);
-                } else {
-                  awaitsTurn(effect, isRepeat, hosts, "", then);
-                }
-              });
-        });
+  /** Passes on an answer that is shared if there is one, or null if one is missing. */
+  void askAll(List<ClaimKey> claims, Consumer<@Nullable Claimed> then) {
+    askEach(claims, this::sendAsItIs, Standing.SHARED, null, then);
   }
 
-  /**
-   * A question in nobody's name gets the first holder's, or the first claimant's if none is left. A
-   * resolution asks the hosts only up to one where the effect is first. Beyond that one it could
-   * wait for an effect that waits for it, and then neither could be settled.
-   */
-  private void awaitsTurn(
-      OpenEffect effect,
-      boolean isRepeat,
-      List<ClaimKey> hosts,
-      String left,
-      Consumer<Boolean> then) {
-    if (hosts.isEmpty()) {
-      then.accept(false);
-      return;
-    }
-    String self = destinationState.channel().effectId(effect.sequence).toString();
-    askAll(
-        hosts.subList(0, 1),
-        null,
-        claimed -> {
-          if (claimed == null
-              || (!isRepeat
-                  && claimed.standing() == Standing.SHARED
-                  && claimed.first().equals(self))) {
-            then.accept(claimed == null);
-            return;
-          } else if (claimed.standing() != Standing.SHARED
-              || (claimed.fate() != Fate.OPEN && claimed.fate() != Fate.REFUSED)
-              || List.of(self, left).contains(claimed.first())) {
-            awaitsTurn(effect, isRepeat, hosts.subList(1, hosts.size()), "", then);
-            return;
-          }
-          leaveIfClosed(
-              effect,
-              claimed.first(),
-              hasLeft -> {
-                if (hasLeft) {
-                  awaitsTurn(effect, isRepeat, hosts, claimed.first(), then);
-                } else {
-                  then.accept(true);
-                }
-              });
-        });
-  }
-
-  /** Passes on the first answer that is shared, or else the last, or null if one is missing. */
-  private void askAll(
-      List<ClaimKey> claims, @Nullable Claimed soFar, Consumer<@Nullable Claimed> then) {
-    if (claims.isEmpty()) {
-      then.accept(soFar);
-      return;
-    }
-    ports.claim(
-        claims.getFirst(),
-        reply -> {
-          if (log.isStopped()) {
-            return;
-          } else if (reply instanceof Claimed claimed) {
-            boolean isShared = soFar != null && soFar.standing() == Standing.SHARED;
-            askAll(claims.subList(1, claims.size()), isShared ? soFar : claimed, then);
-          } else {
-            then.accept(null);
-          }
-        });
-  }
-
-  private List<ClaimKey> claimsAs(String name, OpenEffect effect, Purpose purpose) {
+  List<ClaimKey> claimsAs(String name, OpenEffect effect, Purpose purpose) {
     return claims(effect, purpose).stream()
         .map(own -> new ClaimKey(own.key(), own.call(), name, own.seconds(), own.use()))
         .toList();
@@ -356,7 +260,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
       then.accept(!question.isEmpty());
       return;
     }
-    askAll(question, null, it -> then.accept(it == null || it.standing() == Standing.SHARED));
+    askAll(question, it -> then.accept(it == null || it.standing() == Standing.SHARED));
   }
 
   /** If not, any question about a key would claim it. */
@@ -364,13 +268,14 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
     return level() >= FeatureLevel.RECORDED_DOUBTS;
   }
 
-  private int level() {
+  int level() {
     return Math.min(log.featureLevel(), ports.peersLevel());
   }
 
   private void ask(OpenEffect effect, Purpose purpose, Consumer<@Nullable Claimed> then) {
     askEach(
         claims(effect, purpose),
+        this::send,
         // A different call at one host stops a call, but does not undo the action at another.
         purpose == Purpose.RELEASE ? Standing.SHARED : Standing.TAKEN,
         null,
@@ -386,6 +291,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   /** Passes on the gravest of the answers, or null if one is missing. */
   private void askEach(
       List<ClaimKey> claims,
+      BiConsumer<ClaimKey, Consumer<@Nullable Claimed>> sender,
       Standing worst,
       @Nullable Claimed gravest,
       Consumer<@Nullable Claimed> then) {
@@ -394,7 +300,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
       then.accept(gravest);
       return;
     }
-    send(
+    sender.accept(
         claims.getFirst(),
         claimed -> {
           if (claimed == null) {
@@ -406,7 +312,8 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
                   || (!isWorst
                       && claimed.standing() != Standing.SOLE
                       && claimed.standing() != gravest.standing());
-          askEach(claims.subList(1, claims.size()), worst, isGraver ? claimed : gravest, then);
+          askEach(
+              claims.subList(1, claims.size()), sender, worst, isGraver ? claimed : gravest, then);
         });
   }
 
@@ -416,17 +323,23 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    */
   private void send(ClaimKey claim, Consumer<@Nullable Claimed> then) {
     boolean isOldForm = needsOldForm(claim);
-    ports.claim(
+    sendAsItIs(
         isOldForm ? oldForm(claim) : claim,
-        reply -> {
-          if (log.isStopped()) {
-            return;
-          } else if (reply instanceof Claimed claimed) {
-            then.accept(claimed);
-          } else if (!isOldForm && needsOldForm(claim)) {
+        claimed -> {
+          if (claimed == null && !isOldForm && needsOldForm(claim)) {
             send(claim, then);
           } else {
-            then.accept(null);
+            then.accept(claimed);
+          }
+        });
+  }
+
+  private void sendAsItIs(ClaimKey claim, Consumer<@Nullable Claimed> then) {
+    ports.claim(
+        claim,
+        reply -> {
+          if (!log.isStopped()) {
+            then.accept(reply instanceof Claimed claimed ? claimed : null);
           }
         });
   }
@@ -446,7 +359,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
     return new ClaimKey(claim.key(), claim.call(), claim.effect(), seconds);
   }
 
-  private List<ClaimKey> claims(OpenEffect effect, Purpose purpose) {
+  List<ClaimKey> claims(OpenEffect effect, Purpose purpose) {
     return claims(destinationState.channel(), effect.sequence, effect.row(), purpose);
   }
 
