@@ -91,6 +91,7 @@ public record NodeStatus(
 
   /**
    * Only others can tell a node with an empty disk that a group which it is to leave counts on it.
+   * A backup may lag, so its word counts only if its group's primary is not among them.
    */
   private Optional<String> whyUnfit(@Nullable ClusterMap map, Collection<NodeStatus> others) {
     NodeEntry entry = map == null ? null : map.node(node).orElse(null);
@@ -98,10 +99,13 @@ public record NodeStatus(
       return whyNotServing().or(() -> Optional.of("the node is not in the cluster map"));
     }
     Map<Integer, String> states = groups.stream().collect(toMap(Group::group, Group::state));
+    List<Group> theirs = others.stream().flatMap(it -> it.groups.stream()).toList();
+    Set<Integer> led =
+        theirs.stream().filter(it -> it.view != null).map(Group::group).collect(toSet());
     Set<Integer> counting =
         Stream.concat(
                 groups.stream(),
-                others.stream().flatMap(it -> it.groups.stream()).filter(it -> it.view != null))
+                theirs.stream().filter(it -> it.view != null || !led.contains(it.group)))
             .filter(it -> it.members.contains(node))
             .map(Group::group)
             .collect(toSet());

@@ -67,7 +67,12 @@ public final class Readiness {
                 ? peers.andThen(it -> it.orTimeout(BLIND_WAIT_MILLIS, TimeUnit.MILLISECONDS))
                 : peers);
     Optional<String> why = status.whyNotReady(current, others.answers().values());
-    if (why.isEmpty() && !others.answers().isEmpty() && others.unreachable().isEmpty()) {
+    // A peer that is starting lists no replicas yet.
+    boolean haveAllTold =
+        others.unreachable().isEmpty()
+            && others.answers().values().stream()
+                .noneMatch(it -> it.state() == NodeStatus.State.STARTING);
+    if (why.isEmpty() && !others.answers().isEmpty() && haveAllTold) {
       holdsAll = true;
     }
     return why;

@@ -295,14 +295,8 @@ class ClusterStatusTest {
     ClusterMap moving = placedOn(1, 2, 3, 4, 6);
     answerAllWell();
     NodeStatus well = answers.get(5);
-    String json = new String(StatusJson.write(answers.get(6)), UTF_8);
-    answers.put(
-        5,
-        StatusJson.read(
-            json.replaceAll("(\"node\" ?: ?)6", "$15").getBytes(UTF_8), NodeStatus.class));
-    Readiness readiness =
-        new Readiness(
-            () -> answers.get(5), () -> moving, it -> completedFuture(answers.get(it.id())));
+    answerEmpty(5, "serving");
+    Readiness readiness = readinessOf(5, moving);
     assertThat(readiness.whyNot()).contains("its replica of group 0 is missing");
 
     unheard.put(5, Map.of(1, 0L));
@@ -319,6 +313,51 @@ class ClusterStatusTest {
 
     answers.put(5, well);
     assertThat(readiness.whyNot()).isEmpty();
+  }
+
+  @Test
+  void norIsItWhileItsGroupHasNoPrimary() {
+    MAP.nodes().forEach(it -> answer(it.id(), null, MEMBERS));
+    answerEmpty(5, "serving");
+
+    assertThat(readinessOf(5, placedOn(1, 2, 3, 4, 6)).whyNot())
+        .contains("its replica of group 0 is missing");
+  }
+
+  @Test
+  void peersThatAreStillStartingAreAskedAgainWhetherTheyCountOnIt() {
+    MAP.nodes().forEach(it -> answerEmpty(it.id(), "starting"));
+    answerEmpty(5, "serving");
+    Readiness readiness = readinessOf(5, placedOn(1, 2, 3, 4, 6));
+    var _ = readiness.whyNot();
+
+    answer(1, 5L, MEMBERS);
+    assertThat(readiness.whyNot()).contains("its replica of group 0 is missing");
+  }
+
+  @Test
+  void aNodeThatHasLeftIsReadyThoughALaggingBackupStillCountsOnIt() {
+    answerAllWell();
+    answerEmpty(5, "serving");
+    String json = new String(StatusJson.write(answers.get(1)), UTF_8);
+    String replaced = json.replaceAll("(\"members\" ?: ?)\\[.*?]", "$1[1,2,3,4,6]");
+    answers.put(1, StatusJson.read(replaced.getBytes(UTF_8), NodeStatus.class));
+
+    assertThat(readinessOf(5, placedOn(1, 2, 3, 4, 6)).whyNot()).isEmpty();
+  }
+
+  private Readiness readinessOf(int node, ClusterMap map) {
+    return new Readiness(
+        () -> answers.get(node), () -> map, it -> completedFuture(answers.get(it.id())));
+  }
+
+  private void answerEmpty(int node, String state) {
+    answer(8, null, MEMBERS);
+    String json =
+        new String(StatusJson.write(answers.get(8)), UTF_8)
+            .replaceAll("(\"node\" ?: ?)8", "$1" + node)
+            .replace("serving", state);
+    answers.put(node, StatusJson.read(json.getBytes(UTF_8), NodeStatus.class));
   }
 
   @Test
