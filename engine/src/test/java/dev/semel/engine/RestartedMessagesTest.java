@@ -153,6 +153,17 @@ class RestartedMessagesTest extends ThreeGroups {
   }
 
   @Test
+  @ExpectedToFail("Known issue: thousand-restarts-hold-a-message")
+  void aMessageThatStaysOpenThroughMoreSoundRestartsThanAreKeptRuns() {
+    runAMessageAfterASnapshot();
+    deaf.add(1);
+    send("add", 1);
+    restartUnheard(1010);
+
+    assertThat(read(1, "sum")).isEqualTo(2);
+  }
+
+  @Test
   void aSenderOfLevel7ThatLeadsAfterASoundRestartShowsNoLoss() {
     Epochs restarted = new Epochs(10_000, List.of(new Epoch(5, 20_000)));
     Contact contact =
