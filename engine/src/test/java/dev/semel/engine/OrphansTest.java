@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -149,7 +150,9 @@ class OrphansTest {
     lone.runSeconds(60);
 
     assertThat(heard).isEmpty();
-    assertThat(refusals()).filteredOn(it -> it.command().equals("note")).hasSize(6);
+    assertThat(refusals())
+        .filteredOn(it -> it.command().equals("note"))
+        .hasSize(refusalsComeLate ? 12 : 6);
     assertThat(group.report("pay").refused()).isPositive();
     assertThat(stored()).noneMatch(it -> it.contains(MARKER));
     assertThat(rowsOf(SystemTable.ERASURES) > erasures).isEqualTo(refusalsComeLate);
@@ -195,6 +198,35 @@ class OrphansTest {
     for (MessageReport kept : refusals()) {
       String key = ((EffectCall.ThirdParty) pay.sent.getFirst()).idempotencyKey();
       assertThat(kept.why()).contains("to pay succeeded", key);
+      group.ask(new ChangeMessage(MessageId.parse(kept.id()), Verb.DISCARD_REFUSAL, null));
+    }
+    assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void aMessageThatIsRefusedAfterThePurgeIsKeptForAnOperatorAndOneThatRanIsNot(
+      boolean isRefused, boolean isDiskFull) {
+    lone.app.destinations = Set.of();
+    group.newView();
+    isMended = true;
+    lone.hearsItself = false;
+    Effect message = lone.message("bob", isRefused ? this::refuseOnceMended : _ -> {});
+    lone.run("ann", tx -> tx.emit(message.then(Scripted.OUTCOME, MARKER)));
+    // On a full disk the message has no mark yet when its answer comes.
+    group.diskRoom = isDiskFull ? new DiskRoom(0, 400 << 20, 400 << 20) : DiskRoom.AMPLE;
+    lone.run("ann", Transaction::purge);
+    lone.runSeconds(5);
+    lone.hearsItself = true;
+    lone.runSeconds(10);
+    group.diskRoom = DiskRoom.AMPLE;
+    group.newView();
+    lone.runSeconds(5);
+
+    assertThat(heard).isEmpty();
+    assertThat(stored()).noneMatch(it -> it.contains(MARKER));
+    assertThat(refusals()).hasSize(isRefused ? 1 : 0);
+    for (MessageReport kept : refusals()) {
       group.ask(new ChangeMessage(MessageId.parse(kept.id()), Verb.DISCARD_REFUSAL, null));
     }
     assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);

@@ -203,7 +203,7 @@ record MessageRuns(
   }
 
   private void close(OpenMessage message) {
-    messages.outgoing().close(message);
+    messages.outgoing().close(message, runs.isOrphan(message.row().effect()));
     settlements.check(message.row().effect().commandId());
     log.sealIfFull();
   }

@@ -114,19 +114,23 @@ public final class OutgoingMessages {
     answered.add(message);
   }
 
-  /** Ends a message, in the same entry as what its handler has just decided. */
-  public void close(OpenMessage message) {
+  /**
+   * Ends a message, in the same entry as what its handler has just decided. A refusal that no
+   * handler has heard, as an orphan's, is kept for an operator.
+   */
+  public void close(OpenMessage message, boolean isOrphan) {
     MessageRow row = message.row();
     if (row.state() != MessageState.WAITING) {
       sweeps.onRetrySucceeded();
     }
     if (message.answer().succeeded()
-        || row.effect().intent().hasHandler()
+        || (row.effect().intent().hasHandler() && !isOrphan)
         || row.ruling() == MessageRow.Ruling.CANCELLED) {
       counters.count(Counters.Event.MESSAGE_CLOSED);
       replace(row, null);
     } else {
-      replace(row, row.with(new EffectProgress.Answered(message.answer()), ""));
+      MessageRow refused = row.with(new EffectProgress.Answered(message.answer()), "");
+      replace(row, isOrphan ? refused.blanked() : refused);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.semel.format.message;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
@@ -56,20 +58,25 @@ public record MessageRow(
     return new MessageRow(id, target, effect.with(progress), ruling, why);
   }
 
-  /** Its row once its sender has been purged. Of a refusal, only the names and the status stay. */
+  /** Its row once its sender has been purged. */
   public MessageRow orphaned() {
-    EffectRow marked = effect.withFields(effect.fields().with(EffectField.ORPHAN, 1));
-    ServiceAnswer answer = answer();
-    if (answer != null && state() == MessageState.REFUSED) {
-      byte[] none = new byte[0];
-      marked =
-          new EffectRow(
-                  effect.commandId(),
-                  effect.appKey(),
-                  new Intent("", "", effect.intent().path(), none),
-                  new EffectProgress.Answered(new ServiceAnswer(false, answer.status(), none)))
-              .withFields(marked.fields());
-    }
+    return state() == MessageState.REFUSED ? blanked() : markedAsOrphan(effect);
+  }
+
+  /** What is kept of a purged sender's refused message: its names and the status. */
+  public MessageRow blanked() {
+    byte[] none = new byte[0];
+    int status = requireNonNull(answer()).status();
+    return markedAsOrphan(
+        new EffectRow(
+            effect.commandId(),
+            effect.appKey(),
+            new Intent("", "", effect.intent().path(), none),
+            new EffectProgress.Answered(new ServiceAnswer(false, status, none))));
+  }
+
+  private MessageRow markedAsOrphan(EffectRow kept) {
+    EffectRow marked = kept.withFields(effect.fields().with(EffectField.ORPHAN, 1));
     return new MessageRow(id, target, marked, ruling, failure);
   }
 
