@@ -27,7 +27,7 @@ final class PartialReads {
   private final CarriedOrder order = new CarriedOrder();
 
   void add(String name, StoredJson.Bound<?> record) {
-    record.carried().forEach(order::add);
+    order.add(record.carried());
     renames.computeIfAbsent(name, _ -> new HashSet<>()).addAll(record.renames());
     String lack = record.lacks();
     if (lack != null) {

@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of the fields that a record carries tells which of two names is the newer. */
 class CarriedOrderTest {
@@ -42,5 +44,64 @@ class CarriedOrderTest {
             Courier.rewrite(
                 new Newer(5, Map.of("owner", "ada")), Sorting.class, TreeMap.class, Older.class))
         .isEqualTo(new Older(Map.of("owner", "ada"), 5));
+  }
+
+  record Limit(@JsonAlias("limit") long creditLimit) {}
+
+  /** It sorts its fields, and drops one that has no part in a rename. */
+  record Tidy(@JsonAnySetter Map<String, Object> others) {
+    Tidy {
+      others = new TreeMap<>(others);
+      others.remove("draft");
+    }
+  }
+
+  record Copying(@JsonAnySetter Map<String, Object> others) {
+    Copying {
+      others = Map.copyOf(others);
+    }
+  }
+
+  @Test
+  void aCarrierThatSortsItsMapAndRemovesFromItUndoesNoValue() {
+    assertThat(
+            Courier.rewrite(json("{'limit':1,'draft':0,'creditLimit':2}"), Tidy.class, Limit.class))
+        .isEqualTo(new Limit(1));
+  }
+
+  @Test
+  void eachObjectKeepsItsOwnOrderOfTheSameNames() {
+    String stored = "[{'limit':1,'creditLimit':2},{'creditLimit':3,'limit':4}]";
+    for (Class<?> carriers : List.of(Tidy[].class, Copying[].class)) {
+      assertThat((Limit[]) Courier.rewrite(json(stored), carriers, Limit[].class))
+          .containsExactly(new Limit(1), new Limit(3));
+    }
+  }
+
+  @Test
+  void aMapThatHasLostANameTakesNoOtherObjectsOrder() {
+    String stored = "[{'creditLimit':1,'limit':2,'draft':0},{'limit':3,'creditLimit':4}]";
+    assertThat((Limit[]) Courier.rewrite(json(stored), Tidy[].class, Limit[].class))
+        .containsExactly(new Limit(1), new Limit(3));
+  }
+
+  @Test
+  void aCarrierMayCopyFieldsThatClientsGaveInAnyOrder() {
+    byte[] stored = json("[{'size':'L','colour':'red'},{'colour':'blue','size':'S'}]");
+    assertThat((Copying[]) Courier.rewrite(stored, Copying[].class, Copying[].class))
+        .containsExactly(
+            new Copying(Map.of("size", "L", "colour", "red")),
+            new Copying(Map.of("size", "S", "colour", "blue")));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
+  void aPlainMapThatIsSortedUndoesNoValue() {
+    assertThat(Courier.rewrite(json("{'limit':1,'creditLimit':2}"), TreeMap.class, Limit.class))
+        .isEqualTo(new Limit(1));
+  }
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
   }
 }

@@ -30,10 +30,10 @@ public final class StoredJson {
       @Nullable String lacks,
       Set<Class<?>> narrow,
       Set<Integer> renames,
-      Set<List<String>> carried) {
+      List<CarriedOrder.Field> carried) {
     /** A value that holds all of its record. */
     public Bound(T value) {
-      this(value, null, Set.of(), Set.of(), Set.of());
+      this(value, null, Set.of(), Set.of(), List.of());
     }
   }
 

@@ -186,7 +186,6 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
   void aCarrierThatSortsItsMapAndAddsToItUndoesNoValue() {
     assertThat(sorted(Map.of("note", "new")).creditLimit).isOne();
   }
@@ -199,7 +198,7 @@ class NothingIsDroppedTest {
   private static Newer sorted(Map<String, Object> added) {
     var read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class);
     CarriedOrder order = new CarriedOrder();
-    read.carried().forEach(order::add);
+    order.add(read.carried());
     var others = new TreeMap<>(read.value().others);
     others.putAll(added);
     return Codecs.read(
