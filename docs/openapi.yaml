@@ -624,7 +624,7 @@ paths:
             schema: { type: object, properties: { jars: { $ref: "#/components/schemas/Jars" } } }
       responses:
         "200":
-          description: The applications and outcome handlers that run now, and that these jars lack.
+          description: The applications, outcome handlers and perhaps renamed settings that are in use, and that these jars lack.
           content:
             application/json:
               schema: { type: object, properties: { dropped: { type: array, items: { type: string } } } }

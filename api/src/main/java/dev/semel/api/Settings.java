@@ -50,6 +50,11 @@ public final class Settings {
     return values.keySet().stream().filter(name -> !read.contains(name)).sorted().toList();
   }
 
+  /** The names that were asked for, and are set. */
+  public List<String> given() {
+    return read.stream().filter(values::containsKey).sorted().toList();
+  }
+
   /** The names that were asked for, and took their defaults. */
   public List<String> unset() {
     return read.stream().filter(name -> !values.containsKey(name)).sorted().toList();

@@ -94,6 +94,7 @@ public final class Handlers {
   private static final byte[] NO_REPLY = new byte[0];
 
   private final String app;
+  private final Settings settings;
 
   /** If there is one, it is given every run, whatever the handler's name. */
   private final @Nullable Worker worker;
@@ -104,6 +105,7 @@ public final class Handlers {
 
   public Handlers(Application application, Settings settings, Set<String> allDestinations) {
     app = application.name();
+    this.settings = settings;
     worker = application instanceof Worker remote ? remote : null;
     HandlerStack.requireRoom(); // Its class must not be initialised on a handler's stack.
     application.register(
@@ -234,6 +236,10 @@ public final class Handlers {
       handler.handle(transaction, new GivenOutcome(answer, effect.context(), isOfMessage));
       return NO_REPLY;
     };
+  }
+
+  public Settings settings() {
+    return settings;
   }
 
   public Set<String> outcomeNames() {

@@ -38,7 +38,7 @@ final class DeployCommand implements Callable<Integer> {
   @Option(
       names = "--drop",
       description =
-          "Go on although the jars lack an application or an outcome handler that runs now.")
+          "Go on although the jars lack an application, an outcome handler or a setting that is in use.")
   private boolean mayDrop;
 
   @Override

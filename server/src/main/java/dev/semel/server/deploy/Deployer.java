@@ -67,7 +67,7 @@ public final class Deployer {
   /**
    * Commits a deployment of these files. If they run already, nodes only read their settings again.
    *
-   * @param mayDrop whether they may lack an application or an outcome handler that runs now
+   * @param mayDrop whether they may lack what {@link DroppedParts} lists
    */
   public Deployment deploy(List<Path> files, boolean mayDrop)
       throws IOException, InterruptedException {
@@ -165,7 +165,7 @@ public final class Deployer {
           .forEach(dropped::addAll);
       if (!dropped.isEmpty() && !mayDrop) {
         throw new IllegalArgumentException(
-            "nothing was deployed, because these jars lack %s. Outcomes that need a missing handler wait until it is back. If `semel effects list` shows none that will, add --drop"
+            "nothing was deployed, because these jars lack %s. If that is meant, add --drop. Outcomes that need a missing handler then wait until it is back, so look at `semel effects list` first"
                 .formatted(String.join(", ", dropped)));
       }
     }

@@ -134,22 +134,8 @@ public final class DeploymentKeeper {
   List<String> check(List<Jar> jars) throws IOException {
     Map<String, Handlers> next = store.load(jars, true);
     checked = new Checked(jars, next, ticks + EXPECTANT_TICKS);
-    List<String> dropped = new ArrayList<>();
-    applications
-        .installed()
-        .apps()
-        .forEach(
-            (name, now) -> {
-              Handlers then = next.get(name);
-              if (then == null) {
-                dropped.add("the application " + name);
-              } else {
-                now.outcomeNames().stream()
-                    .filter(handler -> !then.outcomeNames().contains(handler))
-                    .forEach(it -> dropped.add("the outcome handler " + it + " of " + name));
-              }
-            });
-    return dropped;
+    return DroppedParts.of(
+        applications.installed().apps(), next, Deployment.same(jars, newest().previous()));
   }
 
   /** Submits a deployment to the authority, which this node must lead, if its jars load here. */
