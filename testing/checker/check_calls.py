@@ -5,7 +5,10 @@ import json
 import math
 
 from journals import Flows
-from records import Case, Json, group_of, many
+from records import PLANNED, Case, Json, group_of, many
+
+KEY_IS_TAKEN = "it was not sent, because its idempotency key belongs to a different call"
+KEY_IS_OLD = "another effect may have used its key"
 
 
 def judge(case: Case, flows: Flows) -> None:
@@ -203,6 +206,30 @@ def judge(case: Case, flows: Flows) -> None:
                 "ED8/ED9 no other call is sent under a key in use",
                 key,
                 events,
+            )
+
+
+def judge_shared_unknowns(case: Case, flows: Flows) -> None:
+    """With no fault, a call with a shared key becomes unknown only if the runs show the key to be taken or old."""
+    if not set(case.plan["faults"]) <= PLANNED:
+        return
+    uses = many()
+    for effect in flows.effects.values():
+        if effect["emitted"] and effect.get("tag", "").startswith("fs"):
+            uses[effect["key"]].append((effect["emitted"]["t0"], effect["tag"]))
+    # A key is too old for a call that might arrive after its lifetime, by a clock that is a tenth off.
+    usable = case.plan["key_seconds"] * 0.9 - case.plan["timeout"]
+    for tag, rows in case.listed.items():
+        for row in (each for each in rows if each[2] == "unknown" and tag.startswith("fs")):
+            earlier = [(t, other) for t, other in uses[tag[:-1]] if t < row[1]]
+            taken = any(other != tag for _, other in earlier)
+            old = any(t < row[1] - usable for t, _ in earlier)
+            case.need(
+                taken and row[5].startswith(KEY_IS_TAKEN) or old and row[5].startswith(KEY_IS_OLD),
+                "E26 a shared key's call is unknown only if the key is taken or old",
+                tag,
+                row,
+                earlier,
             )
 
 

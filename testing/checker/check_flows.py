@@ -37,9 +37,11 @@ def judge(case: Case) -> None:
     for rules in (
         judge_runs,
         judge_answers,
+        judge_waiting_timers,
         judge_repeats,
         judge_messages,
         check_calls.judge,
+        check_calls.judge_shared_unknowns,
         check_calls.judge_restores,
         judge_deployments,
         check_feed.judge,
@@ -49,10 +51,9 @@ def judge(case: Case) -> None:
 
 def judge_runs(case: Case, flows: Flows) -> None:
     """Each key's journal against a model."""
-    plan, notes, counts, by, drained = case.plan, case.notes, case.counts, case.by, case.drained
+    plan, notes, counts, drained = case.plan, case.notes, case.counts, case.drained
     lossy, need, wall = case.lossy, case.need, case.wall
     journals, steps, effects, states, purges = flows.journals, flows.steps, flows.effects, flows.states, flows.purges
-    waiting: dict[Any, Json] = {}
     for key, lines in journals.items():
         data: Json = {}
         timers: dict[Any, Json] = {}
@@ -109,7 +110,7 @@ def judge_runs(case: Case, flows: Flows) -> None:
                         timer,
                     )
                     if (
-                        (late := wall(line["t0"]) - max(timer["due"], wall(timer["set"]))) > 3
+                        (late := wall(line["t0"]) - max(timer["due"], wall(timer["run"]["t1"]))) > 3
                         and key[0] != "p"
                         and set(plan["faults"]) <= {"lull", "burst", "services", "backlog", "term", "clock"}
                     ):
@@ -117,7 +118,7 @@ def judge_runs(case: Case, flows: Flows) -> None:
                     passed = [
                         other
                         for other in timers.values()
-                        if other["exact"] and (other["due"], other["name"]) < (timer["due"], slot)
+                        if other["ahead"] and (other["latest"], other["name"]) < (timer["due"], slot)
                     ]
                     need(
                         not passed or {"deploy", "clock", "bare"} & set(plan["faults"]),
@@ -156,19 +157,15 @@ def judge_runs(case: Case, flows: Flows) -> None:
                 counts["timers unscheduled"] += bool(timers.pop(slot, None))
             for timer in step.get("timers", []):
                 due = (timer["at"] if "at" in timer else line.get("now", 0) + timer["after"]) / 1000
-                # A worker's `after` counts from when its answer is taken, which is before the key's next run.
-                latest = due
-                if plan["worker"] and "at" not in timer:
-                    taken = lines[line["n"]]["t0"] if line["n"] < len(lines) else math.inf
-                    ahead = 5.1 if {"clock", "bare"} & set(plan["faults"]) else 0.01
-                    latest = wall(taken) + ahead + timer["after"] / 1000
+                next_run = lines[line["n"]]["t0"] if line["n"] < len(lines) else math.inf
                 timers[timer["name"]] = {
                     "id": timer["step"]["id"],
                     "name": timer["name"],
                     "due": due,
-                    "latest": latest,
-                    "exact": due == latest and due > wall(line["t1"]) + 0.01,
-                    "set": line["t1"],
+                    "latest": latest_due(case, timer, due, next_run),
+                    "ahead": due > wall(line["t1"]) + 0.01,
+                    "asked": timer,
+                    "run": line,
                 }
             for effect in step.get("effects", []):
                 opened[effect["id"]] = effects[effect["id"]]
@@ -177,22 +174,39 @@ def judge_runs(case: Case, flows: Flows) -> None:
             need(line["stock"] == stock, "P2 a key's stock follows from its runs", line, stock)
             stock = line["stock"]
             states[key].append(data)
-        waiting |= {(key, slot): timer for slot, timer in timers.items()}
+        flows.waiting |= {(key, slot): timer for slot, timer in timers.items()}
     if drained:
         need(
             lossy or sum(lines[-1]["stock"] - 100 for lines in journals.values() if lines) == 0,
             "P11 stock is conserved",
         )
-        shown = {(key, name): due for each in by["timers"] for key, name, due in each["lines"]}
-        for slot in shown.keys() | waiting.keys():
-            need(
-                slot in waiting
-                and waiting[slot]["due"] - 0.0005 < shown.get(slot, 0) / 1000 < waiting[slot]["latest"] + 0.0005,
-                "P10 a timer has fired or still waits",
-                slot,
-                waiting.get(slot),
-                shown.get(slot),
-            )
+
+
+def latest_due(case: Case, asked: Json, due: float, taken_by: float) -> float:
+    """A worker's `after` counts from when its answer is taken. Every other timer's due time is exact."""
+    if not case.plan["worker"] or "at" in asked:
+        return due
+    ahead = 5.1 if {"clock", "bare"} & set(case.plan["faults"]) else 0.01
+    return float(case.wall(taken_by) + ahead + asked["after"] / 1000)
+
+
+def judge_waiting_timers(case: Case, flows: Flows) -> None:
+    if not case.drained:
+        return
+    shown = {(key, name): due for each in case.by["timers"] for key, name, due in each["lines"]}
+    for slot in shown.keys() | flows.waiting.keys():
+        timer = flows.waiting.get(slot)
+        case.need(
+            timer
+            and timer["due"] - 0.0005
+            < shown.get(slot, 0) / 1000
+            < min(timer["latest"], latest_due(case, timer["asked"], timer["due"], flows.committed(timer["run"])))
+            + 0.0005,
+            "P10 a timer has fired or still waits",
+            slot,
+            timer,
+            shown.get(slot),
+        )
 
 
 def is_answer(event: Json) -> bool:

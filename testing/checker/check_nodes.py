@@ -8,12 +8,6 @@ from typing import Any
 
 from records import PLANNED, Case, Json, Lists, is_answer, many
 
-# Why a call that shares its key becomes unknown with no fault.
-KEY_REASONS = (
-    "it was not sent, because its idempotency key belongs to a different call",
-    "another effect may have used its key",
-)
-
 
 def judge(case: Case) -> list[list[Any]]:
     """Gives the faults of nodes, each with its beginning, end, kind and nodes."""
@@ -22,7 +16,7 @@ def judge(case: Case) -> list[list[Any]]:
     if set(plan["faults"]) <= PLANNED:
         for tag, rows in listed.items():
             need(
-                all(row[2] != "unknown" or tag.startswith("fs") and row[5].startswith(KEY_REASONS) for row in rows),
+                tag.startswith("fs") or all(row[2] != "unknown" for row in rows),  # Shared keys have their own rule.
                 "E26 a planned hand-over leaves nothing unknown",
                 tag,
                 rows[-1],

@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from typing import Any
 
+from check_calls import KEY_IS_TAKEN
 from records import PLANNED, Json
 
 
@@ -99,8 +100,14 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
     def shared_success() -> Any:
         return next(each for each in acts.values() if each["tag"].startswith("fs"))
 
-    def listed(act: Json, state: str) -> Json:
-        row = [act["id"], act["tag"], state, False, 0, ""]
+    def unrivalled_success() -> Any:
+        tags = {each["tag"] for each in parts.values() if "tag" in each}
+        return next(
+            each for tag, each in acts.items() if tag.startswith("fs") and tag[-1] == "a" and tag[:-1] + "b" not in tags
+        )
+
+    def listed(act: Json, state: str, reason: str = "") -> Json:
+        row = [act["id"], act["tag"], state, False, 0, reason]
         return {"e": "list", "t0": act["t"] + 0.01, "t1": act["t"] + 0.02, "s": 200, "r": {"effects": [row]}}
 
     def timers_shifted(millis: int) -> Any:
@@ -295,6 +302,9 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         "ED9": lambda: (None, shared_success() | {"id": "forged", "t": shared_success()["t"] + 0.01}),
         "OP1 an open": lambda: (None, listed(shared_success(), "waiting")),
         "E26": lambda: set(plan["faults"]) <= PLANNED and (None, listed(shared_success(), "unknown")),
+        "E26 a shared": lambda: set(plan["faults"]) <= PLANNED
+        and (None, listed(unrivalled_success(), "unknown", KEY_IS_TAKEN)),
+        "E26 a planned": lambda: set(plan["faults"]) <= PLANNED and (None, listed(act(), "unknown")),
         "P10 a timer has fired": lambda: timers_shifted(-6000),
         "P10 a timer has fired or": lambda: timers_shifted(30_000),
         "MZ3": lambda: (None, {"e": "members", "t": 0, "wall": "", "group": 0, "zones": list("aaabc")}),

@@ -9,7 +9,7 @@ from records import Case, Json, many
 
 
 class Flows:
-    """What ran, and every step that could have. The rules fill in the states, the purges and what was known when."""
+    """What ran, and every step that could have. The rules fill in the states, purges, timers and what was known when."""
 
     def __init__(self, case: Case) -> None:
         self.case = case
@@ -18,6 +18,7 @@ class Flows:
         self.runs: dict[str, Any] = {}
         self.steps: dict[str, tuple[Json, str, str]] = {}
         self.effects: dict[str, Json] = {}
+        self.waiting: dict[tuple[str, str], Json] = {}
         self.known: dict[tuple[int, str], tuple[list[float], list[int]]] = {}
         for each in case.by["journal"]:
             key = each["of"].removeprefix("kept-")

@@ -10,8 +10,8 @@ Status: fixed.
 | P8/P12: a withdrawal after an equal call that was declined, or that had succeeded 97 s earlier with a `key-lifetime` of 40 s | `idempotency-keys.md`: a call whose forerunners were refused is a new action, as is one emitted after the claim's end | A second's slack, and a claim that ends two lifetimes after the first act | No more slack. Each success binds until two lifetimes after the last attempt that its claim covered, less the time that a call may take to arrive. |
 | ED9: two equal calls were both declined | The same sentence | None | Only successes count. A second needs an emission after the claim's end and before it, or an operator's `repeat`. |
 | OP1: `ACTED` was `no` 0.4 s after an equal call's success | `stuck-effects.md`. The effect was `outcome-pending` and had the lower sequence, so it can have ended before the other was sent. | 3 s of slack | No slack. It judges effects that have no answer yet, while the claim lasts. |
-| P10: a worker's timer was due 6 to 375 ms after `now` plus `after` | `workers.md` did not say from when `after` counts. It is when the answer is taken, which is never early. | Up to 5 s later | No earlier than from `now`, and no later than from the key's next run. Timers of jars and those with `at` stay exact. |
-| E26: a call was unknown, with no fault, because a different call had its key | `idempotency-keys.md` says so | None | Excuses only a shared key that is taken or too old |
+| P10: a worker's timer was due 6 to 375 ms after `now` plus `after` | `workers.md` did not say from when `after` counts. It is when the answer is taken, which is never early. | Up to 5 s later | No earlier than from `now`, and no later than from the key's next run, or from the first answer that showed its run. Timers of jars and those with `at` stay exact. Those bounds also judge the order of a worker's timers. |
+| E26: a call was unknown, with no fault, because a different call had its key | `idempotency-keys.md` says so | None | Excuses only a shared key that the recorded runs show to be taken or too old. At first it trusted Semel's reason. |
 
 The declared rate was only a note. It is now a rule, except in a stretch in which a fault ends, since `outages.md` lets calls that waited for a commit leave together.
 
