@@ -23,6 +23,7 @@ import dev.semel.simulator.check.Expiry;
 import dev.semel.simulator.check.FeatureLevels;
 import dev.semel.simulator.check.Idempotency;
 import dev.semel.simulator.check.ImportedLogs;
+import dev.semel.simulator.check.KeyUses;
 import dev.semel.simulator.check.Linearizability;
 import dev.semel.simulator.check.LogBeforeStore;
 import dev.semel.simulator.check.NothingInvented;
@@ -162,6 +163,7 @@ public final class Simulation {
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),
             new TrueOutcomes(world),
+            new KeyUses(world),
             new TrueWithdrawals(world, hasPassed),
             new OperatorInformed(),
             new OperatorWaits(world, FakeServices.TIMEOUT.toNanos()),

@@ -36,9 +36,12 @@ class SimulationTest {
     assertThat(Campaign.run(575615753782L, 1, 1, 1).failures()).isEmpty();
   }
 
-  /** These showed a deadline that waited, an idle group's late archive, and a gap in a ledger. */
+  /**
+   * These showed a deadline that waited, an idle group's late archive, a gap in a ledger, and a
+   * check that forbade a freed key.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L})
+  @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L, 5000150})
   void seedsThatOnceFailedAreClean(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
   }
@@ -47,12 +50,6 @@ class SimulationTest {
   @ExpectedToFail("Known issue: slow-commits-starve-chosen-keys")
   void claimsAreAnsweredThoughCommitsAreSlow() {
     assertThat(Simulation.run(5000396, null).violation()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: check-forbids-a-freed-key")
-  void aWithdrawnCallsKeyMayServeAnother() {
-    assertThat(Simulation.run(5000150, null).violation()).isNull();
   }
 
   /** Another JVM has other identity hashes, and iterates over {@code Set.of} in another order. */

@@ -9,21 +9,18 @@ import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Resolution;
-import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * P8: each outcome that a handler hears, and each refusal that is kept, is the service's own
- * verdict on that effect or an operator's word. A refused effect never happens, a declined one with
- * no handler is kept, no key serves two actions, and a chosen key is the one that is sent.
+ * verdict on that effect or an operator's word. A refused effect never happens, and a declined one
+ * with no handler is kept.
  */
 public final class TrueOutcomes implements Checker {
   private static final String OWN_VERDICT = "P8 an outcome is what the service answered";
@@ -37,12 +34,9 @@ public final class TrueOutcomes implements Checker {
   private final Actions actions = new Actions();
   private final Set<Given> given = new HashSet<>();
   private final Set<Integer> refused = new HashSet<>();
-  private final Map<String, Integer> intentsByKey = new HashMap<>();
 
   /** The intents that have no handler, and that no operator has seen refused or has resolved. */
   private final Set<Integer> unheard = new TreeSet<>();
-
-  private final Map<String, Long> usedNanosByKey = new HashMap<>();
 
   public TrueOutcomes(World world) {
     this.world = world;
@@ -52,27 +46,6 @@ public final class TrueOutcomes implements Checker {
   public void observe(Event event) {
     actions.observe(event);
     switch (event) {
-      case Event.Written(ObservedCall call, String key) -> {
-        String chosen = EmittedEffect.chosenKey(call.provider(), call.intent());
-        Long usedNanos = usedNanosByKey.put(key, world.now());
-        if (chosen != null
-            && usedNanos != null
-            && world.now() - usedNanos > FakeServices.KEY_LIFETIME.toNanos()) {
-          intentsByKey.remove(key); // The provider has forgotten it.
-        }
-        // A chosen key may serve again at another address, which precedes it. A drawn one may not.
-        String scoped = chosen == null ? key.substring(key.lastIndexOf(' ') + 1) : key;
-        int first = intentsByKey.computeIfAbsent(scoped, _ -> call.intent());
-        if (first != call.intent()) {
-          throw new Violation("P8 a key serves one action", event + " after intent " + first);
-        }
-
-        if (chosen != null && !key.endsWith(" " + chosen)) {
-          throw new Violation("a call has the key that its handler chose", event.toString());
-        } else if (chosen != null) {
-          world.reached(Rare.CHOSEN_KEY_SENT);
-        }
-      }
       case Event.Acted(ObservedCall call, int status, boolean succeeded) -> {
         give(call.intent(), status, succeeded);
         if (succeeded && !call.provider().isFenced()) {

@@ -75,16 +75,6 @@ class EffectCheckersTest {
   }
 
   @Test
-  void aKeyMayNotServeASecondAction() {
-    rejects(
-        new TrueOutcomes(world),
-        "one action",
-        new Event.Written(CALL, "key"),
-        new Event.Written(CALL, "key"),
-        new Event.Written(new ObservedCall(2, Provider.CARDS, ID, 5, 2), "key"));
-  }
-
-  @Test
   void anOperatorMayNotBeToldThatAnEffectWhichHappenedHasNotActed() {
     rejects(
         new OperatorInformed(),
@@ -188,7 +178,7 @@ class EffectCheckersTest {
     return committed(new Decision.Outcome(CHARGE, status, succeeded, true), List.of());
   }
 
-  private static Event.Committed committed(Decision.Cause cause, List<EmittedEffect> intents) {
+  static Event.Committed committed(Decision.Cause cause, List<EmittedEffect> intents) {
     return new Event.Committed(
         new Decision(
             1, "jar", "k", 0, cause, null, 1, Decision.NONE, Decision.Note.ABSENT, intents, null));
