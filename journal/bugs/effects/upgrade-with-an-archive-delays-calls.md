@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** It waits longer only while it hears most of that group's nodes, at level 8 or above.
 
-**Test.** `OpenClaimsTest.aClaimDoesNotWaitForTheArchiveOfAGroupThatCannotAnswer`.
+**Test.** `OpenClaimsTest.aClaimDoesNotWaitLongForAGroupThatCannotAnswer`.

@@ -1,11 +1,13 @@
-# The simulator forbids a freed key to serve another call
+# The simulator forbade a freed key to serve another call
 
-Status: open.
+Status: fixed.
 
-**Found by** seed 5000150, one of 753 new seeds at 9776fe94. A model read its trace.
+**Found by** seed 5000150, one of 753 new seeds at 9776fe94. Two models read its trace.
 
-**How it showed.** A call with a chosen key got 429, and its handler then heard the status 0 of a withdrawal. A different call was sent with that key 5 ms later, and `TrueOutcomes` reported "a key serves one action".
+**How it showed.** A call with a chosen key got 429, and its handler then heard of a withdrawal. A different call was sent with that key 5 ms later, and `TrueOutcomes` reported "a key serves one action".
 
-**Cause.** The manual says that a key whose effects were all withdrawn is free again. The check frees a key only once the provider has forgotten it. So the check seems to be wrong, and not the product. It is unchanged until a second reader agrees.
+**Cause.** The check was wrong. The manual says that a key whose effects were all withdrawn is free again, but the check freed a key only once the provider had forgotten it. The simulated provider had stored nothing under this one.
 
-**Test.** `SimulationTest.aWithdrawnCallsKeyMayServeAnother` is expected to fail, until the seed moves.
+**Fix.** The rule has its own class, `KeyUses`. A chosen key that the provider may still know can pass to another action only if the provider never does or declines the former action, that action is never sent again, and its handler hears of a withdrawal. That last may come after the key has passed, because an effect gives its key back before its outcome is logged. Only an operator's `discard` excuses it. A generated key never passes.
+
+**Test.** `KeyUsesTest`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.

@@ -10,6 +10,7 @@ import dev.semel.host.status.MemberClocks;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.vsr.log.Member;
 import java.time.Duration;
@@ -29,6 +30,7 @@ class OpenClaimsTest {
   /** Group 0 on node 1, whose parcels are all lost. */
   private static final class Asker implements GroupTasks, GroupRelay.Owner {
     long nowNanos;
+    long lastNonce;
     final Random random = new Random(1);
 
     @Override
@@ -52,7 +54,9 @@ class OpenClaimsTest {
     }
 
     @Override
-    public void post(int node, int group, Parcel parcel) {}
+    public void post(int node, int group, Parcel parcel) {
+      lastNonce = ((Parcel.Claim) parcel.content()).nonce();
+    }
 
     @Override
     public int servingNode() {
@@ -76,31 +80,41 @@ class OpenClaimsTest {
 
   @ParameterizedTest
   @CsvSource({"1, 8", "3, 7"})
-  void aClaimDoesNotWaitForTheArchiveOfAGroupThatCannotAnswer(int heard, int level) {
+  void aClaimDoesNotWaitLongForAGroupThatCannotAnswer(int heard, int level) {
     hear(heard, level);
     List<GroupReply> replies = new ArrayList<>();
-    claims.claim(CLAIM, true, replies::add);
+    claims.claim(CLAIM, replies::add);
 
     tickAt(3);
     assertThat(replies).hasSize(1);
   }
 
   @Test
-  void aClaimWaitsLongerIfItsAnswerWaitsForAnArchive() {
+  void aClaimTakesALateAnswerWhileMostOfItsGroupIsHeard() {
     hear(2, 8);
-    List<String> lapsed = new ArrayList<>();
-    claims.claim(CLAIM, true, _ -> lapsed.add("archived"));
-    claims.claim(CLAIM, false, _ -> lapsed.add("plain"));
+    List<GroupReply> replies = new ArrayList<>();
+    claims.claim(CLAIM, replies::add);
 
     tickAt(11);
-    assertThat(lapsed).containsExactly("plain");
+    var claimed = new Claimed(Claimed.Standing.SOLE, "effect", 0, Claimed.Fate.OPEN);
+    claims.onAnswer(new Parcel.ClaimAnswer(asker.lastNonce, claimed));
+
+    assertThat(replies).containsExactly(claimed);
+  }
+
+  @Test
+  void aClaimLapsesInTheEndThoughItsGroupIsHeard() {
+    hear(2, 8);
+    List<GroupReply> replies = new ArrayList<>();
+    claims.claim(CLAIM, replies::add);
+
     tickAt(13);
-    assertThat(lapsed).containsExactly("plain", "archived");
+    assertThat(replies).singleElement().isInstanceOf(GroupReply.NotPrimary.class);
   }
 
   @Test
   void theNodesOfAKeysGroupAreAskedToSpeakOnceItsClaimGoesUnanswered() {
-    claims.claim(CLAIM, false, _ -> {});
+    claims.claim(CLAIM, _ -> {});
     assertThat(cluster.askedAbout).isEmpty();
 
     tickAt(1);

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int THREADS = 2;
@@ -37,19 +36,13 @@ class SimulationTest {
   }
 
   /**
-   * These showed a deadline that waited, an idle group's late archive, a gap in a ledger, and a
-   * check that forbade a freed key.
+   * These showed a deadline that waited, an idle group's late archive, a gap in a ledger, a check
+   * that forbade a freed key, and claims that slow commits starved.
    */
   @ParameterizedTest
-  @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L, 5000150})
+  @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L, 5000150, 5000396})
   void seedsThatOnceFailedAreClean(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: slow-commits-starve-chosen-keys")
-  void claimsAreAnsweredThoughCommitsAreSlow() {
-    assertThat(Simulation.run(5000396, null).violation()).isNull();
   }
 
   /** Another JVM has other identity hashes, and iterates over {@code Set.of} in another order. */
