@@ -1,13 +1,15 @@
-# A resolved call holds equal ones back until it has closed
+# One resolve of several equal calls refused some
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
-**How it shows.** One `resolve` named 18 calls, in sets of three equal ones whose chosen key the provider ignores, in the order in which they were tried. Two were refused with "resolve it first". A second command settled them. A holder whose outcome handler fails holds the others back in the same way, until it closes.
+**How it showed.** One `resolve` named 18 calls, in sets of three equal ones whose chosen key the provider ignores, in the order in which they were tried. Two were refused with "resolve it first". A holder whose outcome handler failed held the others back in the same way.
 
-**Cause.** An effect [waits for its key's first holder](repeat-overtakes-an-equal-call.md) to close, though one that has an outcome can act no more. The test shows that for a failing handler. That the command's refusals have the same cause is inferred.
+**Cause.** An effect [waited for its key's first holder](repeat-overtakes-an-equal-call.md) to close. The command sends its requests all at once, so their order is lost. And a holder that had its outcome counted as open, though it could act no more.
 
-**Why it is open.** Withdrawals ask the same question about a holder, and a refused holder reports to its key only as it closes. Counting it as closed earlier would make cancelled equal calls unknown instead of withdrawn. The two need separate questions.
+**Fix.** `resolve` [takes no turn](resolve-ignores-an-equal-call.md), so equal calls that rest are settled in any order. A `repeat` passes a holder whose answer is logged. Withdrawals still wait until that one has closed, since a refused holder reports to its key only then.
 
-**Test.** `SharedUnkeyedCallTest.aHolderThatOnlyAwaitsItsHandlerHoldsNoEqualCallBack`, expected to fail.
+**Wrong guess.** That the command's refusals came from outcome handlers alone. Mending only that would have left the race between its requests.
+
+**Tests.** `SharedUnkeyedCallTest.callsThatRestAreGivenUpInAnyOrder` and `aHolderThatOnlyAwaitsItsHandlerHoldsNoEqualCallBack`.

@@ -10,8 +10,24 @@ Status: open.
 
 **What is left.** A provider that replays with no such header and compares no bodies, as in the run that found this, and a cluster that another build has already taken past level 4. There a replay looks just like a first answer, so only holding every chosen key for its lifetime would help.
 
-**Why no fix exists.** In one run the old build charges under `order-1`, and in another under `order-2`. Both effects close, and leave the same data. After the upgrade a refund uses `order-1`. It must be sent in the second run, so it is sent in the first, and both get an unmarked 200 whose body Semel cannot judge.
+**Two runs that look alike.**
 
-**Claims made by the upgrade would not close it.** A call that is still open claims its key at its next attempt. One that has closed has left no key to claim, and that is the case above.
+| Step | Run A | Run B |
+|---|---|---|
+| The old build makes a charge, with the key | `order-1` | `order-2` |
+| The effect closes, and a checkpoint drops its log | No trace of the key | The same |
+| After the upgrade, a refund is emitted with | `order-1` | `order-1` |
+| The provider answers, with no header | 200 and the charge's body | 200 and the refund's body |
+| The true outcome | Not done | Done |
+
+Semel's data and the reply's status and headers are equal, and it cannot judge an arbitrary provider's body. So it gives both runs one outcome. The two tests below are these runs: the first needs an unmarked 200 to be a success, and the second needs it not to be.
+
+**What else was considered.**
+
+| Way | Why not |
+|---|---|
+| The upgrade makes claims | An open call claims its key at its next attempt anyway. A closed one has left no key to claim. |
+| Every such success is unknown for `key-lifetime` | Every run B, which is each ordinary call with a chosen key, then needs an operator. |
+| Every such call waits for `key-lifetime` | Payments stop for a day or more. And the provider may keep a key for longer, so run A can still happen. |
 
 **Test.** `SharedKeyUpgradeTest.aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims`. Expected to fail: `norIsOneThatTheProviderDoesNotMark`.

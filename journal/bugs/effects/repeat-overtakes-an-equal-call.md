@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The wait for a running call looked only at the effect's own calls.
 
-**Fix.** The key's holders take turns, in the order of their claims. Such an effect can be repeated or resolved only if it is the first holder, or all before it have closed. Each has its own wait for its own call.
+**Fix.** The key's holders take turns, in the order of their claims. Such an effect can be repeated only if it is the first holder, or all before it have their answers. Each has its own wait for its own call. Giving one up has [another rule](resolve-ignores-an-equal-call.md).
 A repeat claims the key before it is accepted, and then asks again, so of two repeats only one is taken. It uses the questions that withdrawals ask from feature level 9.
 
 **What failed.** The first fix waited for any other holder with no verdict. A model that tested from outside broke it in three ways:

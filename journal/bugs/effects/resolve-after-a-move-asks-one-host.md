@@ -1,17 +1,15 @@
-# After a change of host, an effect can be given up while an equal call runs
+# After a change of host, an effect could be given up while an equal call ran
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
-**How it shows.** Equal calls, whose chosen key the provider ignores, are unknown. The destination's host changes, and another equal call runs at the new one. `resolve` and `repeat` of an older call were accepted meanwhile, if the former host's name sorts first.
+**How it showed.** Equal calls, whose chosen key the provider ignores, were unknown. The destination's host changed, and another equal call ran at the new one. `resolve` and `repeat` of an older call were accepted meanwhile, if the former host's name sorted first.
 
 **Cause.** A key has separate claims at each host, and the [turns](repeat-overtakes-an-equal-call.md) went by the first host at which the key was shared.
 
-**What is fixed.** `repeat` waits for its turn at every host. `resolve` asks the hosts in order, up to one at which the effect is the first holder, so a call that stood aside waits for the new one.
+**Fix.** `repeat` waits for its turn at every host. Giving up [asks every holder at every host](resolve-ignores-an-equal-call.md) whether it is calling.
 
-**What remains.** The first holder at the former host can still be resolved while the new call runs. Its handler may hear of a refusal, and the new call then succeed.
+**What failed.** At first `resolve` kept its turns, and asked the hosts only up to one at which the effect was the first holder. Two effects can each be first at one host, and would otherwise have waited for each other for ever. So the former host's first holder could still be given up.
 
-**Why `resolve` does not ask every host.** Two effects can each be first at one host, and would wait for each other for ever. They need one order across hosts, which a claim's answer does not give.
-
-**Tests.** `SharedUnkeyedCallTest.aCallThatStoodAsideWaitsForAnEqualOneAtTheNewHost`, `theHolderAtTheFormerHostIsNotRepeatedWhileAnEqualCallRuns`, and `theHolderAtTheFormerHostIsNotGivenUpWhileAnEqualCallRuns`, which is expected to fail.
+**Tests.** `SharedUnkeyedCallTest.aCallThatStoodAsideWaitsForAnEqualOneAtTheNewHost`, `theHolderAtTheFormerHostIsNotRepeatedWhileAnEqualCallRuns` and `theHolderAtTheFormerHostIsNotGivenUpWhileAnEqualCallRuns`.

@@ -97,7 +97,9 @@ record KeyClaims(
             && holders.isEmpty()
             && fate != Fate.ANSWERED;
     String other =
-        holders.stream().filter(it -> !it.equals(claim.effect())).findFirst().orElse(first);
+        purpose == Purpose.READ && !holders.isEmpty()
+            ? holders.get(Math.min(holders.indexOf(claim.effect()) + 1, holders.size() - 1))
+            : holders.stream().filter(it -> !it.equals(claim.effect())).findFirst().orElse(first);
     return new Claimed(
         standing(claim), other, expiresMillis, isElsewhere || awaitsNobody ? Fate.UNTOLD : fate);
   }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -158,17 +159,78 @@ class SharedKeyTest extends SharedKeyFixture {
   }
 
   @Test
-  @ExpectedToFail("Known issue: resolve-ignores-an-equal-call")
   void anEffectIsNotGivenUpWhileAnEqualCallRuns() {
     start();
     pay.delayMillis = _ -> 600_000;
     emit("first");
     pause(true);
     EffectId second = emit("second");
-    ServiceAnswer refusal = new ServiceAnswer(false, 400, new byte[0]);
 
-    group.ask(new GroupRequest.ResolveEffect(second, refusal, EffectReport.State.IN_DOUBT, 0));
+    giveUp(second, EffectReport.State.IN_DOUBT);
     assertThat(heard).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7})
+  void norWhileTheCallOfALaterHolderRuns(int earlier) {
+    start();
+    List<EffectId> resting = emitInDoubtThenHang(earlier);
+
+    resting.forEach(id -> giveUp(id, EffectReport.State.IN_DOUBT));
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: resolve-ignores-a-ninth-equal-call")
+  void norWhileANinthEqualCallRuns() {
+    start();
+    giveUp(emitInDoubtThenHang(8).getFirst(), EffectReport.State.IN_DOUBT);
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void equalCallsThatRestAreGivenUpInAnyOrder() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emit("first"), emit("second"), emit("third"));
+    pause(true);
+
+    List.of(1, 2, 0).forEach(index -> giveUp(ids.get(index), EffectReport.State.IN_DOUBT));
+    assertThat(heard).containsOnlyKeys("first", "second", "third");
+  }
+
+  @Test
+  void whileTheKeysGroupIsSilentAnEffectCanSucceedButIsNotGivenUp() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId id = emit("first");
+    pause(true);
+    group.claimsFail = true;
+
+    giveUp(id, EffectReport.State.IN_DOUBT);
+    assertThat(heard).isEmpty();
+    ServiceAnswer done = new ServiceAnswer(true, 200, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(id, done, EffectReport.State.IN_DOUBT, 0));
+    assertThat(heard).containsEntry("first", "done");
+  }
+
+  /** Returns equal effects that the provider has told to wait. A later one's call is running. */
+  private List<EffectId> emitInDoubtThenHang(int count) {
+    pay.instead = _ -> new Result.Response(503, _ -> null, new byte[0], false, 60_000);
+    pause(true);
+    List<EffectId> ids = IntStream.range(0, count).mapToObj(it -> emit("early" + it)).toList();
+    pause(false);
+    group.runSeconds(5);
+    int made = pay.calls.size();
+    pay.delayMillis = _ -> 600_000;
+    emit("last");
+    assertThat(pay.calls).hasSize(made + 1);
+    return ids;
+  }
+
+  private void giveUp(EffectId id, EffectReport.State seen) {
+    ServiceAnswer refusal = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(id, refusal, seen, 0));
   }
 
   /** Pairs of effects, under outages, lost answers, pauses, cancellations and fail-overs. */

@@ -16,7 +16,8 @@ import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Equal calls share a chosen key that the provider ignores, so each one that is sent acts. */
 class SharedUnkeyedCallTest {
@@ -94,15 +95,18 @@ class SharedUnkeyedCallTest {
   }
 
   @Test
-  void callsThatAllHoldTheKeySinceLevel8AreSettledInTurn() {
+  void callsThatAllHoldTheKeySinceLevel8AreRepeatedInTurn() {
     group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
     group.newView();
     List<EffectId> ids = threeUnknown();
     group.featureLevel = FeatureLevel.HIGHEST;
     group.newView().runSeconds(60);
 
-    ids.reversed().forEach(this::giveUp);
-    assertThat(group.report("pay").unknown()).isEqualTo(2);
+    int made = pay.calls.size();
+    ids.reversed().forEach(this::repeat);
+    assertThat(pay.calls).hasSize(made + 1);
+    group.runSeconds(60);
+    giveUp(ids.getFirst(), 1);
     ids.forEach(this::giveUp);
     assertThat(group.report("pay").unknown()).isZero();
   }
@@ -157,15 +161,43 @@ class SharedUnkeyedCallTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: resolve-after-a-move-asks-one-host")
   void theHolderAtTheFormerHostIsNotGivenUpWhileAnEqualCallRuns() {
     giveUp(moveAndCallAgain());
     assertThat(group.report("pay").unknown()).isEqualTo(3);
   }
 
   @Test
-  @ExpectedToFail("Known issue: bulk-resolve-of-equal-calls-fails")
-  void aHolderThatOnlyAwaitsItsHandlerHoldsNoEqualCallBack() {
+  void callsThatRestAreGivenUpInAnyOrder() {
+    group.newView();
+    threeUnknown().reversed().forEach(this::giveUp);
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @Test
+  void anUnknownCallIsNotGivenUpWhileAnEqualOneIsStillToBeMade() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    repeat(ids.getFirst());
+
+    giveUp(ids.get(1));
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void aRefusedRepeatTakesNoTurn() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    giveUp(ids.getFirst());
+    group.ask(new GroupRequest.RepeatEffect(ids.get(1), 7));
+
+    repeat(ids.get(2));
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderThatOnlyAwaitsItsHandlerHoldsNoEqualCallBack(boolean repeats) {
     app.onOutcome =
         (_, _) -> {
           throw new IllegalStateException("the handler is broken");
@@ -178,7 +210,12 @@ class SharedUnkeyedCallTest {
     EffectId twin = emitWithChosenKey();
 
     giveUp(((GroupReply.Done) reply).effects().getFirst());
-    giveUp(twin);
+    pay.instead = _ -> null;
+    if (repeats) {
+      repeat(twin);
+    } else {
+      giveUp(twin);
+    }
     assertThat(group.report("pay").unknown()).isZero();
   }
 

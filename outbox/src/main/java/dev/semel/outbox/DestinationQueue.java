@@ -16,6 +16,7 @@ import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.EqualCalls;
+import dev.semel.outbox.effect.EqualCalls.Finding;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
@@ -31,6 +32,8 @@ import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.request.GroupReply.HolderFound.Activity;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.state.DecisionLog;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -65,7 +68,7 @@ public final class DestinationQueue {
   private final StoredEffects stored;
   private final StoredCommands storedCommands;
   private final ProgressLog progress;
-  private final ChosenKeys keys;
+  private final EqualCalls equalCalls;
   private final QueueStatus status;
   private final OperatorControls controls;
   private final EffectLoader loader;
@@ -97,7 +100,7 @@ public final class DestinationQueue {
     this.stored = parts.stored;
     this.storedCommands = parts.storedCommands;
     this.progress = parts.progress;
-    this.keys = new ChosenKeys(ports, log, destinationState);
+    this.equalCalls = new EqualCalls(new ChosenKeys(ports, log, destinationState));
     EffectReports reports = new EffectReports(view, parts);
     loader = new EffectLoader(view, parts);
     status = new QueueStatus(view, parts, reports);
@@ -268,35 +271,39 @@ public final class DestinationQueue {
   }
 
   /**
-   * Runs {@code then} once the effect is in memory, if it is open, and tells it whether another
-   * effect may have done its action, or for an unknown effect, may yet do it.
+   * Runs {@code then} once the effect is in memory, if it is open, and tells it what equal calls
+   * mean for the change.
    */
-  public void fetch(long sequence, boolean isRepeat, Consumer<Boolean> then) {
+  public void fetch(GroupRequest.EffectChange change, Consumer<Finding> then) {
+    long sequence = change.id().sequence();
     loader.fetch(
         sequence,
         () -> {
           OpenEffect effect = table.get(sequence);
           if (effect == null || !effect.choosesKey || effect.isAnswered()) {
-            then.accept(false);
+            then.accept(new Finding(false, null));
             return;
           }
-          Consumer<Boolean> again = shared -> loader.fetch(sequence, () -> then.accept(shared));
-          if (effect.isUnknown()) {
-            new EqualCalls(keys).awaitsEqualCall(effect, isRepeat, again);
+          // A repeat claims the key as it asks, which one that is refused anyway must not.
+          String objection =
+              change instanceof GroupRequest.RepeatEffect repeat
+                  ? controls.objectionToRepeating(repeat, effect)
+                  : null;
+          if (objection != null) {
+            then.accept(new Finding(false, objection));
           } else {
-            keys.mayBeShared(
-                keys.question(destinationState.channel(), sequence, effect.row()), again);
+            equalCalls.ask(
+                effect, change, found -> loader.fetch(sequence, () -> then.accept(found)));
           }
         });
   }
 
-  void isOpen(long sequence, Consumer<Boolean> then) {
+  void findHolder(long sequence, Consumer<Activity> then) {
     loader.fetch(
         sequence,
         () -> {
-          OpenEffect effect = table.get(sequence);
           if (!log.isStopped()) {
-            then.accept(effect != null && !effect.isKeptRefusal());
+            then.accept(controls.activityOf(table.get(sequence)));
           }
         });
   }

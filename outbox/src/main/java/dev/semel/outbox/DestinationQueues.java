@@ -13,6 +13,7 @@ import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.request.GroupReply.HolderFound.Activity;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Arrays;
 import java.util.Collection;
@@ -289,15 +290,13 @@ public final class DestinationQueues {
         .orElse(null);
   }
 
-  /**
-   * Tells {@code then} whether the effect is open by the log so far, unless the view ends first.
-   */
-  public void isOpen(EffectId id, Consumer<Boolean> then) {
+  /** Tells {@code then} what the effect is doing by the log so far, unless the view ends first. */
+  public void isOpen(EffectId id, Consumer<Activity> then) {
     DestinationQueue queue = queueOf(id);
     if (queue == null) {
-      then.accept(false);
+      then.accept(Activity.CLOSED);
     } else {
-      queue.isOpen(id.sequence(), then);
+      queue.findHolder(id.sequence(), then);
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
+import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.Stage;
@@ -22,6 +23,7 @@ import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply.HolderFound.Activity;
 import dev.semel.primary.request.GroupRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -100,7 +102,7 @@ public final class OperatorControls {
    */
   public Ruling change(
       GroupRequest.EffectChange change,
-      boolean sharesKey,
+      EqualCalls.Finding equalCalls,
       Consumer<OpenEffect> runOutcome,
       Consumer<OpenEffect> close,
       @Nullable Consumer<EffectRow> successor) {
@@ -111,12 +113,11 @@ public final class OperatorControls {
       return new Ruling.NotOpen();
     }
     EffectReport own = reports.describe(effect, status.whyWaiting());
-    EffectReport before = sharesKey ? own.inDoubt() : own;
-    boolean sentByOthers = sharesKey || reports.maybeSentUnlogged().test(effect.row());
-    String objection =
-        sharesKey && effect.isUnknown()
-            ? "an equal call that holds its key may still act; wait for that effect's end, or resolve it first"
-            : objection(change, before, effect, sentByOthers);
+    EffectReport before = equalCalls.mayHaveActed() ? own.inDoubt() : own;
+    boolean sentByOthers =
+        equalCalls.mayHaveActed() || reports.maybeSentUnlogged().test(effect.row());
+    String ownObjection = objection(change, before, effect, sentByOthers);
+    String objection = ownObjection == null ? equalCalls.objection() : ownObjection;
     if (objection != null) {
       return new Ruling.Objected(before, objection);
     }
@@ -165,21 +166,42 @@ public final class OperatorControls {
       return "it has its answer, and can only be discarded";
     }
     return switch (change) {
-      // A later primary would take the repeated effect for one of the copy that has no mark yet.
-      case GroupRequest.RepeatEffect _ when isMarkingRestored() ->
-          "the effects of the restored copy are still being read; try again";
-      case GroupRequest.RepeatEffect _ when ChosenKeys.isTaken(effect.row()) ->
-          "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
-      case GroupRequest.RepeatEffect repeat ->
-          effect.stage() == Stage.PARKED
-              ? reports.unseenCall(effect, repeat.repeats())
-              : "only an unknown effect can be repeated";
+      case GroupRequest.RepeatEffect repeat -> objectionToRepeating(repeat, effect);
       case GroupRequest.ResolveEffect resolve ->
           objectionToResolving(resolve, state, effect, sentByOthers);
       case GroupRequest.RetryEffect _, GroupRequest.DiscardEffect _ ->
           effect.stage() == Stage.PARKED
               ? "sending it again could repeat the action, so it must be resolved or repeated"
               : null;
+    };
+  }
+
+  @Nullable String objectionToRepeating(GroupRequest.RepeatEffect repeat, OpenEffect effect) {
+    if (isMarkingRestored()) {
+      // A later primary would take the repeated effect for one of the copy that has no mark yet.
+      return "the effects of the restored copy are still being read; try again";
+    } else if (ChosenKeys.isTaken(effect.row())) {
+      return "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
+    }
+    return effect.stage() == Stage.PARKED
+        ? reports.unseenCall(effect, repeat.repeats())
+        : "only an unknown effect can be repeated";
+  }
+
+  /** An effect counts as calling for as long as an operator could not resolve it. */
+  Activity activityOf(@Nullable OpenEffect effect) {
+    if (effect == null || effect.isKeptRefusal()) {
+      return Activity.CLOSED;
+    } else if (effect.isAnswered()) {
+      return Activity.ANSWERED;
+    } else if (reports.unseenCall(effect, effect.row().repeats()) != null) {
+      return Activity.CALLING;
+    }
+    return switch (effect.stage()) {
+      case MARKING, IN_FLIGHT, HANDLING -> Activity.CALLING;
+      case NEW, CHECKING, QUEUED, BACKING_OFF -> Activity.WAITING;
+      case PARKED -> Activity.UNKNOWN;
+      case CLOSED -> Activity.CLOSED;
     };
   }
 

@@ -12,6 +12,7 @@ import dev.semel.outbox.EffectFilter;
 import dev.semel.outbox.ListedEffect;
 import dev.semel.outbox.OperatorControls.Ruling;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
@@ -172,11 +173,10 @@ public final class Operations {
     }
     reading.add(then);
     queue.fetch(
-        change.id().sequence(),
-        change instanceof GroupRequest.RepeatEffect,
-        sharesKey -> {
+        change,
+        equalCalls -> {
           if (reading.remove(then)) {
-            change(queue, change, sharesKey, then);
+            change(queue, change, equalCalls, then);
           }
         });
   }
@@ -184,14 +184,14 @@ public final class Operations {
   private void change(
       DestinationQueue queue,
       GroupRequest.EffectChange change,
-      boolean sharesKey,
+      EqualCalls.Finding equalCalls,
       Consumer<GroupReply> then) {
     DestinationQueue successor = outbox.queue(queue.name());
     switch (queue
         .controls()
         .change(
             change,
-            sharesKey,
+            equalCalls,
             runner::runOutcome,
             outbox::close,
             successor == null ? null : successor::emit)) {

@@ -76,8 +76,8 @@ public record Parcel(
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
       case Claim(long nonce, FindHolder(EffectId id)) ->
           out.int8(7).int64(nonce).text(id.toString());
-      case ClaimAnswer(long nonce, HolderFound(boolean open)) ->
-          out.int8(8).int64(nonce).bool(open);
+      case ClaimAnswer(long nonce, HolderFound(HolderFound.Activity activity)) ->
+          out.int8(8).int64(nonce).int8(activity.ordinal());
       case Claim(long nonce, ShareRate claim) -> {
         out.int8(3).int64(nonce).text(claim.destination());
         out.varint(claim.node()).varint(claim.address()).varint(claim.serial());
@@ -130,7 +130,8 @@ public record Parcel(
                   in.varint32()));
       case 4 -> new ClaimAnswer(in.int64(), new RateShared(in.varint32()));
       case 7 -> new Claim(in.int64(), new FindHolder(readId(in)));
-      case 8 -> new ClaimAnswer(in.int64(), new HolderFound(in.bool()));
+      case 8 ->
+          new ClaimAnswer(in.int64(), new HolderFound(in.oneOf(HolderFound.Activity.values())));
       default -> throw new ByteReader.Malformed("unknown content of a parcel: " + tag);
     };
   }

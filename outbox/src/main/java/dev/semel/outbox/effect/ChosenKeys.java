@@ -12,6 +12,7 @@ import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupReply.HolderFound;
+import dev.semel.primary.request.GroupReply.HolderFound.Activity;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.request.GroupRequest.FindHolder;
@@ -19,6 +20,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.Waiter;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +97,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    */
   private Result.Unsent afterMove(OpenEffect effect, Claimed former) {
     if (awaitsHolder(effect.key())) {
-      leaveIfClosed(effect, former.first(), _ -> {});
+      leaveIfClosed(effect, former.first());
     } else if (effect.sharesKey()) {
       return taken(former);
     }
@@ -165,7 +167,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             effect.explain(UNANSWERED);
           } else if (awaitsHolder(key)) {
             effect.explain("it is cancelled, and waits for the end of another effect with its key");
-            leaveIfClosed(effect, claimed.first(), _ -> {});
+            leaveIfClosed(effect, claimed.first());
           } else {
             key.onReleased();
           }
@@ -174,20 +176,31 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   /** A holder that has closed reports nothing more, whether it had no verdict or that was lost. */
-  void leaveIfClosed(OpenEffect waiting, String holder, Consumer<Boolean> hasLeft) {
-    if (level() < FeatureLevel.ASKED_HOLDERS) {
-      hasLeft.accept(false);
-      return;
+  private void leaveIfClosed(OpenEffect waiting, String holder) {
+    if (level() >= FeatureLevel.ASKED_HOLDERS) {
+      leaveIf(Set.of(Activity.CLOSED), waiting, holder, _ -> {});
     }
-    ports.claim(
-        new FindHolder(EffectId.parse(holder)),
-        reply -> {
-          if (log.isStopped()) {
-            return;
-          } else if (reply instanceof HolderFound(boolean open) && !open) {
+  }
+
+  void leaveIf(Set<Activity> ended, OpenEffect waiting, String holder, Consumer<Boolean> hasLeft) {
+    find(
+        holder,
+        activity -> {
+          if (ended.contains(activity)) {
             askAll(claimsAs(holder, waiting, Purpose.LEAVE), it -> hasLeft.accept(it != null));
           } else {
             hasLeft.accept(false);
+          }
+        });
+  }
+
+  /** A holder whose group does not answer may be calling. */
+  void find(String holder, Consumer<Activity> then) {
+    ports.claim(
+        new FindHolder(EffectId.parse(holder)),
+        reply -> {
+          if (!log.isStopped()) {
+            then.accept(reply instanceof HolderFound found ? found.activity() : Activity.CALLING);
           }
         });
   }
@@ -198,9 +211,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   List<ClaimKey> claimsAs(String name, OpenEffect effect, Purpose purpose) {
-    return claims(effect, purpose).stream()
-        .map(own -> new ClaimKey(own.key(), own.call(), name, own.seconds(), own.use()))
-        .toList();
+    return claims(effect, purpose).stream().map(own -> own.inNameOf(name)).toList();
   }
 
   /** Tells the key's group at once of a verdict that the provider will repeat. */

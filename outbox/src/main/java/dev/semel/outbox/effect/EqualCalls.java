@@ -3,88 +3,172 @@ package dev.semel.outbox.effect;
 import dev.semel.format.FeatureLevel;
 import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
+import dev.semel.primary.request.GroupReply.HolderFound.Activity;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Makes an operator's decision on an effect wait for the equal calls that hold its chosen key. */
+/**
+ * Makes an operator's decision on an effect wait for the equal calls that hold its chosen key, at
+ * each of its hosts. A group that does not answer makes it wait too.
+ */
 public record EqualCalls(ChosenKeys keys) {
   /**
-   * Tells {@code then} whether an operator must first settle an equal call, which may yet act. That
-   * is asked only if the provider ignores the key, since a repeat would then act as well. Holders
-   * take turns in the order of their claims, and a repeat claims before it is accepted, so at most
-   * one may be sent and none waits for another that waits for it.
+   * What equal calls mean for a change.
+   *
+   * @param mayHaveActed whether another effect may have done the action of one that is not unknown
+   * @param objection why the change must not be made now, or null
    */
-  public void awaitsEqualCall(OpenEffect effect, boolean isRepeat, Consumer<Boolean> then) {
-    if (keys.level() < FeatureLevel.ASKED_HOLDERS || !keys.actsAtEachCall(effect)) {
-      then.accept(false);
+  public record Finding(boolean mayHaveActed, @Nullable String objection) {}
+
+  /** A question in this name gets the first holder's, or the first claimant's if none is left. */
+  private static final String NOBODY = "";
+
+  /**
+   * A walk over a key's holders starts again when the one that it has reached leaves. An earlier
+   * release leads it in a circle, so it ends after this many.
+   */
+  private static final int MOST_STEPS = 40;
+
+  private static final String NOT_ITS_TURN =
+      "an equal call that holds its key may still act; wait for that effect's end, or resolve it first";
+
+  private static final String UNANSWERED =
+      "an equal call may be running, and the group that keeps its chosen key cannot tell; try again when that group is up and upgraded";
+
+  /** Only a repeat changes what is known of the key. */
+  public void ask(OpenEffect effect, GroupRequest.EffectChange change, Consumer<Finding> then) {
+    if (change instanceof GroupRequest.RepeatEffect) {
+      takeTurn(effect, waits -> then.accept(new Finding(false, waits ? NOT_ITS_TURN : null)));
       return;
     }
-    List<ClaimKey> hosts = keys.claimsAs("", effect, Purpose.READ);
-    awaitsTurn(
-        effect,
-        isRepeat,
-        hosts,
-        "",
-        waits -> {
-          if (waits || !isRepeat || ChosenKeys.isTaken(effect.row())) {
-            then.accept(waits);
+    boolean givesUp =
+        change instanceof GroupRequest.ResolveEffect resolve && !resolve.answer().succeeded();
+    List<ClaimKey> hosts =
+        givesUp && keys.level() >= FeatureLevel.ASKED_HOLDERS
+            ? keys.claimsAs(NOBODY, effect, Purpose.READ)
+            : List.of();
+    keys.mayBeShared(
+        effect.isUnknown() ? List.of() : keys.claims(effect, Purpose.READ),
+        shared ->
+            objectToGivingUp(
+                effect, hosts, NOBODY, 0, why -> then.accept(new Finding(shared, why))));
+  }
+
+  /**
+   * Asks each holder after {@code last} whether it is calling. An unknown effect also waits for one
+   * that will call. That one does not wait in return, so no two wait for each other.
+   */
+  private void objectToGivingUp(
+      OpenEffect effect,
+      List<ClaimKey> hosts,
+      String last,
+      int steps,
+      Consumer<@Nullable String> then) {
+    if (hosts.isEmpty()) {
+      then.accept(null);
+      return;
+    }
+    keys.askAll(
+        List.of(hosts.getFirst().inNameOf(last)),
+        claimed -> {
+          if (claimed == null || steps == MOST_STEPS) {
+            then.accept(UNANSWERED);
             return;
           }
-          keys.askAll(
-              keys.claims(effect, Purpose.REPEAT),
-              claimed -> {
-                if (claimed == null) {
-                  then.accept(true);
+          String next = claimed.first();
+          if (claimed.standing() != Standing.SHARED || List.of(NOBODY, last).contains(next)) {
+            objectToGivingUp(effect, hosts.subList(1, hosts.size()), NOBODY, 0, then);
+            return;
+          } else if (next.equals(effect.id().toString())) {
+            objectToGivingUp(effect, hosts, next, steps + 1, then);
+            return;
+          }
+          keys.find(
+              next,
+              activity -> {
+                if (activity == Activity.CALLING) {
+                  then.accept(
+                      "the equal call of effect "
+                          + next
+                          + " may be running; look at the service's records when it has ended, and pause the destination if it never rests");
+                } else if (activity == Activity.WAITING && effect.isUnknown()) {
+                  then.accept(
+                      "the equal call of effect "
+                          + next
+                          + " is still to be made; wait for that effect's end, or resolve it first");
                 } else {
-                  awaitsTurn(effect, isRepeat, hosts, "", then);
+                  objectToGivingUp(effect, hosts, next, steps + 1, then);
                 }
               });
         });
   }
 
   /**
-   * A question in nobody's name gets the first holder's, or the first claimant's if none is left. A
-   * resolution asks the hosts only up to one where the effect is first. Beyond that one it could
-   * wait for an effect that waits for it, and then neither could be settled.
+   * Tells {@code waits} whether an equal call comes first. That is asked only if the provider
+   * ignores the key, since a repeat would then act as well. Holders take turns in the order of
+   * their claims, and a repeat claims before it is accepted, so at most one may be sent.
    */
-  private void awaitsTurn(
-      OpenEffect effect,
-      boolean isRepeat,
-      List<ClaimKey> hosts,
-      String left,
-      Consumer<Boolean> then) {
-    if (hosts.isEmpty()) {
-      then.accept(false);
+  private void takeTurn(OpenEffect effect, Consumer<Boolean> waits) {
+    if (keys.level() < FeatureLevel.ASKED_HOLDERS || !keys.actsAtEachCall(effect)) {
+      waits.accept(false);
       return;
     }
-    String self = effect.id().toString();
+    List<ClaimKey> hosts = keys.claimsAs(NOBODY, effect, Purpose.READ);
+    awaitsTurn(
+        effect,
+        hosts,
+        NOBODY,
+        isEarly -> {
+          if (isEarly) {
+            waits.accept(true);
+            return;
+          }
+          keys.askAll(
+              keys.claims(effect, Purpose.REPEAT),
+              claimed -> {
+                if (claimed == null) {
+                  waits.accept(true);
+                } else {
+                  awaitsTurn(effect, hosts, NOBODY, waits);
+                }
+              });
+        });
+  }
+
+  /** A first holder that has its answer can act no more, and is made to leave. */
+  private void awaitsTurn(
+      OpenEffect effect, List<ClaimKey> hosts, String left, Consumer<Boolean> waits) {
+    if (hosts.isEmpty()) {
+      waits.accept(false);
+      return;
+    }
     keys.askAll(
         hosts.subList(0, 1),
         claimed -> {
-          if (claimed == null
-              || (!isRepeat
-                  && claimed.standing() == Standing.SHARED
-                  && claimed.first().equals(self))) {
-            then.accept(claimed == null);
-            return;
+          if (claimed == null) {
+            waits.accept(true);
           } else if (claimed.standing() != Standing.SHARED
               || (claimed.fate() != Fate.OPEN && claimed.fate() != Fate.REFUSED)
-              || List.of(self, left).contains(claimed.first())) {
-            awaitsTurn(effect, isRepeat, hosts.subList(1, hosts.size()), "", then);
-            return;
+              || List.of(effect.id().toString(), left).contains(claimed.first())) {
+            awaitsTurn(effect, hosts.subList(1, hosts.size()), NOBODY, waits);
+          } else {
+            keys.leaveIf(
+                Set.of(Activity.CLOSED, Activity.ANSWERED),
+                effect,
+                claimed.first(),
+                hasLeft -> {
+                  if (hasLeft) {
+                    awaitsTurn(effect, hosts, claimed.first(), waits);
+                  } else {
+                    waits.accept(true);
+                  }
+                });
           }
-          keys.leaveIfClosed(
-              effect,
-              claimed.first(),
-              hasLeft -> {
-                if (hasLeft) {
-                  awaitsTurn(effect, isRepeat, hosts, claimed.first(), then);
-                } else {
-                  then.accept(true);
-                }
-              });
         });
   }
 }

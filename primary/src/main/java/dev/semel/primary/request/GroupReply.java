@@ -121,7 +121,9 @@ public sealed interface GroupReply {
   /**
    * How a claim to a chosen key stands, now committed.
    *
-   * @param first the ID of the first other effect that holds the key, or else of the first that did
+   * @param first the ID of the first other effect that holds the key, or else of the first that
+   *     did. A holder's {@code READ} gets the next holder's instead, and the last holder's gets its
+   *     own.
    * @param expiresMillis the wall time from which the provider may not repeat its answer for a
    *     shared key; 0 if the claim named no use
    */
@@ -152,7 +154,23 @@ public sealed interface GroupReply {
   }
 
   /** The answer to a {@link GroupRequest.FindHolder}. */
-  record HolderFound(boolean open) implements OfClaim {}
+  record HolderFound(Activity activity) implements OfClaim {
+    /**
+     * The order is part of the wire format. An earlier release sends only the first two, and reads
+     * all but the first as open.
+     */
+    public enum Activity {
+      CLOSED,
+      /** A call for it may be running. */
+      CALLING,
+      /** None is running, but one will be made. */
+      WAITING,
+      /** None is running, and only an operator can have one made. */
+      UNKNOWN,
+      /** Its answer is logged, and it only awaits its handler. */
+      ANSWERED
+    }
+  }
 
   /** The answer to a {@link GroupRequest.ShareRate}. */
   record RateShared(int share) implements OfClaim {}

@@ -159,13 +159,17 @@ public sealed interface GroupRequest {
       this(key, call, effect, seconds, null);
     }
 
+    public ClaimKey inNameOf(String other) {
+      return new ClaimKey(key, call, other, seconds, use);
+    }
+
     @Override
     public int groupAmong(int groups) {
       return Math.floorMod(key.getLeastSignificantBits(), groups);
     }
   }
 
-  /** Whether an effect that holds a chosen key is still open. */
+  /** What an effect that holds a chosen key is doing. */
   record FindHolder(EffectId id) implements Claim {
     @Override
     public int groupAmong(int groups) {
