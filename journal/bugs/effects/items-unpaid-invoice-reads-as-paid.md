@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** One more request for each such call. The API key must be allowed to read invoices.
 
-**Test.** `StripeSubscriptionTest.aChangeToAnItemIsJudgedByItsSubscriptionsInvoice`, against a mock. It has not been run against Stripe.
+**Test.** `StripeSubscriptionTest.aChangeToAnItemOrAScheduleIsJudgedByItsSubscriptionsInvoice`, against a mock. It has not been run against Stripe.

@@ -15,6 +15,7 @@ import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.primary.port.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,37 @@ class AmbiguousServiceTest {
     pay.instead = _ -> null;
     group.runSeconds(60);
     assertThat(group.report("pay").open()).isEqualTo(group.report("pay").unknown());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 402})
+  void aRunOfPaymentsThatTheServiceCallsPendingSlowsNoCall(int status) {
+    orderFiftyThatTheServiceLeavesUnknown(status);
+    assertThat(group.report("pay").unknown()).isEqualTo(50);
+    assertThat(group.report("pay").breaker()).isNull();
+    assertThat(pay.calls).hasSize(50);
+  }
+
+  @Test
+  void aRunOfTheServicesOwnFailuresStillOpensTheBreaker() {
+    orderFiftyThatTheServiceLeavesUnknown(500);
+    assertThat(group.report("pay").unknown()).isLessThan(20);
+    assertThat(group.report("pay").breaker()).contains("HTTP 500");
+  }
+
+  private void orderFiftyThatTheServiceLeavesUnknown(int status) {
+    Rule open = new Rule(new Match(Set.of(status), null, "/open", Set.of()), Meaning.UNKNOWN);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1))
+                .withReplies(ReplyRules.NONE.withRules(List.of(open))),
+            Destination.fenced("ship"));
+    group.newView();
+    pay.instead = _ -> response(status, "{\"open\":true}");
+    for (int order = 0; order < 50; order++) {
+      group.order("o" + order);
+    }
+    group.runSeconds(2);
   }
 
   @Test

@@ -24,8 +24,16 @@ public interface CallProtocol {
    */
   record Again(String why, boolean failed, long retryAfterMillis) implements Verdict {}
 
-  /** The effect may have happened, and no further attempt is both safe and useful. */
-  record Unknown(String why) implements Verdict {}
+  /**
+   * The effect may have happened, and no further attempt is both safe and useful.
+   *
+   * @param isPending whether the service has run the call, and only its result is still open
+   */
+  record Unknown(String why, boolean isPending) implements Verdict {
+    Unknown(String why) {
+      this(why, false);
+    }
+  }
 
   /**
    * Does the periodic work, and asks for whatever the next calls will need.

@@ -50,8 +50,7 @@ record CallVerdicts(
     }
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
-        permits.onAnswer(effect.heldPermit(), effect.attempts(), effect.calledNanos(), nowNanos);
-        noteIfOld(effect, true);
+        countAnswer(effect, nowNanos);
         if (effect.choosesKey) {
           chosenKeys.onVerdict(effect, answer.succeeded());
         }
@@ -74,16 +73,23 @@ record CallVerdicts(
           backOff(effect, again.why(), again.retryAfterMillis());
         }
       }
-      case CallProtocol.Unknown(String why) -> {
+      case CallProtocol.Unknown(String why, boolean isPending) -> {
         destinationState.lastReplies().add(effect.sequence, result);
         if (result instanceof Result.Unsent) {
           permits.release(effect.heldPermit());
+        } else if (isPending) {
+          countAnswer(effect, nowNanos);
         } else {
           countFailure(effect, result, false, nowNanos);
         }
         scheduler.makeUnknown(effect, why);
       }
     }
+  }
+
+  private void countAnswer(OpenEffect effect, long nowNanos) {
+    permits.onAnswer(effect.heldPermit(), effect.attempts(), effect.calledNanos(), nowNanos);
+    noteIfOld(effect, true);
   }
 
   private void countFailure(

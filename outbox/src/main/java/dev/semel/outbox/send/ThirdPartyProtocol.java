@@ -287,7 +287,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
       case REFUSED -> judgeRefusal(effect, response, reading);
       case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
       case DOUBT -> doubt(effect, response);
-      case UNKNOWN -> unknown(effect, failure(response));
+      case UNKNOWN ->
+          reading.fromService() && ReplyRules.isResultOfRunning(response.status())
+              ? pending(effect, response)
+              : unknown(effect, failure(response));
     };
   }
 
@@ -365,6 +368,15 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private Verdict unknown(OpenEffect effect, String why) {
     addDoubt(effect, Doubt.UNANSWERED, why);
     return new Unknown(why);
+  }
+
+  /** A run of pending payments is ordinary, and shows that the service is well. */
+  private Verdict pending(OpenEffect effect, Result.Response response) {
+    destinationState.onReply();
+    destinationState.address().onVerdict();
+    effect.addDoubt(Doubt.UNANSWERED);
+    unanswered.add(effect.sequence, effect.calledNanos());
+    return new Unknown(Result.Failed.ofStatus(response.status(), 0).why(), true);
   }
 
   private void addDoubt(OpenEffect effect, Doubt doubt, String why) {

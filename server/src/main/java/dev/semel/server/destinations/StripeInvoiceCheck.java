@@ -16,12 +16,11 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the invoice of a Stripe subscription, which is active or in its trial whether its bank
- * debit is paid or pending. The reply to a change of one of its items does not even show a decline.
- * Expanding the invoice would change the call's parameters, which its key forbids, and the reply
- * that handlers read. So the finding is added as a header, for the preset's rules.
+ * debit is paid or pending. The reply to a change of its items or its schedule does not even show a
+ * decline. Expanding the invoice would change the call's parameters, which its key forbids, and the
+ * reply that handlers read. So the finding is added as a header, for the preset's rules.
  *
- * @param api the call's target up to {@code /subscriptions} or {@code /subscription_items}, or to
- *     the customer before that
+ * @param api the call's target up to {@code /subscription}, or to the customer before that
  */
 record StripeInvoiceCheck(
     Endpoint endpoint, HttpClient client, String api, EffectCall.ThirdParty call, CallListener next)
@@ -30,7 +29,7 @@ record StripeInvoiceCheck(
 
   private static final Pattern SUBSCRIPTION =
       Pattern.compile(
-          "([^?]*?)(/customers/[^/?]+)?/subscription(s|_items)(/[^/?]+(/resume)?)?/?(\\?.*)?");
+          "([^?]*?)(/customers/[^/?]+)?/subscription(s|_items|_schedules)(/[^/?]+(/resume)?)?/?(\\?.*)?");
 
   /** The listener for a call to Stripe. */
   static CallListener around(
@@ -50,11 +49,13 @@ record StripeInvoiceCheck(
     if (result instanceof Result.Response reply && reply.status() == 200) {
       JsonDocument object = new JsonDocument(reply.body());
       String invoice = field(object, "latest_invoice");
-      String owner = field(object, "subscription");
+      // The call may have expanded it.
+      String owner = field(object, "subscription") + field(object, "subscription.id");
       if (field(object, "status").matches("active|trialing") && invoice.matches("\\w+")) {
         read(sequence, "/invoices/" + invoice, reply, it -> isPending(it, "", reply));
         return;
-      } else if (field(object, "object").equals("subscription_item") && owner.matches("\\w+")) {
+      } else if (field(object, "object").matches("subscription_(item|schedule)")
+          && owner.matches("\\w+")) {
         // The reply names no invoice, and the subscription's latest may be another change's.
         String query =
             "?subscription=" + owner + "&limit=100&created%5Bgte%5D=" + sinceSeconds(reply);

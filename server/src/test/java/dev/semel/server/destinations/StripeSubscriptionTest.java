@@ -122,8 +122,15 @@ class StripeSubscriptionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/subscription_items", "/subscription_items/si_1"})
-  void aChangeToAnItemIsJudgedByItsSubscriptionsInvoice(String item) throws IOException {
+  @ValueSource(
+      strings = {
+        "/subscription_items",
+        "/subscription_items/si_1",
+        "/subscription_schedules",
+        "/subscription_schedules/ss_1",
+        "/subscription_schedules/ss_1?expand%5B%5D=subscription"
+      })
+  void aChangeToAnItemOrAScheduleIsJudgedByItsSubscriptionsInvoice(String item) throws IOException {
     path = item;
     assertThat(subscribe("proration_behavior=always_invoice", "open")).isEqualTo(Meaning.UNKNOWN);
     assertThat(subscribe("proration_behavior=always_invoice", "paid")).isEqualTo(Meaning.DONE);
@@ -194,8 +201,12 @@ class StripeSubscriptionTest {
                 String body =
                     (path.startsWith("/subscription_items")
                             ? "{'id':'si_1','object':'subscription_item','subscription':'sub_1'}"
-                            : "{'id':'1','object':'subscription','status':'%s','latest_invoice':%s}"
-                                .formatted(status, invoice))
+                            : path.startsWith("/subscription_schedules")
+                                ? "{'id':'ss_1','object':'subscription_schedule','status':'active','subscription':%s}"
+                                    .formatted(
+                                        path.contains("expand") ? "{'id':'sub_1'}" : "'sub_1'")
+                                : "{'id':'1','object':'subscription','status':'%s','latest_invoice':%s}"
+                                    .formatted(status, invoice))
                         .replace('\'', '"');
                 responder.respond(
                     HttpResponse.json(200, body.getBytes(UTF_8))
