@@ -58,7 +58,6 @@ class NodeJarsTest {
             "['damaged.jar']", "damaged.jar cannot be loaded",
             "['empty.jar']", "has no META-INF/services/dev.semel.api.Application",
             "['Spinner.jar', 'Spinner.jar']", "two applications are named spinner",
-            "[]\nsettings.outbux.a = 'b'", "settings.outbux names no application",
             "['Spinner.jar']\nsettings.spinner.greting = 'hi'",
                 "greting is not a setting of spinner")
         .forEach(
@@ -66,6 +65,22 @@ class NodeJarsTest {
                 assertThatThrownBy(() -> start(file, false))
                     .isInstanceOf(BadSetting.class)
                     .hasMessageContaining(why));
+  }
+
+  @Test
+  void aSettingOfAFirstJarStopsOnlyAFirstStart() throws IOException {
+    String file = "[]\nsettings.spinner.greeting = 'hi'";
+    assertThatThrownBy(() -> start(file, true, List.of(Optional.of(0L))))
+        .isInstanceOf(BadSetting.class)
+        .hasMessageContaining("settings.spinner names no application");
+    NodeJars jars = start(file, false);
+    assertThat(jars.warnings()).singleElement().asString().contains("names no application");
+
+    Path path = Jars.of(folder, Spinner.class);
+    Jar first = JarFiles.describe(path);
+    new JarFiles(folder).copy(path, first);
+    assertThat(jars.load(List.of(first), true)).containsKey("spinner");
+    assertThat(jars.warnings()).isEmpty();
   }
 
   @Test
