@@ -1,17 +1,21 @@
-# A group answers with old values although its archive proves a loss
+# A group answered with old values although its archive proved a loss
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model that tested from outside.
 
-**How it showed.** Five nodes have an archive. Nodes 1, 2 and 3 acknowledge the values 3 to 42, which are uploaded. Node 3's volume is put back unmarked, and it boots with 4 and 5, as in [holders that stay away](../replication/holders-that-stay-away.md). The group shows `forked`, and a query gets 200 with the value 2. The same follows if every disk is put back. The retry of a lost command also runs again, though its effects wait.
+**How it showed.** Five nodes have an archive. Nodes 1, 2 and 3 acknowledge the values 3 to 42, which are uploaded. Node 3's volume is put back unmarked, and it boots with 4 and 5, as in [holders that stay away](../replication/holders-that-stay-away.md). The group showed `forked`, and a query got 200 with the value 2. The same followed if every disk was put back. The retry of a lost command also ran again, though its effects waited.
 
-**Cause.** The archive's gate holds only effects, events and an operator's changes. [The manual](../../../docs/backup.md#when-the-archive-fails) says that commands go on in every state, and promises of a `forked` group only that its effects wait. But the group knows by then that its answers lack acknowledged commands.
+**Cause.** The archive's gate held only effects, events and an operator's changes.
 
-**A proposed fix, not built.** Refuse commands and queries with 503 while a group is `forked`, until a restore or `semel backup detach`. It is more than one condition:
+**Fix.** Once a group's log says that it is forked, its clients' commands and queries get 503, which names both ways on. The cluster map and operators' requests are still served, so nodes can start, and `semel backup detach` ends it. Timers and messages go on, and their effects wait.
 
-- The log records a fork only once it has grown as long as the archive's, and today commands make it grow. Until then only the primary's `GroupArchiver` knows, from the archive being ahead while the primary is in contact with a majority. That guess now only colours a status. It would have to be safe to refuse on, also for a new primary that has yet to commit its log.
-- A restarted node answers before it has read the archive. Closing that window makes every start wait for the archive, which an outage of the archive must not do. So the first answers would still be old.
-- Timers and other groups' messages change the state as well.
+- The log recorded some forks only once commands had made it as long as the archive's, and until then the status guessed. Now a primary logs the fork as soon as the archive names an op beyond its log, also during a detachment, and the guess is deleted. An accepted fork is attached again only once the log has passed that op.
+- A deposed primary sees its successor's entries in the archive too. But it cannot commit the entry, and both the refusal and the status wait for that.
+- A forwarding node replaced the reason of every 503 with "no majority was reached". It now passes the primary's reason on. Only real processes showed that.
 
-**Test.** `ArchiveGateScriptsTest.aGroupThatKnowsOfAForkGivesNoOldAnswer` is expected to fail.
+**Cost.** A forked group is down until an operator decides.
+
+**Before the group knows.** It answers until its nodes have read the archive, because a start must not wait for an archive that may be away. That belongs to [holders that stay away](../replication/holders-that-stay-away.md). In two runs on real processes with a sound archive, a client that asked without pause got no old answer. With `effects-wait = false`, no group compares its log with the archive.
+
+**Tests.** `ForkedGroupTest`, `ForwardedRefusalTest`, `ArchiveGateScriptsTest.aGroupThatKnowsOfAForkGivesNoOldAnswer` and `BackupTest.disksThatWereAllPutBackUnmarkedServeNothingUntilAnOperatorAcceptsTheLoss`.

@@ -2,6 +2,7 @@ package dev.semel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.backup.store.FolderStore;
 import dev.semel.client.Call;
@@ -184,7 +185,7 @@ class BackupTest extends ProcessTest {
   }
 
   @Test
-  void disksThatWereAllPutBackUnmarkedSendNothingUntilAnOperatorAcceptsTheLoss() throws Exception {
+  void disksThatWereAllPutBackUnmarkedServeNothingUntilAnOperatorAcceptsTheLoss() throws Exception {
     cluster.startAll();
     emitAndAwait();
     cluster.close();
@@ -199,14 +200,20 @@ class BackupTest extends ProcessTest {
       move("old-" + node, "node-" + node);
     }
     cluster.startAll();
-    for (int round = 0; round < 5; round++) {
-      emit();
-    }
     awaitStatus(3, "commands that their disks have lost");
+    try (SemelClient client =
+        SemelClient.builder(cluster.urls()).threads(1).deadline(Duration.ofSeconds(1)).build()) {
+      String body = "{\"effects\": [{\"destination\": \"sms\", \"path\": \"/n15\"}]}";
+      var lost = Call.command("outbox", "n15", "transact", "n15", body.getBytes(UTF_8));
+      eventually(
+          () ->
+              assertThatThrownBy(() -> client.send(lost).join())
+                  .hasMessageContaining("accept the loss"));
+    }
     assertThat(actions).hasSize(16);
 
     semel("backup", "detach").succeeded();
-    awaitActions();
+    emitAndAwait();
     semel("backup", "attach").succeeded();
     eventually(() -> semel("status").succeeded());
     emitAndAwait();

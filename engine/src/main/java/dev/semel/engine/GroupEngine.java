@@ -289,6 +289,11 @@ public final class GroupEngine {
   }
 
   private void run(Parts parts, Waiting next) {
+    if (parts.gate.refusesAsForked(next.request())) {
+      // The refusal waits until the fork has committed, which a deposed primary's never does.
+      parts.log.await(Waiter.ofRead(ArchiveGate.FORKED, next.then()));
+      return;
+    }
     try {
       switch (next.request()) {
         case GroupRequest.Command command -> {

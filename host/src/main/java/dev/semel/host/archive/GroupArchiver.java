@@ -15,7 +15,6 @@ import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.vsr.Replica;
-import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
@@ -361,17 +360,10 @@ public final class GroupArchiver {
       return archiver == null ? State.ELSEWHERE : State.HELD;
     } else if (progress.origins().isEmpty() || !attachment.names(known.id, known.origins)) {
       return State.ELSEWHERE;
-    } else if (attachment.mode() == Attachment.Mode.FORKED
-        || (known.of(group).op() > log.commit() && leadsAMajority())) {
+    } else if (attachment.mode() == Attachment.Mode.FORKED && attachment.op() <= log.commit()) {
       return State.FORKED;
     }
     return progress.stalled() || progress.archivedOp() < gapOp ? State.HELD : State.ATTACHED;
-  }
-
-  /** The archive is also ahead of a primary that was deposed, which has lost nothing. */
-  private boolean leadsAMajority() {
-    Primary primary = replica.primaryRole();
-    return primary != null && primary.inContact();
   }
 
   /** A copy is uploaded to as well, since its marks then say that effects do not wait for it. */

@@ -83,7 +83,7 @@ public record ArchiveStatus(
     HELD,
     /** Its effects wait for an archive that this node, or another member, does not have. */
     ELSEWHERE,
-    /** Its effects wait, because the archive holds entries that its log has lost. */
+    /** It serves no client, because the archive holds entries that its log has lost. */
     FORKED
   }
 
@@ -161,7 +161,7 @@ public record ArchiveStatus(
                 case ELSEWHERE ->
                     "the effects of %d groups wait for an archive that not every node has; if you moved or copied it, run `semel backup detach` and then `attach`, and otherwise give all nodes the original's [backup], on storage that they share";
                 case FORKED ->
-                    "the effects of %d groups wait, because the archive has commands that their disks have lost; run `semel restore`, or accept the loss with `semel backup detach`";
+                    "%d groups refuse commands and queries, and their effects wait, because the archive has commands that their disks have lost; run `semel restore`, or accept the loss with `semel backup detach`";
               };
           if (!text.isEmpty()) {
             warnings.add(text.formatted(count));

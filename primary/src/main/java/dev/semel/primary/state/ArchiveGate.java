@@ -11,6 +11,7 @@ import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.RowHash;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces that nothing leaves before it is archived. It keeps the group's {@link Attachment},
- * tells the {@link DecisionLog} how far decisions may leave, and holds back the answers that a
- * restore must not undo.
+ * tells the {@link DecisionLog} how far decisions may leave, holds back the answers that a restore
+ * must not undo, and refuses clients once the archive proves that the log has lost entries.
  */
 public final class ArchiveGate {
   /** An answer may wait for two uploads, each just too quick to count as a stall. */
@@ -36,6 +37,10 @@ public final class ArchiveGate {
       new GroupReply.Failure(
           GroupReply.Problem.CONFLICT,
           "that `detached` line may be of an earlier detachment, so a restore would ignore it; run this release's `semel backup detach` without --noted for a new one");
+  public static final GroupReply FORKED =
+      new GroupReply.Failure(
+          GroupReply.Problem.NO_MAJORITY,
+          "the group is forked: the archive has commands that its disks have lost; run `semel restore`, or accept the loss with `semel backup detach`");
   private static final GroupReply NO_CHECKPOINT =
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
@@ -134,34 +139,38 @@ public final class ArchiveGate {
         && attachment.names(progress.archive(), progress.origins());
   }
 
+  /** It may also hold at a deposed primary, but that cannot commit the entry which says so. */
   private boolean isForked(ArchiveProgress progress) {
     Sighting sighting = attachment.sighting();
-    return progress.forked() || (sighting.uncompared() && progress.unmatchedOp() >= sighting.op());
+    return progress.forked()
+        || progress.unmatchedOp() > log.tipOp()
+        || (sighting.uncompared() && progress.unmatchedOp() >= sighting.op());
   }
 
   private void advance(ArchiveProgress progress) {
     boolean same = isNamed(progress);
     if (attachment.mode() == Mode.NONE) {
-      // A running cluster's effects do not wait for its first upload, which may take long.
-      if (progress.use() == Use.EFFECTS_WAIT
+      if (progress.use() == Use.EFFECTS_WAIT && log.tipOp() <= progress.unmatchedOp()) {
+        passAbandonedLog();
+      } else if (progress.use() == Use.EFFECTS_WAIT
           && progress.agreed()
           && !progress.stalled()
           && progress.archivedOp() >= viewStartOp) {
+        // A running cluster's effects do not wait for its first upload, which may take long.
         change(Mode.ATTACHED, progress.archive());
-      } else if (progress.use() == Use.EFFECTS_WAIT && log.tipOp() <= progress.unmatchedOp()) {
-        passAbandonedLog();
+      }
+    } else if (same && isForked(progress)) {
+      if (attachment.holdsEffects() && attachment.mode() != Mode.FORKED) {
+        change(Mode.FORKED, progress.archive());
       }
     } else if (attachment.mode() == Mode.ATTACHED) {
       if (progress.use() == Use.EFFECTS_GO_ON && (same || attachment.archive() == 0)) {
         change(same ? Mode.LEAVING : Mode.NONE, attachment.archive());
       } else if (attachment.archive() == 0 && progress.agreed()) {
         change(Mode.ATTACHED, progress.archive());
-      } else if (same && isForked(progress)) {
-        change(Mode.FORKED, progress.archive());
       }
     } else if ((attachment.mode() == Mode.LEAVING || attachment.mode() == Mode.DETACHING)
         && same
-        && !isForked(progress)
         && progress.archivedOp() >= attachment.op()) {
       change(attachment.mode() == Mode.LEAVING ? Mode.NONE : Mode.DETACHED, progress.archive());
     }
@@ -257,6 +266,19 @@ public final class ArchiveGate {
   private void write(Attachment next) {
     attachment = next;
     log.setGroupFields(attachment.addTo(log.groupFields()));
+  }
+
+  /**
+   * Whether a request must get {@link #FORKED}. Nodes still need the cluster map, and an operator
+   * needs to look at the state and to detach.
+   */
+  public boolean refusesAsForked(GroupRequest request) {
+    return attachment.mode() == Mode.FORKED
+        && switch (request) {
+          case GroupRequest.Command command -> !command.app().equals(GroupRequest.MAP_APP);
+          case GroupRequest.Query query -> !query.app().equals(GroupRequest.MAP_APP);
+          case GroupRequest.Operation _, GroupRequest.Claim _ -> false;
+        };
   }
 
   /**

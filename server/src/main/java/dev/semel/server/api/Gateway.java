@@ -17,6 +17,7 @@ import dev.semel.server.map.ClusterMap;
 import dev.semel.server.tracing.Tracing;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -420,8 +421,18 @@ final class Gateway {
     @Override
     protected void onGaveUp(@Nullable HttpResponse refusal, String trouble) {
       GroupReply.Problem problem = GroupReply.Problem.NO_MAJORITY;
+      String why = refusal == null ? trouble : reasonIn(refusal, trouble);
       responder.respond(
-          ReplyJson.response(new GroupReply.Failure(problem, trouble, changes && inDoubt())));
+          ReplyJson.response(new GroupReply.Failure(problem, why, changes && inDoubt())));
+    }
+
+    /** A primary says why it refuses, and what to do. A proxy's 503 may have any body. */
+    private static String reasonIn(HttpResponse refusal, String otherwise) {
+      try {
+        return ReplyJson.read(refusal.body()).path("detail").asText(otherwise);
+      } catch (UncheckedIOException notJson) {
+        return otherwise;
+      }
     }
   }
 }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing leaves a group unless its very log is in the storage that the log names. */
 class ArchiveGateScriptsTest {
@@ -152,8 +151,7 @@ class ArchiveGateScriptsTest {
       semel.store(0, 10);
     }
     putBack.run();
-    serve(3);
-    assertThat(states()).containsExactly(State.FORKED);
+    semel.await("it is forked", () -> states().equals(Set.of(State.FORKED)));
     long abandonedOp = end().op();
 
     detachAndAttach("first");
@@ -164,7 +162,6 @@ class ArchiveGateScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: forked-group-answers")
   void aGroupThatKnowsOfAForkGivesNoOldAnswer() {
     Runnable putBack = snapshotDisks();
     serve(5);
@@ -193,9 +190,10 @@ class ArchiveGateScriptsTest {
     restartAll();
     serve(3);
     mend.run();
-    serve(15);
+    semel.run(15 * SECOND);
 
-    assertThat(isOpen()).isEqualTo(!isFork);
+    assertThat(ask(command("next")) instanceof GroupReply.Done).isEqualTo(!isFork);
+    assertThat(takesAChange()).isEqualTo(!isFork);
     assertThat(states()).containsExactly(isFork ? State.FORKED : State.ATTACHED);
   }
 
@@ -252,6 +250,10 @@ class ArchiveGateScriptsTest {
   /** An operator's change passes the same gate as a call. */
   private boolean isOpen() {
     semel.store(0, 10);
+    return takesAChange();
+  }
+
+  private boolean takesAChange() {
     return ask(new GroupRequest.SetTimersPaused(true)) instanceof GroupReply.TimerList;
   }
 

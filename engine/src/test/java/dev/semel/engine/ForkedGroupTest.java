@@ -1,0 +1,95 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.primary.port.ArchiveProgress;
+import dev.semel.primary.port.ArchiveProgress.Use;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest.SetDetached;
+import dev.semel.primary.state.ArchiveGate;
+import dev.semel.primary.state.ViewFailures;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A primary whose archive names an op that its log has never had. */
+class ForkedGroupTest {
+  private final TestGroup group = new TestGroup(1);
+  private Use use = Use.EFFECTS_WAIT;
+  private long unmatchedOp;
+  private boolean isAway;
+
+  @BeforeEach
+  void attach() {
+    group.archive =
+        () ->
+            new ArchiveProgress(
+                use, 1, List.of(1L), true, isAway ? -1 : group.commit, false, unmatchedOp, isAway);
+    group.newView();
+    assertThat(group.order("first")).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void itRefusesClientsAndSoDoesEveryLaterPrimary() {
+    showALongerLog();
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+    assertThat(group.ask(TestGroup.get("first"))).isEqualTo(ArchiveGate.FORKED);
+
+    unmatchedOp = 0;
+    isAway = true;
+    group.newView();
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void itRefusesThemWhileItLeavesTheArchive() {
+    isAway = true;
+    use = Use.EFFECTS_GO_ON;
+    group.runSeconds(1);
+    showALongerLog();
+
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void theClusterMapIsStillServed() {
+    showALongerLog();
+
+    assertThat(group.ask(new GroupRequest.Query(GroupRequest.MAP_APP, "cluster", "map", Map.of())))
+        .isNotNull()
+        .isNotEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void itServesForGoodOnceTheLossIsAccepted() {
+    showALongerLog();
+    group.ask(new SetDetached(true, true, "accepted"));
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+
+    group.ask(new SetDetached(false, false, "accepted"));
+    group.runSeconds(15);
+    assertThat(group.primary.attachment().holdsEffects()).isTrue();
+    assertThat(group.order("third")).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void aDeposedPrimaryThatSeesItsSuccessorsEntriesTellsNobodyOfAFork() {
+    group.backupsAnswer = false;
+    showALongerLog();
+    CompletableFuture<GroupReply> reply = group.submit(TestGroup.get("first"));
+    group.drain();
+
+    unmatchedOp = 0;
+    group.newView();
+    assertThat(reply).isCompletedWithValue(ViewFailures.NOT_PRIMARY);
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private void showALongerLog() {
+    unmatchedOp = group.log.size() + 500L;
+    group.runSeconds(1);
+  }
+}
