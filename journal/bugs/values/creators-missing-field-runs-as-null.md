@@ -14,6 +14,8 @@ An input, an event and a message lacked `amount_refunded`, which a creator puts 
 | Failing if the JSON lacks it and any field that no other property sets is null | [An unrelated field](beans-idle-field-makes-an-old-name-required.md) made whole inputs fail |
 | The same, for a creator's parameters and final fields only | It [refused a creator's default](bean-refuses-inputs-that-the-manual-allows.md) when another, `@Nullable`, parameter was absent |
 
-Both attempts guessed which field a parameter fills, and only the creator's code knows that.
+Both attempts guessed which field a parameter fills, and only the creator's code knows that. To Jackson, a creator that stores its parameter and one that gives it a default are the same.
+
+**Left to try.** Only the first row, with an upgrade step: mark a parameter that has a default `@Nullable`. That breaks programs which every release runs rightly. Meanwhile `@JsonSetter(nulls = Nulls.FAIL)` on the parameter refuses such an input, as `jacksonsAnnotationClosesTheGapsOfACreator` shows.
 
 **Test.** `BeanInputsTest.aBeanNeedsAFieldThatItsCreatorRenames`. It is expected to fail.

@@ -17,4 +17,6 @@ Two fields held one time. The one that was read as text ended in `[Europe/Paris]
 | Giving each equal time a made-up zone, reading the document again, and dropping the IDs that arrive as text | A getter that shows a time as text [stripped the time's zone](derived-text-strips-a-times-zone.md) |
 | The same, but dropping only those that arrive as nothing but text | [IDs stayed in text](zone-id-leaks-into-checked-text.md) if a getter parsed it, or a constructor refused the made-up zones |
 
+**Left to try.** Every attempt has inferred from the finished object what each token became. The reader could instead note the tokens that it binds as times, and the IDs of all others be dropped. But an alias, a type ID or an unwrapped part makes Jackson buffer tokens, which lose their offsets, so each would need an identity of its own. This has not been built.
+
 **Tests.** In the kit's `CarriedTimesTest`, `oneTimeMayBeReadAsATimeAndAsText` passes. `soItMayIfBothFieldsAreRenamed` and `soItMayAsAMapsKeyAndItsValue` are expected to fail.

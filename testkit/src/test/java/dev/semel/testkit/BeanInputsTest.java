@@ -11,8 +11,10 @@ import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.testkit.Courier.Way;
@@ -305,6 +307,45 @@ class BeanInputsTest {
   @Test
   void aFieldThatOnlyTheHandlerFillsIsNotRequired() {
     assertThat(ValueJson.readInput("{}".getBytes(UTF_8), Numbered.class).number).isNull();
+  }
+
+  static final class Strict {
+    final List<String> lines;
+
+    @JsonCreator
+    Strict(
+        @JsonProperty("items") @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+            List<String> items) {
+      lines = items;
+    }
+  }
+
+  @Test
+  void jacksonsAnnotationClosesTheGapsOfACreator() {
+    for (String json : List.of("{}", "{\"items\":null}", "{\"items\":[null]}")) {
+      assertThatThrownBy(() -> ValueJson.readInput(json.getBytes(UTF_8), Strict.class), "%s", json)
+          .hasMessageEndingWith("must not be null");
+    }
+    assertThat(ValueJson.readInput("{\"items\":[]}".getBytes(UTF_8), Strict.class).lines).isEmpty();
+  }
+
+  @SuppressWarnings("NullAway.Init")
+  static final class SetOnly {
+    private String id;
+
+    public void setId(String id) {
+      this.id = id;
+    }
+
+    String id() {
+      return id;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: getter-only-bean-runs-with-null")
+  void aBeanNeedsAFieldThatHasOnlyASetter() {
+    assertRefused("{}", SetOnly.class);
   }
 
   @Test
