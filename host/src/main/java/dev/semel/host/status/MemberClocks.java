@@ -36,33 +36,54 @@ public final class MemberClocks {
 
   private static final AgreedTime UNKNOWN = new AgreedTime(AgreedTime.UNKNOWN, AgreedTime.UNKNOWN);
 
+  private static final long NO_DOUBT = Long.MIN_VALUE;
+
   /**
    * An <i>offset</i> is a wall clock minus this node's monotonic one.
    *
    * @param shown the reading in the peer's last heartbeat
+   * @param doubtEnd the peer does not count until a heartbeat comes at this monotonic time or later
    */
   private record Samples(
-      long shown, long spanStart, long offset, long earlierOffset, long ownOffset) {
+      long shown, long spanStart, long offset, long earlierOffset, long ownOffset, long doubtEnd) {
     /** If this node's two clocks have moved apart, it may have been suspended for that long. */
     boolean holdsAt(long ownOffsetNow) {
       return Math.abs(ownOffsetNow - ownOffset) <= TOLERANCE_MILLIS;
     }
 
     boolean countsAt(long now, long ownMillis) {
-      return holdsAt(ownMillis - now) && now >= spanStart && now - spanStart <= TOLERANCE_MILLIS;
+      return doubtEnd == NO_DOUBT
+          && holdsAt(ownMillis - now)
+          && now >= spanStart
+          && now - spanStart <= TOLERANCE_MILLIS;
     }
 
     /** Adds one heartbeat, which is given as a span of its own. */
     Samples then(Samples beat) {
+      long doubt = beat.spanStart < doubtEnd ? doubtEnd : NO_DOUBT;
       if (!holdsAt(beat.ownOffset)) {
         // Heartbeats that have queued up come first, so the peer counts only a span later.
         return new Samples(
-            beat.shown, beat.spanStart + SPAN_MILLIS, beat.offset, beat.offset, beat.ownOffset);
+            beat.shown,
+            beat.spanStart + SPAN_MILLIS,
+            beat.offset,
+            beat.offset,
+            beat.ownOffset,
+            doubt);
       }
       return beat.spanStart - spanStart < SPAN_MILLIS
           ? new Samples(
-              beat.shown, spanStart, Math.max(beat.offset, offset), earlierOffset, beat.ownOffset)
-          : new Samples(beat.shown, beat.spanStart, beat.offset, offset, beat.ownOffset);
+              beat.shown,
+              spanStart,
+              Math.max(beat.offset, offset),
+              earlierOffset,
+              beat.ownOffset,
+              doubt)
+          : new Samples(beat.shown, beat.spanStart, beat.offset, offset, beat.ownOffset, doubt);
+    }
+
+    Samples doubtedUntil(long end) {
+      return new Samples(shown, spanStart, offset, earlierOffset, ownOffset, end);
     }
 
     long clockAt(long now) {
@@ -117,21 +138,25 @@ public final class MemberClocks {
     long offset = sentMillis - now - 1; // Less 1, since both readings are rounded down.
     long ownOffset = ownMillis() - now;
     noteOffset(self, ownOffset, now);
-    peers.compute(
-        node,
-        (_, last) -> {
-          Samples beat = new Samples(sentMillis, now, offset, offset, ownOffset);
-          Samples next = last == null ? beat : last.then(beat);
-          noteOffset(node, next.clockAt(now) - now, now);
-          return next;
-        });
+    Samples beat = new Samples(sentMillis, now, offset, offset, ownOffset, NO_DOUBT);
+    long clock = requireNonNull(peers.merge(node, beat, Samples::then)).clockAt(now);
+    if (noteOffset(node, clock - now, now)) {
+      // This machine may have stood still, and with it the clocks of peers that have left since.
+      // Those that are left behind must be heard again, after any heartbeats that have queued up.
+      peers.replaceAll(
+          (_, it) ->
+              clock - it.clockAt(now) > TOLERANCE_MILLIS ? it.doubtedUntil(now + SPAN_MILLIS) : it);
+    }
   }
 
-  private void noteOffset(int node, long offset, long now) {
-    steady.merge(
-        node,
-        new Steady(offset, now),
-        (old, fresh) -> Math.abs(fresh.offset - old.offset) <= TOLERANCE_MILLIS ? old : fresh);
+  /** Returns whether the clock has jumped. */
+  private boolean noteOffset(int node, long offset, long now) {
+    Steady old = steady.get(node);
+    boolean hasJumped = old != null && Math.abs(offset - old.offset) > TOLERANCE_MILLIS;
+    if (old == null || hasJumped) {
+      steady.put(node, new Steady(offset, now));
+    }
+    return hasJumped;
   }
 
   public AgreedTime agreedAmong(Members members) {

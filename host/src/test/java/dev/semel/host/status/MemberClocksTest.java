@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -161,6 +162,44 @@ class MemberClocksTest {
     trueMillis += DAY;
     run(-DAY, 0L, 0L, null, null);
     assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersThatLeftAsAStandstillBeganNoLongerCountAsHeard(boolean haveQueuedHeartbeats) {
+    run(0, 0L, 0L, 0L, 0L);
+    trueMillis += 40_000;
+    ownError = -40_000;
+    hear(0L, 0L, null, null);
+    if (haveQueuedHeartbeats) {
+      pass(20);
+      hear(null, null, -39_000L, -39_000L);
+    }
+    for (int beat = 0; beat < 200; beat++) {
+      assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
+      assertThat(time().presentMillis()).isEqualTo(AgreedTime.UNKNOWN);
+      pass(50);
+      hear(0L, 0L, null, null);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: woken-machine-calls-before-it-hears")
+  void aMachineThatHasStoodStillStartsNoOverdueCallBeforeItHearsAPeer() {
+    run(0, 0L, 0L, 0L, 0L);
+    trueMillis += DAY;
+    ownError = -DAY;
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
+  }
+
+  @Test
+  void aBackupsClockThatJumpsAheadHidesTheTimeForOneSecond() {
+    run(0, 0L, 0L, 0L, 0L);
+    for (int beat = 0; beat <= 20; beat++) {
+      pass(50);
+      hear(DAY, 0L, 0L, 0L);
+    }
+    assertOnTime();
   }
 
   @Test
