@@ -55,6 +55,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /** An effect that was spared as a trial leaves the next few to others. */
   private static final long SPARED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long MAY_START = -1;
   private static final int CALLS_A_CLOCK_READING = 4;
   private static final int MOST_PREFETCHED = 128;
 
@@ -199,8 +200,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
-  private boolean isHeldBack(OpenEffect effect, long nowNanos) {
-    return nowNanos - unrepeatableHeldUntilNanos < 0 && effect.isUnrepeatable;
+  private boolean holdsUnrepeatable(long nowNanos) {
+    return nowNanos - unrepeatableHeldUntilNanos < 0;
   }
 
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
@@ -324,17 +325,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return false;
     }
     OpenEffect effect = ready.take(permit.line(), scarce);
-    if (!scheduler.mayStart(effect)) {
+    long waitNanos = waitNanos(effect, nowNanos);
+    if (waitNanos != MAY_START) {
       permits.release(permit);
-      scheduler.backOff(effect, 0);
-      return true;
-    } else if (isHeldBack(effect, nowNanos)) {
-      permits.release(permit);
-      scheduler.backOff(effect, HOLD_NANOS);
-      return true;
-    } else if (!passesBreaker(effect, nowNanos)) {
-      permits.release(permit);
-      scheduler.backOff(effect, SPARED_NANOS);
+      scheduler.backOff(effect, waitNanos);
       return true;
     }
     effect.onPermitted(permit);
@@ -348,6 +342,16 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       awaitMark(effect);
     }
     return true;
+  }
+
+  /** How long the effect whose turn it is must back off, or {@link #MAY_START}. */
+  private long waitNanos(OpenEffect effect, long nowNanos) {
+    if (!scheduler.mayStart(effect)) {
+      return 0;
+    } else if (effect.isUnrepeatable && holdsUnrepeatable(nowNanos)) {
+      return HOLD_NANOS;
+    }
+    return passesBreaker(effect, nowNanos) ? MAY_START : SPARED_NANOS;
   }
 
   /** A trial that fails leaves its effect unknown, unless the provider honours its key. */
@@ -364,7 +368,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private void send(OpenEffect effect) {
     // What is known of a chosen key may be stale, so without doubt of its own it is claimed first.
     String hazard = effect.choosesKey && !effect.mayBeDecided() ? null : protocol.hazard(effect);
-    if (hazard != null || !scheduler.mayStart(effect) || isHeldBack(effect, ports.nanos())) {
+    if (hazard != null
+        || !scheduler.mayStart(effect)
+        || (effect.isUnrepeatable && holdsUnrepeatable(ports.nanos()))) {
       permits.release(effect.heldPermit());
       if (hazard != null && effect.mayBeDecided()) {
         scheduler.makeUnknown(effect, hazard);
