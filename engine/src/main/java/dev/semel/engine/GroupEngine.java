@@ -307,11 +307,11 @@ public final class GroupEngine {
             parts
                 .outbox
                 .destinations()
-                .isOpen(
+                .findHolder(
                     id,
-                    open ->
+activity ->
                         parts.log.await(
-                            Waiter.ofRead(new GroupReply.HolderFound(open), next.then())));
+                            Waiter.ofRead(new GroupReply.HolderFound(activity), next.then())));
         case GroupRequest.ShareRate claim ->
             parts.log.await(
                 Waiter.ofRead(

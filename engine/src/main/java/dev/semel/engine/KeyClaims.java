@@ -143,7 +143,12 @@ record KeyClaims(
           ? knowing(fresh.fate)
           : stands ? fresh.knowing(fate) : fresh;
     } else if (use.purpose() == Purpose.REPEAT) {
-      return fresh.with(holders, true, Fate.OPEN).adding(claim.effect());
+      // An answer that the provider must still remember is newer than the operator's word.
+      boolean isRemembered =
+          fate == Fate.ANSWERED
+              && account == use.account()
+              && use.sinceMillis() < sinceMillis + lifetimeMillis;
+      return (isRemembered ? this : fresh.with(holders, true, Fate.OPEN)).adding(claim.effect());
     }
     boolean isOfUnknownAge =
         sinceMillis == 0 && claim.use() != null && !holders.contains(claim.effect());
@@ -167,12 +172,14 @@ record KeyClaims(
       return isSpent ? Standing.TAKEN : Standing.SOLE;
     }
     // An action that was done at another address or account cannot be fetched here, but is done.
+    // One that has no answer there follows an operator's repeat to the new address.
     Use use = useOf(claim);
-    boolean asksIfDone =
+    boolean ignoresAddress =
         use.purpose() == Purpose.READ
             || use.purpose() == Purpose.RELEASE
-            || use.purpose() == Purpose.ALONE;
-    return isSameCall(claim) || (asksIfDone && request == use.request())
+            || use.purpose() == Purpose.ALONE
+            || (use.purpose() == Purpose.REPEAT && fate != Fate.ANSWERED);
+    return isSameCall(claim) || (ignoresAddress && request == use.request())
         ? Standing.SHARED
         : Standing.TAKEN;
   }

@@ -142,7 +142,8 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
       then.accept(NO_AGE);
       return;
     } else if ((purpose == Purpose.CALL || purpose == Purpose.ALONE)
-        && before.released.contains(claim.effect())) {
+        && before.released.contains(claim.effect())
+        && !before.claims.vouchFor(claim)) {
       // It may still fetch another effect's answer, but is never the one to act.
       GroupReply.Claimed read = before.claims.answer(claim);
       log.await(Waiter.ofRead(read.standing() == Standing.SOLE ? KeyClaims.FORGOTTEN : read, then));

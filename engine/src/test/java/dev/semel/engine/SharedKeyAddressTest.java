@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -70,6 +71,45 @@ class SharedKeyAddressTest extends SharedKeyFixture {
     group.runSeconds(200);
     assertThat(pay.calls).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOperatorsRepeatTakesTheKeyAlong(boolean wasRepeatedBeforeTheMove) {
+    start();
+    useUrls("a");
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emit("first"), emit("second"));
+    group.runSeconds(200);
+    pause(true);
+    if (wasRepeatedBeforeTheMove) {
+      ids.forEach(id -> group.ask(new GroupRequest.RepeatEffect(id, 0)));
+    }
+    useUrls("b");
+    pay.instead = _ -> null;
+    pause(false);
+    group.runSeconds(10);
+
+    for (EffectId id : ids) {
+      group.ask(new GroupRequest.RepeatEffect(id, wasRepeatedBeforeTheMove ? 1 : 0));
+      group.runSeconds(5);
+    }
+    assertThat(heard).isEqualTo(Map.of("first", "done", "second", "done"));
+  }
+
+  @Test
+  void butIsRefusedIfAnEqualCallWasAnsweredAtTheFormerAddress() {
+    start();
+    useUrls("a");
+    emit("first");
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId second = emit("second");
+    useUrls("b");
+    group.runSeconds(60);
+
+    assertThat(group.ask(new GroupRequest.RepeatEffect(second, 0)))
+        .asString()
+        .contains("belongs to a different call");
   }
 
   @Test

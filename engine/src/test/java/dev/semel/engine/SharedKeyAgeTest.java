@@ -8,6 +8,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,47 @@ class SharedKeyAgeTest extends SharedKeyFixture {
     group.ask(new GroupRequest.RepeatEffect(second, 0));
     group.runSeconds(10);
     assertThat(heard).containsEntry("second", "done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatStartsItOnlyOnce(boolean isAnswerLost) {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emit("first"), emit("second"));
+    group.runSeconds(200);
+    pay.calls.clear();
+    Result.OfSend first = isAnswerLost ? FakeServices.TIMED_OUT : FakeServices.response(200, "{}");
+    Result.OfSend later = new Result.Response(429, _ -> null, new byte[0], false, 110_000);
+    pay.instead = _ -> pay.calls.size() == 1 ? first : later;
+    pause(true);
+    ids.forEach(id -> group.ask(new GroupRequest.RepeatEffect(id, 0)));
+    pause(false);
+    group.runSeconds(60);
+    assertThat(pay.calls).hasSizeGreaterThan(1);
+
+    pay.calls.clear();
+    group.runSeconds(200);
+    assertThat(pay.calls).isEmpty();
+  }
+
+  @Test
+  void norDoesItStartWhileTheProviderMustRememberAnAnswer() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emit("first"), emit("second"));
+    group.runSeconds(200);
+    pay.instead = _ -> null;
+    group.ask(new GroupRequest.RepeatEffect(ids.getFirst(), 0));
+    group.runSeconds(60);
+    pause(true);
+    group.ask(new GroupRequest.RepeatEffect(ids.getLast(), 0));
+    group.runSeconds(60);
+    pay.calls.clear();
+
+    pause(false);
+    assertThat(pay.calls).isEmpty();
+    assertThat(heard).containsOnlyKeys("first");
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Equal calls share a chosen key that the provider ignores, so each one that is sent acts. */
 class SharedUnkeyedCallTest {
@@ -182,6 +183,34 @@ class SharedUnkeyedCallTest {
 
     giveUp(ids.get(1));
     assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void aRepeatIsRefusedOnceAnEqualCallHasSucceeded() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    pay.instead = _ -> null;
+
+    ids.forEach(this::repeat);
+    assertThat(pay.calls).hasSize(2);
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: repeat-follows-an-unreported-success")
+  void evenIfAFailOverHasLostItsReport() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    pay.instead = _ -> null;
+    pay.delayMillis = _ -> 2_000;
+    repeat(ids.getFirst());
+    group.claimsAreLost = true;
+    group.runSeconds(5);
+    group.claimsAreLost = false;
+    group.newView().runSeconds(60);
+
+    repeat(ids.get(1));
+    assertThat(pay.calls).hasSize(2);
   }
 
   @Test

@@ -113,6 +113,9 @@ final class TestGroup {
   final List<GroupRequest.ClaimKey> keyClaims = new ArrayList<>();
   boolean claimsFail;
 
+  /** Whether claims reach nobody, and get no answer. */
+  boolean claimsAreLost;
+
   /** What the members support. */
   int featureLevel = Engine.FEATURE_LEVEL;
 
@@ -565,7 +568,9 @@ final class TestGroup {
       if (claim instanceof GroupRequest.ClaimKey ofKey) {
         keyClaims.add(ofKey);
       }
-      if (claimsFail) {
+      if (claimsAreLost) {
+        return;
+      } else if (claimsFail) {
         tasks.add(() -> then.accept(new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN)));
         return;
       }

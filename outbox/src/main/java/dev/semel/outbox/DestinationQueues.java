@@ -291,7 +291,7 @@ public final class DestinationQueues {
   }
 
   /** Tells {@code then} what the effect is doing by the log so far, unless the view ends first. */
-  public void isOpen(EffectId id, Consumer<Activity> then) {
+  public void findHolder(EffectId id, Consumer<Activity> then) {
     DestinationQueue queue = queueOf(id);
     if (queue == null) {
       then.accept(Activity.CLOSED);

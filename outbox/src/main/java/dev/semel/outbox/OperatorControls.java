@@ -181,7 +181,7 @@ public final class OperatorControls {
       // A later primary would take the repeated effect for one of the copy that has no mark yet.
       return "the effects of the restored copy are still being read; try again";
     } else if (ChosenKeys.isTaken(effect.row())) {
-      return "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
+      return EqualCalls.TAKEN;
     }
     return effect.stage() == Stage.PARKED
         ? reports.unseenCall(effect, repeat.repeats())

@@ -47,9 +47,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   /** Runs {@code send} once the call may be made, or else gives {@code instead} the reason. */
   public void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unsent> instead) {
     Purpose purpose = Purpose.CALL;
-    if (effect.row().repeats() > 0) {
-      purpose = Purpose.REPEAT;
-    } else if (effect.key().hasReleased() && !effect.isInDoubt()) {
+    if (effect.key().hasReleased() && !effect.isInDoubt() && effect.row().repeats() == 0) {
       purpose = Purpose.RELEASE;
     } else if (mayStandAside(effect) && actsAtEachCall(effect)) {
       purpose = Purpose.ALONE;
@@ -58,7 +56,9 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
   }
 
   private boolean mayStandAside(OpenEffect effect) {
-    return !effect.isInDoubt() && level() >= FeatureLevel.ASKED_HOLDERS;
+    return !effect.isInDoubt()
+        && effect.row().repeats() == 0
+        && level() >= FeatureLevel.ASKED_HOLDERS;
   }
 
   boolean actsAtEachCall(OpenEffect effect) {
@@ -81,6 +81,11 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
             instead.accept(new Result.Unsent(UNSETTLED, true));
           } else if (claimed.standing() != Standing.TAKEN || purpose == Purpose.RELEASE) {
             send.run();
+          } else if (effect.row().repeats() > 0) {
+            // Unlike a call that is taken, it can be repeated again, which may take the key along.
+            instead.accept(
+                new Result.Unsent(
+                    "its key is now held for a different call, address or account", true));
           } else if (purpose == Purpose.CALL
               && claimed.fate() == Fate.OPEN
               && mayStandAside(effect)) {
@@ -283,7 +288,7 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
     return Math.min(log.featureLevel(), ports.peersLevel());
   }
 
-  private void ask(OpenEffect effect, Purpose purpose, Consumer<@Nullable Claimed> then) {
+  void ask(OpenEffect effect, Purpose purpose, Consumer<@Nullable Claimed> then) {
     askEach(
         claims(effect, purpose),
         this::send,

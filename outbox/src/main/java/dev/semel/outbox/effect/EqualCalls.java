@@ -1,6 +1,7 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.format.FeatureLevel;
+import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
 import dev.semel.primary.request.GroupReply.HolderFound.Activity;
@@ -35,15 +36,22 @@ public record EqualCalls(ChosenKeys keys) {
   private static final int MOST_STEPS = 40;
 
   private static final String NOT_ITS_TURN =
-      "an equal call that holds its key may still act; wait for that effect's end, or resolve it first";
+      "an equal call that holds its key may still act; resolve that effect first, or look at the service's records when it has ended";
+
+  private static final String DONE =
+      "the service has answered an equal call, and ignores its key, so a repeat would act again; look at the service's records, and resolve this effect";
+
+  /** Why an effect whose key is another call's cannot be repeated. */
+  public static final String TAKEN =
+      "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
 
   private static final String UNANSWERED =
-      "an equal call may be running, and the group that keeps its chosen key cannot tell; try again when that group is up and upgraded";
+      "the group that keeps its chosen key must be asked about equal calls, and cannot answer; try again when that group is up and upgraded";
 
   /** Only a repeat changes what is known of the key. */
   public void ask(OpenEffect effect, GroupRequest.EffectChange change, Consumer<Finding> then) {
     if (change instanceof GroupRequest.RepeatEffect) {
-      takeTurn(effect, waits -> then.accept(new Finding(false, waits ? NOT_ITS_TURN : null)));
+      claimForRepeat(effect, why -> then.accept(new Finding(false, why)));
       return;
     }
     boolean givesUp =
@@ -100,7 +108,7 @@ public record EqualCalls(ChosenKeys keys) {
                   then.accept(
                       "the equal call of effect "
                           + next
-                          + " is still to be made; wait for that effect's end, or resolve it first");
+                          + " is still to be made; resolve that effect first, or look at the service's records when it has ended");
                 } else {
                   objectToGivingUp(effect, hosts, next, steps + 1, then);
                 }
@@ -109,53 +117,60 @@ public record EqualCalls(ChosenKeys keys) {
   }
 
   /**
-   * Tells {@code waits} whether an equal call comes first. That is asked only if the provider
-   * ignores the key, since a repeat would then act as well. Holders take turns in the order of
+   * The operator's word holds as of now, so the key's lifetime starts again here and at no attempt.
+   * If the provider ignores the key, each repeat would act. Holders then take turns in the order of
    * their claims, and a repeat claims before it is accepted, so at most one may be sent.
    */
-  private void takeTurn(OpenEffect effect, Consumer<Boolean> waits) {
-    if (keys.level() < FeatureLevel.ASKED_HOLDERS || !keys.actsAtEachCall(effect)) {
-      waits.accept(false);
+  private void claimForRepeat(OpenEffect effect, Consumer<@Nullable String> then) {
+    if (!keys.knowsPurposes()) {
+      then.accept(null);
       return;
     }
-    List<ClaimKey> hosts = keys.claimsAs(NOBODY, effect, Purpose.READ);
-    awaitsTurn(
+    List<ClaimKey> hosts =
+        keys.level() >= FeatureLevel.ASKED_HOLDERS && keys.actsAtEachCall(effect)
+            ? keys.claimsAs(NOBODY, effect, Purpose.READ)
+            : List.of();
+    Consumer<@Nullable Claimed> onClaimed =
+        claimed -> {
+          if (claimed == null) {
+            then.accept(UNANSWERED);
+          } else if (claimed.standing() == Standing.TAKEN) {
+            then.accept(TAKEN);
+          } else {
+            awaitTurn(effect, hosts, NOBODY, then);
+          }
+        };
+    awaitTurn(
         effect,
         hosts,
         NOBODY,
-        isEarly -> {
-          if (isEarly) {
-            waits.accept(true);
-            return;
+        why -> {
+          if (why == null) {
+            keys.ask(effect, Purpose.REPEAT, onClaimed);
+          } else {
+            then.accept(why);
           }
-          keys.askAll(
-              keys.claims(effect, Purpose.REPEAT),
-              claimed -> {
-                if (claimed == null) {
-                  waits.accept(true);
-                } else {
-                  awaitsTurn(effect, hosts, NOBODY, waits);
-                }
-              });
         });
   }
 
   /** A first holder that has its answer can act no more, and is made to leave. */
-  private void awaitsTurn(
-      OpenEffect effect, List<ClaimKey> hosts, String left, Consumer<Boolean> waits) {
+  private void awaitTurn(
+      OpenEffect effect, List<ClaimKey> hosts, String left, Consumer<@Nullable String> then) {
     if (hosts.isEmpty()) {
-      waits.accept(false);
+      then.accept(null);
       return;
     }
     keys.askAll(
         hosts.subList(0, 1),
         claimed -> {
           if (claimed == null) {
-            waits.accept(true);
+            then.accept(UNANSWERED);
+          } else if (claimed.standing() == Standing.SHARED && claimed.fate() == Fate.ANSWERED) {
+            then.accept(DONE);
           } else if (claimed.standing() != Standing.SHARED
-              || (claimed.fate() != Fate.OPEN && claimed.fate() != Fate.REFUSED)
+              || claimed.fate() == Fate.UNTOLD
               || List.of(effect.id().toString(), left).contains(claimed.first())) {
-            awaitsTurn(effect, hosts.subList(1, hosts.size()), NOBODY, waits);
+            awaitTurn(effect, hosts.subList(1, hosts.size()), NOBODY, then);
           } else {
             keys.leaveIf(
                 Set.of(Activity.CLOSED, Activity.ANSWERED),
@@ -163,9 +178,9 @@ public record EqualCalls(ChosenKeys keys) {
                 claimed.first(),
                 hasLeft -> {
                   if (hasLeft) {
-                    awaitsTurn(effect, hosts, claimed.first(), waits);
+                    awaitTurn(effect, hosts, claimed.first(), then);
                   } else {
-                    waits.accept(true);
+                    then.accept(NOT_ITS_TURN);
                   }
                 });
           }

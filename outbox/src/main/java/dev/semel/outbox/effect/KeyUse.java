@@ -47,7 +47,8 @@ record KeyUse(DestinationState state, DestinationChannel channel, long sequence,
         hash(new ByteWriter().text(channel.address()).int64(destination.account().getAsLong()))
                 .getInt()
             | 1;
-    long sinceMillis = row.progress() instanceof EffectProgress.Marked mark ? mark.wallMillis() : 0;
+    long markMillis = row.progress() instanceof EffectProgress.Marked mark ? mark.wallMillis() : 0;
+    long sinceMillis = purpose == Purpose.REPEAT ? state.time().earliestMillis() : markMillis;
     return new ClaimKey(
         new UUID(key.getLong(), key.getLong()),
         call.getLong(),

@@ -123,7 +123,7 @@ public sealed interface GroupRequest {
      *
      * @param request a hash of the call without its address
      * @param account a short hash of the account at which it would use it; never 0
-     * @param sinceMillis the wall time of its mark, or 0 if it has none
+     * @param sinceMillis the wall time of its mark or of an operator's repeat, or else 0
      */
     public record Use(
         Purpose purpose, long request, int account, long sinceMillis, long lifetimeMillis) {}
@@ -133,7 +133,8 @@ public sealed interface GroupRequest {
       /** The effect is about to be sent, and holds the key from now on. */
       CALL,
       /**
-       * The same after an operator's word that the provider lacks the key, whose age starts again.
+       * An operator says that the provider lacks the key. The effect holds it from now on, and its
+       * age starts again. Each of the effect's attempts is then a {@code CALL}.
        */
       REPEAT,
       /** The provider has given this holder an answer that it will repeat. */
