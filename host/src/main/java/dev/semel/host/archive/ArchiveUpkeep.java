@@ -215,7 +215,12 @@ final class ArchiveUpkeep {
             .toList();
     Optional<Latest> last =
         Optional.ofNullable(shelf.series().latest()).map(it -> Latest.of(group, it, notedOps));
-    if (!isDue(candidate, last.orElse(null))) {
+    // A damaged segment's note names only its first op, and a backup may lag behind its last. So
+    // the archive passes a note only by what the primary offers, or by the bridge that it asks for.
+    long archivedOp = known.of(group).op();
+    boolean wouldEndANote =
+        notedOps.stream().anyMatch(op -> archivedOp < op && op <= candidate.op());
+    if ((wouldEndANote && candidate.neededOp() < 0) || !isDue(candidate, last.orElse(null))) {
       return last;
     }
     try (StateStore.Snapshot snapshot =

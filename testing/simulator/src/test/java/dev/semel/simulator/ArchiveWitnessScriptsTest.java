@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,42 @@ class ArchiveWitnessScriptsTest {
 
     archiveAChange();
     assertThat(end().complete()).isTrue();
+  }
+
+  @Test
+  void aLaggingBackupsCheckpointDoesNotEndTheNoteOfADamagedSegment() throws IOException {
+    // This one does not lead after the restart, and then uploads the group's checkpoints.
+    Machine primary = semel.primary(0);
+    Machine lagging =
+        semel.cluster.machines().stream().filter(it -> !it.equals(primary)).toList().getLast();
+    lagging.kill();
+    Runnable resumeCheckpoints = archive.stallCheckpoints();
+    archive.delayBy(2 * SECOND); // So that one segment holds many entries.
+    long half = end().op() + 30;
+    IntStream.range(0, 60).forEach(_ -> semel.store(0, 10_000));
+    while (end().op() < half) {
+      semel.run(SECOND / 100);
+    }
+    long archivedOp = end().op();
+    String last = lastSegment();
+    semel.cluster.machines().forEach(Machine::kill);
+    archive.damage(last);
+    archive.delayBy(0);
+    resumeCheckpoints.run();
+
+    Runnable mend = archive.suffer(Trouble.DOWN, node -> node != lagging.node());
+    semel.cluster.network().limitRateInto(lagging.node(), 5_000);
+    restartAll();
+    semel.run(30 * SECOND);
+    long endOp = end().op();
+    assertThat(endOp).isLessThan(archivedOp);
+    assertThat(history.shortfalls(List.of())).anyMatch(it -> it.standsAt(0, endOp));
+
+    mend.run();
+    semel.run(15 * SECOND);
+    long mendedOp = end().op();
+    assertThat(mendedOp).isGreaterThanOrEqualTo(archivedOp);
+    assertThat(history.shortfalls(List.of())).noneMatch(it -> it.standsAt(0, mendedOp));
   }
 
   @Test
