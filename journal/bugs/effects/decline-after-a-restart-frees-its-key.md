@@ -6,6 +6,6 @@ Status: fixed.
 
 **Cause.** A withdrawal gave the key back as one that the provider had never seen.
 
-**Fix.** The refusal is reported to the key's group first.
+**Fix.** The refusal was first reported to the key's group. Now such a call is [never withdrawn](declined-call-is-withdrawn-after-a-restart.md).
 
-**Test.** `SharedKeyWithdrawalTest.aCallThatIsWithdrawnAfterAnUnprovenRefusalLeavesItsKeySpent`.
+**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsRefusedAndLeavesItsKeySpent`.

@@ -39,7 +39,7 @@ class SharedKeyWithdrawalTest extends SharedKeyFixture {
   }
 
   @Test
-  void aCallThatIsWithdrawnAfterAnUnprovenRefusalLeavesItsKeySpent() {
+  void aCallThatIsCancelledAfterAnUnprovenRefusalIsRefusedAndLeavesItsKeySpent() {
     start();
     pause(true);
     emit("first");
@@ -51,7 +51,7 @@ class SharedKeyWithdrawalTest extends SharedKeyFixture {
     group.release();
     group.runSeconds(5);
     assertThat(pay.calls).isNotEmpty();
-    assertThat(heard).containsKey("first");
+    assertThat(heard).containsEntry("first", "refused");
 
     pay.calls.clear();
     emit("second", "key", "another body");

@@ -267,7 +267,7 @@ public final class OpenEffect {
    * that is finally known only once it has been released.
    */
   public boolean isCertainlyUndone() {
-    return !isInDoubt()
+    return !mayBeDecided()
         && !answered
         && answer == null
         && row.repeats() == 0
