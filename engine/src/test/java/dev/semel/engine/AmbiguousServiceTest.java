@@ -7,12 +7,14 @@ import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.port.ApiOperations;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +46,40 @@ class AmbiguousServiceTest {
           pay.instead = _ -> null;
           return result;
         };
+  }
+
+  @Test
+  void aTrialThatTheArchiveKeptFromLeavingIsNotSpent() {
+    long[] archivedOp = {Long.MAX_VALUE};
+    group.archive =
+        () ->
+            new ArchiveProgress(
+                ArchiveProgress.Use.EFFECTS_WAIT,
+                1,
+                true,
+                Math.min(group.commit, archivedOp[0]),
+                false,
+                group.commit > archivedOp[0]);
+    startWithOwnRules();
+    pay.instead = _ -> response(503, "<html>");
+    for (int i = 0; i < 15; i++) {
+      group.order("early-" + i);
+      group.runSeconds(5);
+    }
+    group.runSeconds(300);
+    assertThat(group.report("pay").breaker()).isNotNull();
+    pay.instead = _ -> null;
+
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.order("late");
+    archivedOp[0] = group.commit + 1L; // It takes the end of the pause, and fails at the mark.
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(2);
+    assertThat(pay.actions).isEmpty();
+    archivedOp[0] = Long.MAX_VALUE;
+    group.runSeconds(10);
+
+    assertThat(pay.actions).containsExactly("late");
   }
 
   @Test

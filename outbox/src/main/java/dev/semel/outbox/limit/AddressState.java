@@ -162,7 +162,7 @@ public final class AddressState {
     return isDue;
   }
 
-  private synchronized boolean isCostlyTrialDue(long nowNanos) {
+  public synchronized boolean isCostlyTrialDue(long nowNanos) {
     openedNanos = probeFailed ? nowNanos : openedNanos; // A trial follows once it is served.
     long gapNanos =
         Math.clamp(2 * (trialNanos - openedNanos), SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);

@@ -14,7 +14,6 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.Stage;
-import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.limit.MemoryShare;
@@ -351,13 +350,14 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     } else if (effect.isUnrepeatable && holdsUnrepeatable(nowNanos)) {
       return HOLD_NANOS;
     }
-    return passesBreaker(effect, nowNanos) ? MAY_START : SPARED_NANOS;
+    return !isCostlyTrial(effect) || destinationState.address().isCostlyTrialDue(nowNanos)
+        ? MAY_START
+        : SPARED_NANOS;
   }
 
   /** A trial that fails leaves its effect unknown, unless the provider honours its key. */
-  private boolean passesBreaker(OpenEffect effect, long nowNanos) {
-    AddressState address = destinationState.address();
-    return address.whyOpen() == null || !effect.isUnrepeatable || address.takeCostlyTrial(nowNanos);
+  private boolean isCostlyTrial(OpenEffect effect) {
+    return effect.isUnrepeatable && destinationState.address().whyOpen() != null;
   }
 
   private EffectProgress.@Nullable Marked firstMark(OpenEffect effect) {
@@ -370,7 +370,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     String hazard = effect.choosesKey && !effect.mayBeDecided() ? null : protocol.hazard(effect);
     if (hazard != null
         || !scheduler.mayStart(effect)
-        || (effect.isUnrepeatable && holdsUnrepeatable(ports.nanos()))) {
+        || (effect.isUnrepeatable && holdsUnrepeatable(ports.nanos()))
+        // The trial is taken last, so that a mark which is lifted unused does not spend it.
+        || (isCostlyTrial(effect) && !destinationState.address().takeCostlyTrial(ports.nanos()))) {
       permits.release(effect.heldPermit());
       if (hazard != null && effect.mayBeDecided()) {
         scheduler.makeUnknown(effect, hazard);
