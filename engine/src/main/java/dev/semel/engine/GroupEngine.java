@@ -309,7 +309,7 @@ public final class GroupEngine {
                 .destinations()
                 .findHolder(
                     id,
-activity ->
+                    activity ->
                         parts.log.await(
                             Waiter.ofRead(new GroupReply.HolderFound(activity), next.then())));
         case GroupRequest.ShareRate claim ->

@@ -10,6 +10,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.ApiOperations;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.Result;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -211,6 +212,26 @@ class SharedUnkeyedCallTest {
 
     repeat(ids.get(1));
     assertThat(pay.calls).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600_000})
+  void aRepeatThatWaitsThroughAMoveYieldsToAnEqualCallAtTheNewHost(int callMillis) {
+    useUrl("a");
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId first = emitWithChosenKey();
+    group.runSeconds(60);
+    pay.instead = _ -> new Result.Response(429, _ -> null, new byte[0], false, 100_000);
+    repeat(first);
+    useUrl("b");
+    pay.instead = _ -> null;
+    pay.delayMillis = _ -> callMillis;
+    emitWithChosenKey();
+    assertThat(pay.calls).hasSize(3);
+
+    group.runSeconds(120);
+    assertThat(pay.calls).hasSize(3);
+    assertThat(group.report("pay").unknown()).isOne();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.format.FeatureLevel;
+import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupReply.Claimed.Fate;
 import dev.semel.primary.request.GroupReply.Claimed.Standing;
@@ -126,10 +127,7 @@ public record EqualCalls(ChosenKeys keys) {
       then.accept(null);
       return;
     }
-    List<ClaimKey> hosts =
-        keys.level() >= FeatureLevel.ASKED_HOLDERS && keys.actsAtEachCall(effect)
-            ? keys.claimsAs(NOBODY, effect, Purpose.READ)
-            : List.of();
+    List<ClaimKey> hosts = hostsWithTurns(effect);
     Consumer<@Nullable Claimed> onClaimed =
         claimed -> {
           if (claimed == null) {
@@ -151,6 +149,39 @@ public record EqualCalls(ChosenKeys keys) {
             then.accept(why);
           }
         });
+  }
+
+  /**
+   * See {@link ChosenKeys#beforeCall}. A repeat must still have its turn at each attempt, because a
+   * host may have been added since, at which an equal call came first.
+   */
+  public void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unsent> instead) {
+    keys.beforeCall(
+        effect,
+        effect.row().repeats() == 0 ? send : () -> sendInTurn(effect, send, instead),
+        instead);
+  }
+
+  private void sendInTurn(OpenEffect effect, Runnable send, Consumer<Result.Unsent> instead) {
+    effect.key().setClaiming(true);
+    awaitTurn(
+        effect,
+        effect.sharesKey() ? hostsWithTurns(effect) : List.of(),
+        NOBODY,
+        why -> {
+          effect.key().setClaiming(false);
+          if (why == null) {
+            send.run();
+          } else {
+            instead.accept(new Result.Unsent(why, !why.equals(UNANSWERED)));
+          }
+        });
+  }
+
+  private List<ClaimKey> hostsWithTurns(OpenEffect effect) {
+    return keys.level() >= FeatureLevel.ASKED_HOLDERS && keys.actsAtEachCall(effect)
+        ? keys.claimsAs(NOBODY, effect, Purpose.READ)
+        : List.of();
   }
 
   /** A first holder that has its answer can act no more, and is made to leave. */

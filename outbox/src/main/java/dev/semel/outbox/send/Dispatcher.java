@@ -10,6 +10,7 @@ import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
+import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
@@ -388,8 +389,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     counts.sent++;
     memory.addActive(effect.bytes());
     if (effect.choosesKey) {
-      chosenKeys.beforeCall(
-          effect, () -> callOnceClaimed(effect), result -> accept(effect.sequence, result));
+      new EqualCalls(chosenKeys)
+          .beforeCall(
+              effect, () -> callOnceClaimed(effect), result -> accept(effect.sequence, result));
     } else {
       call(effect);
     }
