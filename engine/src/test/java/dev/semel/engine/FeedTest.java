@@ -118,6 +118,20 @@ class FeedTest {
         .satisfies(record -> assertThat(record.op()).isLessThan(group.commit));
   }
 
+  @Test
+  void aPrimarysWrongClockDoesNotDateARecordsExpiry() {
+    readAll();
+    group.ownClockErrorMillis = -Duration.ofDays(2).toMillis();
+    app.run(tx -> tx.put("visit", 1, Duration.ofHours(1)));
+    var request = new GroupRequest.ListRecords(AppKey.of("shop", "ann"), "", null, 5);
+
+    for (var records :
+        List.of(readPage().records(), ((GroupReply.RecordList) group.ask(request)).records())) {
+      assertThat(records.getFirst().expiresMillis() - group.wallMillis)
+          .isBetween(3_599_000L, 7_200_000L);
+    }
+  }
+
   private static String put(Transaction tx, String name) {
     tx.put(name, 1);
     return name;

@@ -42,7 +42,7 @@ public record KeyRecords(
       rows.add(pending.find(listed.keys().get(rows.size())));
       bytes += rows.getLast().key.length + rows.getLast().valueBytes();
     }
-    long clockZeroMillis = ports.wallMillis() - clock.millis();
+    long clockZeroMillis = log.clockZeroMillis(clock.millis());
     List<RecordReport> records = new ArrayList<>();
     for (RowRef row : rows) {
       if (!row.isLoaded()) {

@@ -379,13 +379,16 @@ public final class DecisionLog {
    * since the hybrid clock never falls. While clocks disagree, it goes on by the group's clock.
    */
   private long entryMillis(long clockMillis) {
+    wallLessClockMillis = clockZeroMillis(clockMillis);
+    return clockMillis + wallLessClockMillis;
+  }
+
+  /** What turns the group's clock, which now has this reading, into the wall time of an entry. */
+  public long clockZeroMillis(long clockMillis) {
     AgreedTime time = ports.agreedTime();
-    long wallMillis =
-        time.presentMillis() != AgreedTime.UNKNOWN
-            ? time.presentMillis()
-            : Math.max(time.reachedMillis(), clockMillis + wallLessClockMillis);
-    wallLessClockMillis = wallMillis - clockMillis;
-    return wallMillis;
+    return time.presentMillis() != AgreedTime.UNKNOWN
+        ? time.presentMillis() - clockMillis
+        : Math.max(time.reachedMillis() - clockMillis, wallLessClockMillis);
   }
 
   /** Sends the answers that have become certain. */
