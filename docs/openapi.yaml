@@ -1315,7 +1315,7 @@ components:
         primary: { type: integer }
         view: { type: integer, format: int64, description: Only at the primary. }
         members: { type: array, items: { type: integer } }
-        sound: { type: array, items: { type: integer }, description: The members that are up with their data. }
+        sound: { type: array, items: { type: integer }, description: The members that are up with their data and are not known to lag. }
         op: { type: integer, format: int64 }
         commit: { type: integer, format: int64 }
         report: { $ref: "#/components/schemas/PrimaryReport" }

@@ -130,6 +130,11 @@ public final class Replica {
     return role() instanceof Backup backup && backup.isBehind();
   }
 
+  /** Whether it is a backup that lacks any of that. */
+  public boolean lacksCommits() {
+    return role() instanceof Backup backup && backup.lacksCommits();
+  }
+
   /** The primary that this replica is or hears from, or null between primaries. */
   public @Nullable Member primary() {
     return role() instanceof Backup || role() instanceof Primary ? state.primary() : null;
@@ -350,7 +355,7 @@ public final class Replica {
   }
 
   private void noteIfCutOff() {
-    state.noteIfCutOff(role() instanceof Backup backup && backup.lacksCommits());
+    state.noteIfCutOff(lacksCommits());
   }
 
   private void onFetchSnapshot(Member from, FetchSnapshot advice) {

@@ -10,6 +10,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members empty until a first snapshot has arrived
  * @param healthyMembers those that are up with the disk that they joined with; at the primary, only
- *     those that have caught up too
+ *     those that have caught up too. A backup leaves itself out while it lacks commits.
  * @param primary the primary's node, or -1 if none is known
  * @param learner the node that the primary is bringing up to date, or -1
  * @param divergence why it has stopped, if it has
@@ -74,8 +75,11 @@ public record GroupStatus(
       boolean takingSnapshot,
       ClusterHealth clusterHealth) {
     Members members = replica.members();
-    List<Member> up = clusterHealth.upAmong(members);
     Primary primaryRole = replica.primaryRole();
+    Predicate<Member> mayBeCaughtUp =
+        primaryRole != null
+            ? primaryRole::isCaughtUp
+            : it -> !(replica.lacksCommits() && it.equals(clusterHealth.self()));
     Member primary = replica.primary();
     Member learner = primaryRole == null ? null : primaryRole.learner();
     ReplicaLog log = replica.log();
@@ -84,7 +88,7 @@ public record GroupStatus(
         stateOf(replica, report != null, takingSnapshot, clusterHealth),
         members.epoch(),
         members.slots(),
-        primaryRole == null ? up : up.stream().filter(primaryRole::isCaughtUp).toList(),
+        clusterHealth.upAmong(members).stream().filter(mayBeCaughtUp).toList(),
         primary == null ? -1 : primary.node(),
         learner == null ? -1 : learner.node(),
         log.lastOp(),

@@ -98,7 +98,9 @@ public record NodeStatus(
     if (state != State.SERVING || map == null || entry == null) {
       return whyNotServing().or(() -> Optional.of("the node is not in the cluster map"));
     }
-    Map<Integer, String> states = groups.stream().collect(toMap(Group::group, Group::state));
+    Map<Integer, String> states =
+        groups.stream()
+            .collect(toMap(Group::group, it -> isLagging(it) ? "catching-up" : it.state));
     List<Group> theirs = others.stream().flatMap(it -> it.groups.stream()).toList();
     Set<Integer> led =
         theirs.stream().filter(it -> it.view != null).map(Group::group).collect(toSet());
@@ -130,6 +132,11 @@ public record NodeStatus(
       return Optional.of("the node is unwell, and takes no groups");
     }
     return condition.warm() ? Optional.empty() : Optional.of("the node is warming up");
+  }
+
+  /** A backup's state counts only entries, and a few large ones may take long to arrive. */
+  boolean isLagging(Group replica) {
+    return replica.state.equals("backup") && !replica.sound.contains(node);
   }
 
   /**
@@ -226,7 +233,8 @@ public record NodeStatus(
    * @param primary the node that this one takes for the primary, if any
    * @param members the nodes that vote, in the order in which they lead
    * @param sound the healthy members: those that are up with their data and, at the primary, also
-   *     caught up. The name is that of the JSON field.
+   *     caught up. A backup that lacks commits leaves itself out. The name is that of the JSON
+   *     field.
    * @param report present if this node has opened the view
    * @param divergence present if the replica has stopped because a commit was lost
    */

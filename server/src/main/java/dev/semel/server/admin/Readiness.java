@@ -49,10 +49,10 @@ public final class Readiness {
     router.add("GET", AdminRoutes.READY, Access.OPEN, AdminRoutes.probe(blocking, this::whyNot));
   }
 
-  /** It blocks while a group changes its view, and while it asks peers. */
+  /** It blocks while a group changes its view or a backup lags, and while it asks peers. */
   Optional<String> whyNot() {
     NodeStatus status = own.get();
-    for (int i = 0; i < REPEATS && isChangingView(status); i++) {
+    for (int i = 0; i < REPEATS && maySoonBeReady(status); i++) {
       LockSupport.parkNanos(PAUSE_NANOS);
       status = own.get();
     }
@@ -93,7 +93,8 @@ public final class Readiness {
         .toList();
   }
 
-  private static boolean isChangingView(NodeStatus status) {
-    return status.groups().stream().anyMatch(it -> it.state().equals("view-change"));
+  private static boolean maySoonBeReady(NodeStatus status) {
+    return status.groups().stream()
+        .anyMatch(it -> it.state().equals("view-change") || status.isLagging(it));
   }
 }

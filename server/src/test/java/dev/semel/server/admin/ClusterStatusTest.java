@@ -346,6 +346,16 @@ class ClusterStatusTest {
     assertThat(readinessOf(5, placedOn(1, 2, 3, 4, 6)).whyNot()).isEmpty();
   }
 
+  @Test
+  void aBackupThatLacksCommitsIsNotReady() {
+    answerAllWell();
+    answer(5, null, List.of(1, 2, 3, 4), health(true, true));
+    assertThat(readinessOf(5, MAP).whyNot()).contains("its replica of group 0 is catching-up");
+
+    answer(5, null, MEMBERS, health(true, true));
+    assertThat(readinessOf(5, MAP).whyNot()).isEmpty();
+  }
+
   private Readiness readinessOf(int node, ClusterMap map) {
     return new Readiness(
         () -> answers.get(node), () -> map, it -> completedFuture(answers.get(it.id())));

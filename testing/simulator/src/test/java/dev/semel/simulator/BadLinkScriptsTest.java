@@ -150,6 +150,24 @@ class BadLinkScriptsTest {
     assertThat(semel.isWhole(0, 3)).isTrue();
   }
 
+  @Test
+  void aBackupThatLacksAFewLargeEntriesDoesNotCallItselfHealthy() {
+    ScriptedCluster semel = new ScriptedCluster(3, 1, settings(1 << 26, 1 << 20, 1 << 30));
+    Machine away = semel.cluster.machine(semel.primary(0).node() % 3 + 1);
+    away.kill();
+    IntStream.range(0, 100).forEach(_ -> semel.store(0, 100_000));
+    semel.cluster.network().limitRateInto(away.node(), 1_000_000);
+    away.start();
+    semel.await("it follows", () -> status(away, 0).filter(it -> it.primary() >= 0).isPresent());
+    semel.run(SECOND);
+
+    var lagging = status(away, 0).orElseThrow();
+    assertThat(lagging.state()).hasToString("BACKUP");
+    assertThat(lagging.healthyMembers()).noneMatch(it -> it.node() == away.node());
+    semel.run(20 * SECOND);
+    assertThat(status(away, 0).orElseThrow().healthyMembers()).hasSize(3);
+  }
+
   /** Chunks, data and link are all a 128th of their size on a link of 1 Gbit/s. */
   @ParameterizedTest
   @CsvSource({"2, 1", "70, 1", "70, 8"})
