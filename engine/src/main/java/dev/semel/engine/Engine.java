@@ -249,7 +249,7 @@ public final class Engine {
             outbox,
             timers,
             value -> IdempotencyRecord.asPurged(value, log.featureLevel()),
-            new ForgottenPurges(rows, IdempotencyRecord::purgedCommand),
+            new ForgottenPurges(rows, ports, log, IdempotencyRecord::purgedCommand),
             messages,
             applier.table(SystemTable.PURGES));
     HandlerRunner runner =

@@ -21,7 +21,6 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
-import dev.semel.rows.Erasure;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -67,6 +66,7 @@ public final class Purges {
   private final Outbox outbox;
   private final TimerTable timers;
   private final UnaryOperator<byte[]> blankAnswer;
+  private final ForgottenPurges forgotten;
   private final GroupMessages messages;
 
   /** By the key's prefix. */
@@ -86,14 +86,6 @@ public final class Purges {
   /** Those whose pass skipped a mark. They get another once the disks have room to spare. */
   private final Map<Long, Purge> postponed = new HashMap<>();
 
-  /** The search that is due once a checkpoint has stored what was inherited; or null. */
-  private @Nullable ForgottenPurges search;
-
-  private final long inheritedOp;
-
-  /** What it has found, until their pass starts; or null. */
-  private @Nullable Map<RowKey, Purge> forgotten;
-
   private @Nullable Pass pass;
   private boolean passHasSkipped;
   private long checkpointOp;
@@ -112,7 +104,7 @@ public final class Purges {
       Outbox outbox,
       TimerTable timers,
       UnaryOperator<byte[]> blankAnswer,
-      ForgottenPurges search,
+      ForgottenPurges forgotten,
       GroupMessages messages,
       List<Row> inherited) {
     this.rows = rows;
@@ -123,12 +115,8 @@ public final class Purges {
     this.outbox = outbox;
     this.timers = timers;
     this.blankAnswer = blankAnswer;
+    this.forgotten = forgotten;
     this.messages = messages;
-    inheritedOp = log.tipOp();
-    if (log.groupFields().number(GroupField.LAST_ERASURE) != 0
-        && log.groupFields().number(GroupField.OLD_PURGES_CHECKED) == 0) {
-      this.search = search;
-    }
     inherited.forEach(row -> keep(Purge.decode(row)));
   }
 
@@ -198,16 +186,13 @@ public final class Purges {
 
   public void onCheckpoint(long op) {
     checkpointOp = op;
-    if (search != null && op >= inheritedOp) {
-      ports.background(search::find, found -> forgotten = found);
-      search = null;
-    }
+    forgotten.onCheckpoint(op);
     advance();
   }
 
   /** Goes on as far as the log has room. Call it only between two decisions. */
   private void advance() {
-    if ((latest.isEmpty() && forgotten == null && pass == null) || log.isStopped()) {
+    if ((latest.isEmpty() && !forgotten.awaitsPass() && pass == null) || log.isStopped()) {
       return;
     }
     do {
@@ -238,10 +223,11 @@ public final class Purges {
       purges.forEach(purge -> byKey.put(new RowKey(purge.appKey().prefix()), purge));
       swept.clear();
       startPass(orphanedBy(byKey), () -> purges.forEach(this::onPassed));
-    } else if (pass == null && forgotten != null && log.hasRoomToSpare()) {
-      Map<RowKey, Purge> byKey = forgotten;
-      forgotten = null;
-      startPass(orphanedBy(byKey).and(EffectRow::isKeptRefusal), () -> onForgottenPassed(byKey));
+    } else if (pass == null && forgotten.awaitsPass() && log.hasRoomToSpare()) {
+      Map<RowKey, Purge> byKey = forgotten.takeForPass();
+      startPass(
+          orphanedBy(byKey).and(EffectRow::isKeptRefusal),
+          () -> forgotten.onPassed(byKey, passHasSkipped));
     }
     if (pass != null && pass.calls.advance() && pass.messages.advance()) {
       pass.onEnded.run();
@@ -268,16 +254,6 @@ public final class Purges {
   private void onPassed(Purge purge) {
     if (requireNonNull(of(purge.appKey())).id() == purge.id()) {
       (passHasSkipped ? postponed : passed).put(purge.id(), purge);
-    }
-  }
-
-  /** The next primary searches again if a mark was skipped, or if one of level 7 may yet lead. */
-  private void onForgottenPassed(Map<RowKey, Purge> byKey) {
-    if (!byKey.isEmpty()) {
-      log.requestErasure(Erasure.noFamily());
-    }
-    if (!passHasSkipped && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
-      log.setGroupFields(log.groupFields().with(GroupField.OLD_PURGES_CHECKED, 1));
     }
   }
 
