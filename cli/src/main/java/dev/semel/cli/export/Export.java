@@ -40,6 +40,7 @@ public final class Export {
   /** A reader must leave a frozen primary before a busy group's log has passed its cursor. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final String STATUS = "/v1/status";
   private static final int MOST_RESTARTS = 5;
   private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404);
 
@@ -111,12 +112,11 @@ public final class Export {
   }
 
   private int groupCount() throws IOException, InterruptedException {
-    byte[] status = ask("the cluster", "/v1/status", nodes.getFirst().id(), POLL_TIMEOUT).body();
-    int groups = StatusJson.read(status, JsonNode.class).path("groupCount").asInt();
-    if (groups == 0) {
-      throw new IOException("the node that answered is in no cluster yet; see `semel status`");
-    }
-    return groups;
+    return groupsIn(ask("the cluster", STATUS, nodes.getFirst().id(), POLL_TIMEOUT));
+  }
+
+  private static int groupsIn(HttpResponse status) {
+    return StatusJson.read(status.body(), JsonNode.class).path("groupCount").asInt();
   }
 
   private void read(int group, String cursor) throws IOException, InterruptedException {
@@ -217,7 +217,7 @@ public final class Export {
     return start;
   }
 
-  /** Tries one node and then the others in turn, until one answers with 200 or 410. */
+  /** Tries one node and then the others in turn, until a member answers with 200 or 410. */
   private HttpResponse ask(String whom, String target, int node, Duration firstTimeout)
       throws IOException, InterruptedException {
     Duration timeout = firstTimeout;
@@ -228,10 +228,15 @@ public final class Export {
       String trouble;
       try {
         HttpResponse response = client.get(nodes.get(turn % nodes.size()), target, timeout).get();
-        if (response.status() == 200 || response.status() == 410) {
+        boolean isBlank =
+            response.status() == 200 && target.equals(STATUS) && groupsIn(response) == 0;
+        if ((response.status() == 200 && !isBlank) || response.status() == 410) {
           return response;
         }
-        trouble = OperatorClient.detail(response);
+        trouble =
+            isBlank
+                ? "a node is in no cluster yet; see `semel status`"
+                : OperatorClient.detail(response);
         if (REFUSALS.contains(response.status())) {
           throw new IllegalArgumentException(trouble);
         }
