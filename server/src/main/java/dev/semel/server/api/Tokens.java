@@ -43,8 +43,13 @@ public final class Tokens {
     boolean reload() {
       List<String> before = tokens;
       try {
-        lastGood = source.read();
-        tokens = lastGood;
+        List<String> read = source.read();
+        // A kind that is optional reads as empty while its file is missing.
+        if (read.isEmpty() && !tokens.isEmpty() && ++badReadings < Credentials.BAD_READINGS) {
+          return false;
+        }
+        lastGood = read;
+        tokens = read;
         badReadings = 0;
         logLimiter.reset();
       } catch (IOException e) {

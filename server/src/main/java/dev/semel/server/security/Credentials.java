@@ -131,12 +131,12 @@ public record Credentials(Path folder) {
 
   /** Empty if the folder has no such file, as one that release 1.0.0 filled does not. */
   public List<String> monitorTokens() throws IOException {
-    return Files.exists(monitorTokenFile()) ? tokens(monitorTokenFile()) : List.of();
+    return Files.notExists(monitorTokenFile()) ? List.of() : tokens(monitorTokenFile());
   }
 
   /** Empty if the folder has no such file. */
   public List<String> feedTokens() throws IOException {
-    return Files.exists(feedTokenFile()) ? tokens(feedTokenFile()) : List.of();
+    return Files.notExists(feedTokenFile()) ? List.of() : tokens(feedTokenFile());
   }
 
   /** The operator's token if it is here, since nodes may not have been given the feed's. */

@@ -180,6 +180,19 @@ class TokensTest {
         .isEqualTo(Access.OPERATOR);
   }
 
+  @Test
+  void anOptionalTokenIsWithdrawnOnlyOnceItsFileHasStayedMissing() throws IOException {
+    List<String> optional =
+        List.of(files.feedTokens().getFirst(), files.monitorTokens().getFirst());
+    Files.delete(file("feed.token"));
+    Files.delete(file("monitor.token"));
+    tokens.reload();
+    assertThat(optional).map(this::grant).containsExactly(Access.FEED, Access.MONITOR);
+
+    reloadUntilFinal();
+    assertThat(optional).map(this::grant).containsOnly(Access.OPEN);
+  }
+
   private void reloadUntilFinal() {
     for (int i = 0; i < Credentials.BAD_READINGS; i++) {
       tokens.reload();
