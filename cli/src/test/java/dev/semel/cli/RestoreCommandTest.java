@@ -150,6 +150,10 @@ class RestoreCommandTest extends ProcessTest {
 
     assertThat(semel(drill, "status").exitedWith(3).out()).contains("drill");
     assertThat(requests).hasValue(before);
+
+    drill.close();
+    assertThat(semel(drill, "backup", "import", drill.data(1).toString()).exitedWith(2).err())
+        .contains("is of a drill");
   }
 
   @Test

@@ -84,6 +84,11 @@ public record ImportPlan(String cluster, List<LogChoice> groups) {
 
     void add(DataFolder folder) throws DamagedDisk, IOException {
       Optional<ClusterMap> map = folder.readMap().map(MapFile::map);
+      if (map.filter(ClusterMap::drill).isPresent()) {
+        throw new IllegalArgumentException(
+            folder
+                + " is of a drill, whose trial commands must never act. To save its records, start the drill and run `semel export`");
+      }
       Optional<String> cluster = folder.boundCluster().or(() -> map.map(ClusterMap::cluster));
       cluster.ifPresent(it -> clusters.computeIfAbsent(it, _ -> new ArrayList<>()).add(folder));
       if (map.isPresent() && cluster.equals(map.map(ClusterMap::cluster))) {
