@@ -283,7 +283,7 @@ class BackupTest extends ProcessTest {
             semel("restore", "--take-over", "--moved", "--id=1", "--data=" + folder.resolve("new"))
                 .succeeded()
                 .err())
-        .contains("did not confirm that they have uploaded all")
+        .contains("did not confirm that they have uploaded all", "serves again within 30 s")
         .doesNotContain("could not be told");
     awaitStatus(1, "a restore has taken over");
 

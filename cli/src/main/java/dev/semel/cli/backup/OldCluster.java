@@ -54,6 +54,10 @@ public record OldCluster(SurvivingNodes witnesses, Consumer<String> warn)
         for (byte[] answer : tell(admin, history, addresses, TakeOverRoutes.DRAIN).values()) {
           Drain.Progress progress = StatusJson.read(answer, Drain.Progress.class);
           movedNanos = progress.uploading() || groups == 0 ? System.nanoTime() : movedNanos;
+          if (groups == 0) {
+            warn.accept(
+                "The old cluster now refuses commands and queries. If this command ends before it has shut that out, it serves again within 30 s.");
+          }
           groups = progress.groups();
           progress.drained().forEach(drained::set);
         }
