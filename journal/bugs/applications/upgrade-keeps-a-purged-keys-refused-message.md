@@ -10,8 +10,10 @@ Status: open.
 
 **Two runs that look alike.** At level 7, keys A and B each have a kept refusal. In one run A is purged and B deletes its records, and in the other they swap roles. Once their remembered answers have expired, the stored rows are equal: the group keeps only the time of its last erasure. Yet one run must blank A's refusal and keep B's, and the other the reverse.
 
+The same two runs need no waiting if the keys' handlers ran only for timers and messages, since those leave no answer.
+
 **What is fixed.** A blanked answer proves that its key was purged after its command. So a group that has had a purge searches once for kept refusals of calls and messages whose keys have such an answer of the same or a later command, and blanks them. That covers purges within `idempotency-retention` of this search, which is a week by default. If an outcome handler purged the key, a refusal that its own chain got afterwards is blanked too.
 
-**What else was considered.** A request for erasure names its key too, but lasts only a day by default, and its wall time cannot be ordered against a command. Blanking every refusal older than the last erasure would destroy the only copy of other keys' refused inputs, which operators are told to read. For an older purge, purge the key again, or discard the refusal.
+**What else was considered.** A request for erasure names its key too, but lasts only a day by default, and its wall time cannot be ordered against a command. The archive's log has the purge's row, but only for its retention, which is also a week, and no group reads its archive. Blanking every refusal older than the last erasure would destroy the only copy of other keys' refused inputs, which operators are told to read. For an older purge, purge the key again, or discard the refusal.
 
 **Test.** `OrphansTest.andOfOneWhoseAnswersHaveExpiredToo` is expected to fail. The two tests before it keep the purge's row or a blanked answer, and each passes.
