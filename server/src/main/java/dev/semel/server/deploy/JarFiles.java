@@ -35,6 +35,9 @@ import java.util.stream.Stream;
 
 /** The folder of a node's jars. A file there is named by its SHA-256, and never changes. */
 public final class JarFiles {
+  /** Among the settings' names, it stands for every one that may have been set. */
+  static final String ANY_SETTING = "*";
+
   private static final String DEPLOYMENT = "deployment";
   private static final String SETTINGS = "settings";
   private static final int FORMAT = 1;
@@ -100,6 +103,14 @@ public final class JarFiles {
     }
     keep(deployment);
     return deployment.jars().stream().filter(jar -> !Files.exists(pathOf(jar.sha256()))).toList();
+  }
+
+  /**
+   * The cluster file may be for later jars than the restored ones, and the archive does not say
+   * which settings these had. So until they have loaded, any that is unset may have been renamed.
+   */
+  public void doubtDefaults() throws IOException {
+    keepSettingNames(List.of(ANY_SETTING));
   }
 
   /** Describes any jar, wherever it lies. */

@@ -327,6 +327,7 @@ public final class NodeJars implements JarStore {
   private void refuseIfItDisplaces(String unread, Set<String> unset, String why) {
     for (String setting : unset) {
       if (knownSettings.contains(setting)
+          || knownSettings.contains(JarFiles.ANY_SETTING)
           || lettersOf(setting).equalsIgnoreCase(lettersOf(unread))) {
         throw new BadSetting(
             why + ", and settings." + setting + " is missing; set that one, or remove the other");
@@ -341,6 +342,7 @@ public final class NodeJars implements JarStore {
   private void remember(List<String> read, Set<String> unset) {
     knownSettings.addAll(read);
     knownSettings.removeAll(unset);
+    knownSettings.remove(JarFiles.ANY_SETTING);
     try {
       if (!knownSettings.equals(Set.copyOf(files.settingNames()))) {
         files.keepSettingNames(List.copyOf(knownSettings));

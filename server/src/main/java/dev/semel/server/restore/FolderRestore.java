@@ -133,6 +133,13 @@ public final class FolderRestore {
         progress.accept(
             "The archive lacks " + lacking + ", so run `semel deploy` once the nodes run");
       }
+      if (builder.deployment().number() > 0
+          && groups.stream().anyMatch(GroupRestore.Result::undoesDeployment)) {
+        folder.jars().doubtDefaults();
+        progress.accept(
+            "A later deployment is undone, so the nodes will run %s. Give the cluster file the [settings] for that"
+                .formatted(builder.deployment().jars()));
+      }
       List<Integer> gaps =
           groups.stream().flatMap(it -> it.messageGaps().stream()).distinct().sorted().toList();
       return new Result(

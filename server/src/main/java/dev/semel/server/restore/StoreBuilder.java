@@ -436,9 +436,13 @@ public final class StoreBuilder {
           number, isSealed ? result.messageGaps() : stillEndingAsPlanned(result.messageGaps()));
       GroupMetadata metadata = metadata();
       int last = Members.epochOf(Math.max(highestView, result.highestView()));
-      // A history that archived nothing may have fenced receivers. Each rose by at most two steps.
-      int steps =
-          Math.max(Math.ceilDiv(last, EPOCH_STEP) + 1, 2 * plan.map().ancestors().size() - 1);
+      // A history that archived nothing may have fenced receivers. Each such one rose a step above
+      // the last that was read. Even if the archive has lost that too, none rose by more than two.
+      List<String> line = plan.map().ancestors();
+      Log lastRead =
+          logs.stream().filter(it -> it.endOp() > 0).reduce(planned.source(), (_, it) -> it);
+      int unread = line.size() - 1 - line.indexOf(lastRead.history());
+      int steps = Math.max(Math.ceilDiv(last, EPOCH_STEP) + 1 + unread, 2 * line.size() - 1);
       Members members = new Members(steps * EPOCH_STEP, founders.slots());
       store.write(
           number,

@@ -251,6 +251,19 @@ class NodeJarsTest {
   }
 
   @Test
+  void jarsThatARestoreWentBackToTakeNoDefaultBesideAnUnreadSettingUntilTheyHaveLoaded()
+      throws IOException {
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']", false).keep(applications.installed().deployment());
+    new JarFiles(folder).doubtDefaults();
+    String renamed = "['Spinner.jar']\nsettings.spinner.welcome = 'hi'";
+    assertThatThrownBy(() -> start(renamed, false)).hasMessageContaining("greeting is missing");
+
+    assertThat(start("['Spinner.jar']", false).warnings()).isEmpty();
+    assertThat(start(renamed, false).warnings()).hasSize(1);
+  }
+
+  @Test
   void aSettingMayBeRemovedOrOutliveItsJar() throws IOException {
     Jars.of(folder, Spinner.class);
     String set = "['Spinner.jar']\nsettings.spinner.greeting = 'hi'";

@@ -18,6 +18,7 @@ import dev.semel.backup.store.MemoryStore;
 import dev.semel.backup.store.ObjectStore;
 import dev.semel.backup.store.Vault;
 import dev.semel.engine.Engine;
+import dev.semel.format.Deployment;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.entry.EntryWriter;
@@ -26,6 +27,7 @@ import dev.semel.format.message.Contact;
 import dev.semel.format.message.Epochs.Epoch;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
+import dev.semel.server.data.DataFolder;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
@@ -39,6 +41,7 @@ import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -354,6 +357,44 @@ class FolderRestoreTest {
     restore(planner(true, null, trust, url, survivors));
 
     assertThat(shutOut).hasSize(times);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, true", "25, false"})
+  void onlyARestoreThatUndoesADeploymentDoubtsTheSettingsDefaults(int second, boolean doubts)
+      throws IOException {
+    Deployment deployment = Deployment.NONE;
+    for (int at : List.of(10, 20)) {
+      deployment = deployment.next(List.of(new Deployment.Jar("app.jar", "0".repeat(62) + at, 1)));
+      byte[] field =
+          deployment
+              .addedTo(GroupMetadata.read(old.store().rows(1)).fields())
+              .bytes(GroupField.DEPLOYMENT);
+      archive(1, decide(1, at, entry -> entry.groupField(GroupField.DEPLOYMENT, field)));
+    }
+    archive(1, decide(1, 30));
+
+    restore(planner(true, millis(second), Trust.AS_FOUND));
+
+    assertThat(Files.exists(folder.resolve("new-0/jars/settings"))).isEqualTo(doubts);
+  }
+
+  @Test
+  void eachRestoreHasAHigherViewThoughTheArchiveBeganWithARestoredCluster() throws Exception {
+    Entry last = decide(0, 10);
+    long restoredView = new Members(300_000, MEMBERS.slots()).foundingView();
+    archive(0, new Entry(last.op(), restoredView, 0, last.kind(), last.body()));
+    List<Long> views = new ArrayList<>(List.of(restoredView));
+
+    for (int restore = 0; restore < 3; restore++) {
+      restore(planner(true, null, Trust.AS_FOUND));
+      try (DataFolder data = DataFolder.open(folder.resolve("new-" + restore));
+          StoreFolder built = StoreFolder.open(data.store(), BlockStore.Settings.DEFAULT, false)) {
+        views.add(built.store().checkpoints().get(0).view());
+      }
+    }
+
+    assertThat(views).isSorted().doesNotHaveDuplicates();
   }
 
   private void hearOfAnEntryThatTheArchiveLacks() throws IOException {
