@@ -9,7 +9,7 @@ info:
     token everywhere.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
-  - url: http://127.0.0.1:7400
+  - url: http://127.0.0.1:7001
 security:
   - clientToken: []
 tags:
@@ -752,7 +752,7 @@ paths:
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"
-        - { name: stuck, in: query, description: Those whose commands have failed instead., schema: { type: boolean } }
+        - { name: stuck, in: query, description: Those that are stuck instead., schema: { type: boolean } }
         - { name: app, in: query, description: The application of the key., schema: { type: string } }
         - { name: key, in: query, description: "Only this key's, stuck or not, by name.", schema: { type: string } }
         - { name: cursor, in: query, description: The `next` of the page before., schema: { type: string } }
@@ -1350,7 +1350,7 @@ components:
               command: { type: string }
               input: { type: string, description: The first KiB of the command's body. }
               failures: { type: integer }
-              failure: { type: [string, "null"], description: "Why its last run failed, if it is stuck." }
+              failure: { type: [string, "null"], description: "Why it is stuck, if it is." }
     PrimaryReport:
       type: object
       description: Only at the primary.
