@@ -73,7 +73,7 @@ def main() -> bool:
     for word, found in ("note", notes), ("WRONG", wrong):
         for claim, cases in found.items():
             print(
-                f"{word} {claim}: {len(cases)}, such as {json.dumps(max(cases, key=operator.itemgetter(0)) if claim[:2] in ('K2', 'C3') or claim[:3] == 'E16' else cases[0], default=list)[:400 if word == 'note' else 1300]}"
+                f"{word} {claim}: {len(cases)}, such as {json.dumps(max(cases, key=operator.itemgetter(0)) if claim[:2] in ('C8', 'C3') or claim[:3] == 'E16' else cases[0], default=list)[:400 if word == 'note' else 1300]}"
             )
     print("FAIL" if wrong else "PASS")
     return bool(wrong)

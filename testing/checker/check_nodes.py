@@ -201,7 +201,7 @@ def judge_waits(case: Case, spans: list[list[Any]], calls: dict[str, Json], show
                     cores = [each for each in faults if each["e"] == "cores" and a < each["t"] < b]
                     idle = (cores[-1]["idle"] - cores[0]["idle"]) / (cores[-1]["t"] - cores[0]["t"]) if cores[1:] else 0
                     during = [(round(x - a, 1), round(y - a, 1), *z) for x, y, *z in spans if x < b and y + 8 > a]
-                    notes["K20/K23 a group was silent for over 3 s with a majority well"].append(
+                    notes["C8 a group was silent for over 3 s with a majority well"].append(
                         (calm, group, round(a, 1), round(b - a, 1), f"cores idle {idle:.0%}", during)
                     )
     for event in faults:

@@ -4,7 +4,7 @@ Status: in force.
 
 ## The problem
 
-The brief says that an effect sent under an old view is rejected. In 1.0.0 a new primary waited 500 ms for a fence, and
+Semel promises that an effect sent under an old view is rejected. In 1.0.0 a new primary waited 500 ms for a fence, and
 then opened its view anyway. A service that only the old primary could reach went on accepting that view. The audit and
 the simulator had an allowance for it, and the simulator's was looser than the manual said.
 

@@ -9,7 +9,7 @@ These runs came before [the rewrite](checking-the-rewrite.md). **No audit found 
 
 ## The check from outside
 
-A model that had written none of the code listed the promises of the brief and the manual, and wrote a Python program to check them. It is
+A model that had written none of the code listed the promises of the requirements and the manual, and wrote a Python program to check them. It is
 kept out of the repository. Five real nodes with four groups run in network namespaces, so that cuts drop real packets. Keyed and
 at-most-once services are reached both directly and through nginx. They lose answers and forget keys. An operator resolves, repeats and gives up
 effects throughout, while nodes are killed, frozen, cut off, and given old or empty disks.

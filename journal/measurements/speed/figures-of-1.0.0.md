@@ -15,7 +15,7 @@ load and the audit.
 
 | Machine | State | Code |
 |---|---|---|
-| A | Quiet | Before the last round of work on hand-overs and catching up |
+| A | Quiet | Before the last work on hand-overs and catching up |
 | B | Family 25, with busy neighbours | The release, or one fix before it |
 | C, quiet | Family 26, newly started | A few fixes before the release |
 | C, slowed | An hour later, when [the same code cost 40% more CPU](holding-the-peak.md#one-machine-at-two-speeds) | The release |
