@@ -11,7 +11,6 @@ import dev.semel.primary.request.GroupRequest.ClaimKey;
 import dev.semel.primary.state.ArchiveGate;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -69,20 +68,16 @@ public final class OpenClaims {
     if (open.isEmpty()) {
       return;
     }
-    List<Long> lapsed =
-        open.entrySet().stream()
-            .filter(each -> hasLapsed(each.getValue(), nowNanos))
-            .map(Map.Entry::getKey)
-            .toList();
-    lapsed.forEach(
-        nonce ->
-            requireNonNull(open.remove(nonce)).then.accept(new NotPrimary(NotPrimary.UNKNOWN)));
-    open.forEach(
-        (nonce, asked) -> {
-          if (nowNanos - asked.sentNanos > RESEND_NANOS) {
-            send(nonce, asked, true);
-          }
-        });
+    // Whoever hears of a lapse may claim again.
+    for (long nonce : List.copyOf(open.keySet())) {
+      Open asked = requireNonNull(open.get(nonce));
+      if (hasLapsed(asked, nowNanos)) {
+        open.remove(nonce);
+        asked.then.accept(new NotPrimary(NotPrimary.UNKNOWN));
+      } else if (nowNanos - asked.sentNanos > RESEND_NANOS) {
+        send(nonce, asked, true);
+      }
+    }
   }
 
   /**

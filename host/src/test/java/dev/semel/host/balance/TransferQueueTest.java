@@ -6,9 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.Room;
 import dev.semel.host.wire.NodeHealth;
-import dev.semel.host.wire.NodeLoad;
+import dev.semel.host.wire.SoundNodes;
 import dev.semel.host.wire.TransferTarget;
-import dev.semel.primary.port.DiskRoom;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,23 +77,7 @@ class TransferQueueTest {
   }
 
   private static ClusterHealth handingOver(int node) {
-    List<TransferTarget> targets = List.of(new TransferTarget(9, 4, 100));
-    NodeHealth health =
-        new NodeHealth(
-            0,
-            0,
-            0,
-            false,
-            true,
-            true,
-            true,
-            false,
-            false,
-            1,
-            NodeLoad.NONE,
-            targets,
-            List.of(),
-            DiskRoom.AMPLE);
+    NodeHealth health = SoundNodes.health(1, new TransferTarget(9, 4, 100));
     ClusterHealth.Node other = new ClusterHealth.Node(new Member(node, node), health);
     return new ClusterHealth(SELF, Map.of(node, other), 64, Room.ENOUGH, null);
   }

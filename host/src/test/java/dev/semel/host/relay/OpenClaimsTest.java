@@ -9,6 +9,7 @@ import dev.semel.host.status.KnownCluster;
 import dev.semel.host.status.MemberClocks;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.Parcel;
+import dev.semel.host.wire.SoundNodes;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Claimed;
 import dev.semel.primary.request.GroupRequest.ClaimKey;
@@ -122,23 +123,7 @@ class OpenClaimsTest {
   }
 
   private void hear(int nodes, int level) {
-    NodeHealth unknown = NodeHealth.UNKNOWN;
-    var health =
-        new NodeHealth(
-            0,
-            0,
-            0,
-            false,
-            true,
-            true,
-            true,
-            false,
-            false,
-            level,
-            unknown.load(),
-            List.of(),
-            List.of(),
-            unknown.disk());
+    NodeHealth health = SoundNodes.health(level);
     Map<Integer, ClusterHealth.Node> up = new HashMap<>();
     for (int node = 2; node < 2 + nodes; node++) {
       up.put(node, new ClusterHealth.Node(new Member(node, 1), health));
