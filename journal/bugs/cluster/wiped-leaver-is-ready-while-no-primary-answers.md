@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The node believed only a primary's list of members, and took the lack of one for proof that no group counted on it. It never asked again.
 
-**Fix.** If a group's primary has not answered, its other replicas' lists count. The node goes on asking while any peer is starting, since such a peer lists no replicas.
+**Fix.** If a group's primary has not answered, its other replicas' lists count. The node goes on asking while any peer is starting, since such a peer lists no replicas. A node with no replica is not ready if it has asked its peers, and all are starting or too slow.
 
 **Not chosen.** Believing every backup: one that lags would keep a node unready that has left.
 

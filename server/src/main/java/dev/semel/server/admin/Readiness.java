@@ -68,11 +68,14 @@ public final class Readiness {
                 : peers);
     Optional<String> why = status.whyNotReady(current, others.answers().values());
     // A peer that is starting lists no replicas yet.
-    boolean haveAllTold =
-        others.unreachable().isEmpty()
-            && others.answers().values().stream()
-                .noneMatch(it -> it.state() == NodeStatus.State.STARTING);
-    if (why.isEmpty() && !others.answers().isEmpty() && haveAllTold) {
+    int asked = others.answers().size() + others.unreachable().size();
+    long told =
+        others.answers().values().stream()
+            .filter(it -> it.state() != NodeStatus.State.STARTING)
+            .count();
+    if (asked > 0 && told == 0 && status.groups().isEmpty()) {
+      return Optional.of("no other node has said which groups count on it");
+    } else if (why.isEmpty() && asked > 0 && told == asked) {
       holdsAll = true;
     }
     return why;

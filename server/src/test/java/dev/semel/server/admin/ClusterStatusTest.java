@@ -326,9 +326,10 @@ class ClusterStatusTest {
 
   @Test
   void peersThatAreStillStartingAreAskedAgainWhetherTheyCountOnIt() {
-    MAP.nodes().forEach(it -> answerEmpty(it.id(), "starting"));
-    answerEmpty(5, "serving");
+    MAP.nodes().forEach(it -> answerEmpty(it.id(), it.id() == 5 ? "serving" : "starting"));
     Readiness readiness = readinessOf(5, placedOn(1, 2, 3, 4, 6));
+    assertThat(readiness.whyNot()).contains("no other node has said which groups count on it");
+    answerEmpty(8, "serving");
     var _ = readiness.whyNot();
 
     answer(1, 5L, MEMBERS);
