@@ -113,6 +113,22 @@ class DeferredTimersTest {
     assertThat(fired("busy").split(" ")).isSorted().hasSize(isPurged ? 1 : 600);
   }
 
+  @Test
+  void oneIsRunAgainOnceASecond() {
+    List<String> runs = new ArrayList<>();
+    byte[] input =
+        lone.input(
+            tx -> {
+              runs.add(tx.key());
+              var _ = tx.now();
+            });
+    lone.run("ann", tx -> tx.schedule("t", Duration.ofSeconds(1), "run", input));
+    letClocksDisagree();
+    lone.runSeconds(10);
+
+    assertThat(runs).hasSizeBetween(8, 11);
+  }
+
   private void fillTheBacklog() {
     group.destinations = List.of(Destination.fenced("pay").withBacklogQuota(1));
     group.services.get("pay").down = true;
