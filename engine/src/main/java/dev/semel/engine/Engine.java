@@ -282,7 +282,7 @@ public final class Engine {
             runner,
             new TimerOperations(group.group(), ports, log, pending, timers, purges::hidesTimer),
             purges,
-            new KeyRecords(ports, log, clock, pending, purges),
+            new KeyRecords(log, clock, pending, purges),
             new Feed(group, primaryLog, rows, ports, counters, log, clock));
     outbox.tick();
     return new GroupEngine.Parts(

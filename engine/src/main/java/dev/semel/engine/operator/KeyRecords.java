@@ -2,7 +2,6 @@ package dev.semel.engine.operator;
 
 import dev.semel.engine.purge.Purge;
 import dev.semel.engine.purge.Purges;
-import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -18,8 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Shows one key's records to an operator, as they all were at one op. */
-public record KeyRecords(
-    PrimaryPorts ports, DecisionLog log, GroupClock clock, PendingState pending, Purges purges) {
+public record KeyRecords(DecisionLog log, GroupClock clock, PendingState pending, Purges purges) {
   /** A page ends with the record that brings it to this size. */
   private static final int PAGE_BYTES = 512 << 10;
 
