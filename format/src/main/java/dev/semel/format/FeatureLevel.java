@@ -39,11 +39,14 @@ public final class FeatureLevel {
   /** A restore begins a history with other entries, so it cannot finish one that level 9 began. */
   public static final int RECOUNTED_RESTORES = 10;
 
+  /** A restore may choose a later first view, so it cannot finish one that level 10 began. */
+  public static final int SPACED_RESTORES = 11;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
   public static final int LOWEST_WRITTEN = DUE_INDEX;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = RECOUNTED_RESTORES;
+  public static final int HIGHEST = SPACED_RESTORES;
 
   private FeatureLevel() {}
 
