@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A backup counts as catching up only if it lacks over 200 entries, whatever their size. Readiness asked nothing else.
 
-**Fix.** A backup that knows of a commit which it lacks leaves itself out of its group's healthy members, and is then not ready. The primary sends entries before it commits them, so that happens only once its window is full or a frame is lost. The probe waits up to a second for such a lag to end.
+**Fix.** A backup that knows of a commit which it lacks leaves itself out of its group's healthy members, and is then not ready. The primary sends entries before it commits them, so that happens only once its window is full or a frame is lost. The probe waits up to a second for such a lag to end. A node that was only paused or cut off [learns of its lag later](reconnected-node-is-ready-too-soon.md).
 
 **Not chosen.** Changing the replica's state: a member that is catching up makes its node unfit to lead, and a busy backup would flap. Asking each primary would make every probe wait for peers.
 

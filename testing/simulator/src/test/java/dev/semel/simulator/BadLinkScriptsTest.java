@@ -168,6 +168,28 @@ class BadLinkScriptsTest {
     assertThat(status(away, 0).orElseThrow().healthyMembers()).hasSize(3);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: reconnected-node-is-ready-too-soon",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatHasJustBeenReconnected() {
+    ScriptedCluster semel = new ScriptedCluster(3, 1, settings(1 << 26, 1 << 20, 1 << 30));
+    Machine away = semel.cluster.machine(semel.primary(0).node() % 3 + 1);
+    semel.cluster.network().limitRateInto(away.node(), 100_000);
+    Runnable mend =
+        semel.cluster.network().sever((from, to, _) -> from == away.node() || to == away.node());
+    IntStream.range(0, 100).forEach(_ -> semel.store(0, 100_000));
+    mend.run();
+
+    for (int step = 0; step < 100; step++) {
+      semel.run(50 * MILLI);
+      var lagging = status(away, 0).orElseThrow();
+      if (lagging.state().name().equals("BACKUP")) {
+        assertThat(lagging.healthyMembers()).noneMatch(it -> it.node() == away.node());
+      }
+    }
+  }
+
   /** Chunks, data and link are all a 128th of their size on a link of 1 Gbit/s. */
   @ParameterizedTest
   @CsvSource({"2, 1", "70, 1", "70, 8"})
