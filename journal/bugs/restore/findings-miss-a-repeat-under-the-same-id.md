@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** It also lists an effect that has ended in the restored state, and that a later history repeats.
 
 **Test.** `RestoredWithdrawalsTest.aReturnToAWithdrawalListsTheRepeatOfAnotherHistory`.
+
+**Found again** by seed 6024657. The first fix covered only effects that the restored state had emitted. One restore dropped a command whose call was withdrawn, a second returned to while that call was open, and an operator had it repeated. A third returned to the history without the command, and listed nothing. Its only line, from the first restore, said "withdrawn". The ledger now lists every repeat of an effect that is not open in the restored state. `RestoreFindingsTest.aRepeatIsListedThoughAnEarlierRestoreHadDroppedItsCommand` shows it.

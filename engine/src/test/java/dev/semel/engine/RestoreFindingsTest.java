@@ -94,6 +94,30 @@ class RestoreFindingsTest extends RestoreFixture {
   }
 
   @Test
+  void aRepeatIsListedThoughAnEarlierRestoreHadDroppedItsCommand() {
+    start(DestinationKind.AT_MOST_ONCE);
+    long before = moment();
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1)));
+    long open = moment();
+    app.run(Transaction::purge);
+    pay.down = false;
+    group.runSeconds(60);
+    List<Entry> first = log();
+    archive().at(before).run();
+    resume();
+    TestRestore without = archive();
+    new TestRestore(group, first).at(open).followedBy(log()).run();
+    resume();
+    repeatTheUnknown();
+    assertThat(pay.actions).containsExactly("1");
+
+    assertThat(without.followedBy(log()).run())
+        .map(RestoreFixture::describe)
+        .containsExactly("1 DROPPED 1");
+  }
+
+  @Test
   void aHeldFollowOnWhoseRepeatAGapHidesIsListed() {
     start(DestinationKind.AT_MOST_ONCE);
     app.onOutcome = (tx, _) -> tx.emit(call(2));

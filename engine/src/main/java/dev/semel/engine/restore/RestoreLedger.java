@@ -312,19 +312,22 @@ final class RestoreLedger {
     } else if (call.kind == null
         && row.repeats() > 0
         && isSendable(call.progress)
-        && hasEndedInRestoredState(call.id)) {
+        && !isOpenInRestoredState(call.id)) {
       call.emitted = row;
       call.kind = Finding.Kind.DROPPED;
     }
   }
 
-  /** A history that began before that end may have had it repeated under the same ID. */
-  private boolean hasEndedInRestoredState(EffectId id) {
+  /**
+   * If not, it has ended, or an earlier restore has dropped it. A history that began while it was
+   * open may still have had it repeated under the same ID.
+   */
+  private boolean isOpenInRestoredState(EffectId id) {
     if (!knows(restored, cut.history(), id)) {
       return false;
     }
     EffectRow row = new PageCursor(restoredRows, id.destination()).find(id.sequence());
-    return row == null || isSettled(row);
+    return row != null && !isSettled(row);
   }
 
   /**
