@@ -63,6 +63,24 @@ class FullRestartTest {
   }
 
   @Test
+  void aReleaseWithNothingToReleaseStopsNoCallWhileItWaitsForTheBackups() {
+    group.startWithPay(DestinationKind.FENCED);
+    group.restartAll(group.commit);
+    group.release();
+    group.runSeconds(5);
+    group.callsOnlyInTicks = true;
+    group.order("o");
+    assertThat(pay.sent).isEmpty();
+    group.backupsAnswer = false;
+    group.backupsConfirm = true;
+
+    group.submit(new Release(null));
+    group.runSeconds(5);
+
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
   void anAtMostOnceFollowOnIsNotSentAgainAndAnEarlierReleaseDoesNotCount() {
     group.destinations =
         List.of(

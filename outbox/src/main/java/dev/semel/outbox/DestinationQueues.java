@@ -35,6 +35,9 @@ public final class DestinationQueues {
   private final PrimaryPorts ports;
   private final DecisionLog log;
 
+  /** The first entry after the group's last full restart, or 0. */
+  private final long restartOp;
+
   /** In order of destination number. */
   private final DestinationQueue[] queues;
 
@@ -55,6 +58,7 @@ public final class DestinationQueues {
     group = view.group();
     ports = view.ports();
     log = view.log();
+    restartOp = view.restart().op();
     queuesByNumber = new DestinationQueue[1 + metadata.destinations().size() + declared.size()];
     addDeclared(view, declared, metadata);
     addLeftOver(view, declared, metadata.destinations());
@@ -202,6 +206,10 @@ public final class DestinationQueues {
           if (wasRestored && awaitsReceiver(record.name())) {
             left = left.with(Hold.EXACT_RESTORE, Hold.RELEASED_UNCONFIRMED);
             unconfirmed.add(record.name());
+          }
+          long releasedOp = record.fields().number(DestinationField.RELEASED_OP);
+          if (left.equals(record.holds()) && releasedOp >= Math.max(1, restartOp)) {
+            return record;
           }
           return record
               .withHolds(left)

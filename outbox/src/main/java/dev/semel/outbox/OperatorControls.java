@@ -82,7 +82,10 @@ public final class OperatorControls {
     } else {
       destinationState.endControlWaits();
     }
-    destinationState.update(next);
+    // Each update stops the calls until its entry may leave.
+    if (!next.equals(destinationState.record())) {
+      destinationState.update(next);
+    }
   }
 
   /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
