@@ -326,7 +326,7 @@ def judge_restores(case: Case, flows: Flows) -> None:
             need(False, "BR7 no finding is a later history's copy of a call", finding, acts)
             continue
         need(
-            all(each["id"] != finding["id"] for each in acts)
+            all(each["id"] != finding["id"] or is_allowed_repeat(case, finding, each) for each in acts)
             if finding["state"] == "withdrawn"
             else finding["state"] not in ("succeeded", "refused")
             or answer[0] == 499
@@ -340,6 +340,20 @@ def judge_restores(case: Case, flows: Flows) -> None:
             "BR7 a finding is closed only if it succeeded or an operator settled it",
             finding,
         )
+
+
+def is_allowed_repeat(case: Case, withdrawn: Json, act: Json) -> bool:
+    """A withdrawn call acts under its ID only at an operator's word, in a history that has dropped the withdrawal."""
+    history = int(act["from"]) // 10
+    is_unknown = history > withdrawn["restore"] or (
+        history == withdrawn["restore"]
+        and withdrawn["why"] == "withdrawn-later"
+        and withdrawn["destination"] in ("keyed", "once")  # At a fenced receiver it gets a new ID.
+    )
+    return is_unknown and any(
+        each["id"] == act["id"] and each["verb"].startswith("repeat") and each["t0"] < act["t"]
+        for each in case.decisions.get(act["tag"], [])
+    )
 
 
 def ends_of_pauses(case: Case) -> list[float]:

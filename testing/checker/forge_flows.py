@@ -143,6 +143,13 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
             if each["state"] == state and where in each["destination"] and each["path"][3:] in acts
         )
 
+    def withdrawn_call_acts(repeated: bool) -> Any:
+        """In the history that the restore began. No repeat excuses a dropped command's call."""
+        found = next(each for each in record["findings"] if (each["why"], each["state"]) == ("dropped", "withdrawn"))
+        call = {"id": found["id"], "tag": found["path"][3:]}
+        repeat = find("decision", lambda each: each["s"] == 200, 0) | call | {"verb": "repeat?", "t0": 0}
+        return None, act() | call | {"from": str(10 * found["restore"] + 1)}, *[repeat] * repeated
+
     def given_up() -> Any:
         return write() | {
             "e": "decision",
@@ -265,6 +272,8 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         and (None, {"e": "verified", "t": 0, "wall": "", "code": 1, "said": "its first upload has not finished"}),
         "BR3": lambda: restores and (None, act() | {"e": "call", "from": "1", "t": 10**9}),
         "BR7 a restore's": lambda: (acts[finding("succeeded")],),
+        "BR7 a restore's findings": lambda: withdrawn_call_acts(False),
+        "BR7 a restore's findings are": lambda: withdrawn_call_acts(True),
         "BR7 no finding": lambda: swap(acts[finding("succeeded", "once")], id="0-0-0-0"),
         "BR7 a dropped": lambda: any(each["at"] for each in restores) and swap(purged(), s=422),
         "BR7/P14": lambda: any(each["at"] for each in restores)

@@ -28,7 +28,11 @@ def load(folder: pathlib.Path) -> Json:
     return {
         "plan": json.loads((folder / "plan.json").read_text()),
         "faults": lines(folder / "faults.jsonl"),
-        "findings": [each for path in folder.glob("findings-*.jsonl") for each in lines(path)],
+        "findings": [
+            each | {"restore": int(path.stem[9:]) // 10}
+            for path in folder.glob("findings-*.jsonl")
+            for each in lines(path)
+        ],
         "clients": [each for path in folder.glob("client-*.jsonl") for each in lines(path)],
         "services": sorted(
             (each | {"dest": path.stem[8:]} for path in folder.glob("service-*.jsonl") for each in lines(path)),
