@@ -109,14 +109,18 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
   /** A restore must not forget a claim whose call has left, so the answer waits for the archive. */
   void serve(ClaimKey claim, PrimaryPorts ports, Consumer<GroupReply> then) {
     long nowMillis = claim.use() == null ? ports.agreedTime().reachedMillis() : 0;
-    decide(claim, nowMillis, gate.onceArchived(then));
+    int heardLevel = ports.peersLevel();
+    boolean hearsOldNode = heardLevel > 0 && heardLevel < FeatureLevel.ASKED_HOLDERS;
+    decide(claim, nowMillis, hearsOldNode, gate.onceArchived(then));
   }
 
-  private void decide(ClaimKey claim, long nowMillis, Consumer<GroupReply> then) {
+  private void decide(
+      ClaimKey claim, long nowMillis, boolean hearsOldNode, Consumer<GroupReply> then) {
     ByteWriter key = SystemTable.CHOSEN_KEYS.key().int64(claim.key().getMostSignificantBits());
     RowRef row = pending.find(key.int64(claim.key().getLeastSignificantBits()).toArray());
     if (!row.isLoaded()) {
-      pending.whenLoaded(row, List.of(row), () -> decide(claim, nowMillis, then), then);
+      pending.whenLoaded(
+          row, List.of(row), () -> decide(claim, nowMillis, hearsOldNode, then), then);
       return;
     }
     byte[] stored = pending.read(row);
@@ -159,7 +163,7 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
     if (after.equals(before)) {
       log.await(Waiter.ofRead(reply, then));
     } else if (log.hasRoom()) {
-      pending.write(row, after.encode(), bucketOf(after));
+      pending.write(row, after.encode(), bucketOf(after, hearsOldNode));
       log.await(Waiter.ofWrite(reply, then));
       log.sealIfFull();
     } else {
@@ -167,9 +171,12 @@ record KeyRegistry(DecisionLog log, ArchiveGate gate, GroupClock clock, PendingS
     }
   }
 
-  /** An earlier release would take the claims to last for as long as the row. */
-  private long bucketOf(KeyRow row) {
-    return log.featureLevel() < FeatureLevel.ASKED_HOLDERS
+  /**
+   * An earlier release would take the claims to last for as long as the row. A low level alone does
+   * not show one, since a new group has that until it has heard all of its members.
+   */
+  private long bucketOf(KeyRow row, boolean hearsOldNode) {
+    return hearsOldNode && log.featureLevel() < FeatureLevel.ASKED_HOLDERS
         ? row.end
         : GroupClock.bucketFor(row.end, ClaimKey.LONGEST_WAIT);
   }

@@ -147,6 +147,18 @@ class SharedKeyAgeTest extends SharedKeyFixture {
   }
 
   @Test
+  void norIsOneInANewGroupThatHasYetToHearAllItsMembers() {
+    group.lacksAMember = true;
+    start();
+    emit("first");
+    pause(true);
+    emitWithNoHandler();
+    outwaitTheClaim();
+    assertThat(pay.actions).hasSize(1);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
   void norIsOneThatTheOtherHasOvertaken() {
     start();
     pay.instead =

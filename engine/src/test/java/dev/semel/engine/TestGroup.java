@@ -119,6 +119,9 @@ final class TestGroup {
   /** What the members support. */
   int featureLevel = Engine.FEATURE_LEVEL;
 
+  /** While a member is down, the group's own level does not rise. */
+  boolean lacksAMember;
+
   /** That of the heard nodes which hold only other groups. */
   int otherGroupsLevel = Engine.FEATURE_LEVEL;
 
@@ -366,7 +369,7 @@ final class TestGroup {
     wallMillis += 10;
     busyNanos += (long) (busyShare * TimeUnit.MILLISECONDS.toNanos(10));
     services.tick();
-    primary.offerFeatureLevel(featureLevel);
+    primary.offerFeatureLevel(lacksAMember ? 0 : featureLevel);
     ticking = true;
     primary.tick();
     ticking = false;
