@@ -145,24 +145,6 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
    * another holder may yet act or give up.
    */
   public void release(OpenEffect effect, Consumer<Boolean> then) {
-    if (effect.unprovenRefusals() == 0) {
-      giveBack(effect, then);
-      return;
-    }
-    // The provider may have stored that refusal, so no different call may get the key.
-    ask(
-        effect,
-        Purpose.REFUSED,
-        claimed -> {
-          if (claimed == null) {
-            then.accept(false);
-          } else {
-            giveBack(effect, then);
-          }
-        });
-  }
-
-  private void giveBack(OpenEffect effect, Consumer<Boolean> then) {
     ask(
         effect,
         Purpose.RELEASE,
