@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore does with a call that a dropped decision withdrew. */
 class RestoredWithdrawalsTest extends RestoreFixture {
@@ -58,10 +59,10 @@ class RestoredWithdrawalsTest extends RestoreFixture {
     assertThat(findings).hasSize(1);
   }
 
-  @ParameterizedTest
-  @EnumSource(DestinationKind.class)
-  void aHandlerHearsOfNoWithdrawalOnceAnotherHistoryHasMadeTheCall(DestinationKind kind) {
-    start(kind);
+  /**
+   * Returns a time at which a call was waiting, whose handler has yet to hear of its withdrawal.
+   */
+  private long emitAndCancelUnheard() {
     app.onOutcome =
         (_, _) -> {
           throw new IllegalStateException("not yet");
@@ -72,8 +73,34 @@ class RestoredWithdrawalsTest extends RestoreFixture {
     app.run(tx -> tx.cancel("booking"));
     pay.down = false;
     group.runSeconds(60);
-    TestRestore first = archive();
     app.onOutcome = (tx, outcome) -> tx.put("succeeded", outcome.succeeded());
+    return open;
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: refusal-is-heard-before-the-receivers-confirm")
+  void aHandlerHearsOfNoWithdrawalWhileAReceiverCanStillShowALostRepeat() {
+    start(DestinationKind.FENCED);
+    long open = emitAndCancelUnheard();
+    TestRestore first = archive();
+    archive().at(open).run();
+    first.withIdleHistory(log());
+    resume();
+    repeatTheUnknown();
+
+    first.run();
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.openEffects()).as("calls whose handlers have yet to hear").isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aHandlerHearsOfNoWithdrawalOnceAnotherHistoryHasMadeTheCall(DestinationKind kind) {
+    start(kind);
+    long open = emitAndCancelUnheard();
+    TestRestore first = archive();
     archive().at(open).run();
     resume();
     repeatTheUnknown();
