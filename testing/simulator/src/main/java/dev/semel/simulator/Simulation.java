@@ -2,6 +2,7 @@ package dev.semel.simulator;
 
 import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.read.HistoryReader;
 import dev.semel.engine.Engine;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.Counters;
@@ -194,7 +195,7 @@ public final class Simulation {
     ArchivedHistory archived = cluster.archiveTo(archive);
     history.add(new ArchiveRestores(world, logs, archived));
     if (archive.effectsWait()) {
-      history.add(new ArchivedFirst(logs, archived));
+      history.add(new ArchivedFirst(logs, group -> new HistoryReader(archived).end(group)));
     }
     new ArchiveFaults(world, archive, client, nemesis::hasStopped).start();
   }

@@ -35,12 +35,30 @@ class SimulationTest {
     assertThat(Campaign.run(575615753782L, 1, 1, 1).failures()).isEmpty();
   }
 
-  /**
-   * These showed a deadline that waited, an idle group's late archive, a gap in a ledger, a check
-   * that forbade a freed key, and claims that slow commits starved.
-   */
+  /** Each showed a bug of the system or of a check. The journal names them. */
   @ParameterizedTest
-  @ValueSource(longs = {363703615247L, 363703616028L, 363703617353L, 5000150, 5000396})
+  @ValueSource(
+      longs = {
+        363703615247L,
+        363703616028L,
+        363703617353L,
+        5000150,
+        5000396,
+        6004551,
+        6005581,
+        6005777,
+        6006556,
+        6007629,
+        6008045,
+        6008797,
+        6011427,
+        6012750,
+        6014081,
+        6015636,
+        6017717,
+       
+        6028777
+      })
   void seedsThatOnceFailedAreClean(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
   }

@@ -1,8 +1,6 @@
 package dev.semel.simulator.check;
 
-import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.read.GroupEnd;
-import dev.semel.backup.read.HistoryReader;
 import dev.semel.format.Attachment;
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectProgress;
@@ -31,8 +29,13 @@ import java.util.stream.Stream;
 
 /** Nothing leaves before it is archived: no effect, no report of closed ones, and no "done". */
 public final class ArchivedFirst implements Checker {
+  /** Reads the archive as a restore would. */
+  public interface Ends {
+    GroupEnd of(int group) throws IOException;
+  }
+
   private final CommittedLogs logs;
-  private final ArchivedHistory history;
+  private final Ends ends;
 
   /** For each group, the last committed op at which it was detached, or 0. */
   private final long[] detachedOps;
@@ -46,9 +49,9 @@ public final class ArchivedFirst implements Checker {
   /** Those whose detachment is in the cluster file, so that the archive need not show it. */
   private final BitSet noted = new BitSet();
 
-  public ArchivedFirst(CommittedLogs logs, ArchivedHistory history) {
+  public ArchivedFirst(CommittedLogs logs, Ends ends) {
     this.logs = logs;
-    this.history = history;
+    this.ends = ends;
     detachedOps = new long[logs.groups()];
   }
 
@@ -68,6 +71,7 @@ public final class ArchivedFirst implements Checker {
       case Event.Sent(ObservedCall call) ->
           check(
               call.id().group(),
+              call.view(),
               attached -> call.view() < attached.view(),
               event,
               "a call",
@@ -75,6 +79,7 @@ public final class ArchivedFirst implements Checker {
       case Event.ClosedReported(DestinationChannel channel, List<Range> ranges) ->
           check(
               channel.group(),
+              channel.view(),
               attached -> channel.view() < attached.view(),
               event,
               "a report of closed effects",
@@ -93,6 +98,7 @@ public final class ArchivedFirst implements Checker {
               && !(change instanceof GroupRequest.RetryEffect) ->
           check(
               done.group(),
+              done.view(),
               attached -> done.op() < attached.op(),
               event,
               "an operator's answer",
@@ -132,19 +138,35 @@ public final class ArchivedFirst implements Checker {
     return attached != null && attached.op() > detachedOps[group];
   }
 
+  /**
+   * A new primary cannot know how far its predecessor had archived, so it calls the archive
+   * incomplete until that reaches its own view.
+   */
+  private boolean awaitsSuccessor(int group, long view, GroupEnd end) {
+    List<Point> log = logs.of(group);
+    return log.getLast().entryView() > view && log.get((int) end.op()).entryView() <= view;
+  }
+
   /** A detachment frees only what precedes the entry that ends it. */
   private void check(
-      int group, Predicate<Entry> precedes, Event event, String what, Predicate<Point> isCovered) {
+      int group,
+      long view,
+      Predicate<Entry> precedes,
+      Event event,
+      String what,
+      Predicate<Point> isCovered) {
     boolean isDetached =
         detachedOps[group] > 0
             && (!isAttachedAgain(group)
                 || precedes.test(Objects.requireNonNull(attachments.get(group))));
     String rule = what + " waits for the archive";
     try {
-      GroupEnd end = new HistoryReader(history).end(group);
+      GroupEnd end = ends.of(group);
       boolean excused =
           isDetached && (!end.complete() || (noted.get(group) && end.op() < detachedOps[group]));
-      if (!excused && !(end.complete() && isCovered.test(logs.of(group).get((int) end.op())))) {
+      if (!excused
+          && !((end.complete() || awaitsSuccessor(group, view, end))
+              && isCovered.test(logs.of(group).get((int) end.op())))) {
         throw new Violation(
             rule,
             event

@@ -7,6 +7,7 @@ import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * In the end it acts on every one that committed, unless it refuses or an operator closes it.
  */
 public final class ExactlyOnce implements Checker {
+  /** A clock that is fast by more than the margin and at most the tolerance passes for right. */
+  private static final long TOLERANCE_MILLIS = 5_000;
+
+  private static final long MARGIN_MILLIS = FakeServices.KEY_LIFETIME.toMillis() / 10;
+
   private final Map<Integer, EmittedEffect> owed = new LinkedHashMap<>();
   private final Map<Integer, ObservedCall> acted = new HashMap<>();
 
@@ -30,6 +36,10 @@ public final class ExactlyOnce implements Checker {
 
   private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
   private final Set<Integer> wrongClocks = new HashSet<>();
+  private boolean hadFastClock;
+
+  /** The intents whose first attempts such a clock may have dated. */
+  private final Set<Integer> postdated = new HashSet<>();
 
   public ExactlyOnce(int members, LongPredicate hasPassed) {
     this.members = members;
@@ -52,7 +62,10 @@ public final class ExactlyOnce implements Checker {
       case Event.Deciding(int intent, GroupRequest.DiscardEffect _) -> excuse(intent);
       case Event.Rejected(ObservedCall call, int _) -> rejected.add(call.intent());
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
-      case Event.ClockJumped(int node) -> wrongClocks.add(node);
+      case Event.ClockJumped(int node, long errorMillis) -> {
+        wrongClocks.add(node);
+        hadFastClock |= errorMillis > MARGIN_MILLIS && errorMillis <= TOLERANCE_MILLIS;
+      }
       default -> {}
     }
   }
@@ -76,10 +89,20 @@ public final class ExactlyOnce implements Checker {
   private void onActed(ObservedCall call) {
     owed.remove(call.intent());
     ObservedCall first = acted.putIfAbsent(call.intent(), call);
-    // An idempotency key's age is measured by most of its group's clocks, so a call may repeat
-    // if half of them are wrong.
-    if (first != null && (call.provider() != Provider.CARDS || 2 * wrongClocks.size() < members)) {
+    if (first == null && hadFastClock) {
+      postdated.add(call.intent());
+    } else if (first != null && !mayHaveMisjudgedKey(first, call)) {
       throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
     }
+  }
+
+  /**
+   * An idempotency key's age is measured by most of its group's clocks. For a lifetime as short as
+   * the simulator's, P3 needs them all, since a later primary goes by an earlier one's date.
+   */
+  private boolean mayHaveMisjudgedKey(ObservedCall first, ObservedCall repeat) {
+    return repeat.provider() == Provider.CARDS
+        && (2 * wrongClocks.size() >= members
+            || (postdated.contains(repeat.intent()) && repeat.view() > first.view()));
   }
 }

@@ -56,7 +56,7 @@ public final class TimersFire implements Checker {
 
   @Override
   public void observe(Event event) {
-    if (event instanceof Event.ClockJumped(int node)) {
+    if (event instanceof Event.ClockJumped(int node, long _)) {
       wrongClocks.add(node);
     } else if (event instanceof Event.TimerThrew(Decision scheduledBy)) {
       threw.add(scheduledBy);

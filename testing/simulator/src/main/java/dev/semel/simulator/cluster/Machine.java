@@ -199,7 +199,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
   public void setWallError(long millis) {
     jumps.put(world.now(), new Jump(latestWallMillisBy(world.now()), millis));
     wallErrorMillis = millis;
-    cluster.history.record(new Event.ClockJumped(node));
+    cluster.history.record(new Event.ClockJumped(node, millis));
   }
 
   boolean hasPower() {

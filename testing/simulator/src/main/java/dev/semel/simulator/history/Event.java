@@ -141,7 +141,7 @@ public sealed interface Event {
   record Alarmed(Provider provider, int group, String why) implements Event {}
 
   /** A machine's wall clock is wrong from now on. */
-  record ClockJumped(int node) implements Event {}
+  record ClockJumped(int node, long errorMillis) implements Event {}
 
   /** A handler has given an effect a deadline, in a decision that may never commit. */
   record DeadlineSet(int intent, long wallMillis) implements Event {}

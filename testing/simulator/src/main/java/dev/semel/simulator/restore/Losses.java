@@ -8,11 +8,13 @@ import dev.semel.backup.layout.HeldOps;
 import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Series;
 import dev.semel.backup.layout.StreamSegment;
+import dev.semel.backup.read.HistoryReader;
 import dev.semel.format.effect.EffectId;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.world.Violation;
+import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -34,10 +37,18 @@ final class Losses implements Checker {
   /** A call that did not wait for the storage. The entries behind it lie between these ops. */
   private record Exposure(ObservedCall call, long afterOp, long throughOp) {}
 
-  private record Position(int group, long op) {}
+  record Position(int group, long op) {}
+
+  private static final BinaryOperator<Entry> LATER =
+      maxBy(Comparator.comparingLong(Entry::view).thenComparingLong(Entry::op));
 
   /** The last committed entry of each group of the present history. */
   private final Map<Integer, Entry> committed = new TreeMap<>();
+
+  /** The entry that began each group's latest view, and its members' latest checkpoint. */
+  private final Map<Integer, Entry> viewStarts = new TreeMap<>();
+
+  private final Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
 
   /** For each intent, a committed op from before the present history first emitted it. */
   private final Map<Integer, Long> emittedAfter = new HashMap<>();
@@ -77,11 +88,17 @@ final class Losses implements Checker {
   public void observe(Event event) {
     switch (event) {
       // A restored history may have lower ops than a surviving cluster, but has higher views.
-      case Event.Learnt(int _, int group, Entry entry) ->
-          committed.merge(
-              group,
-              entry,
-              maxBy(Comparator.comparingLong(Entry::view).thenComparingLong(Entry::op)));
+      case Event.Learnt(int _, int group, Entry entry) -> {
+        committed.merge(group, entry, LATER);
+        if (entry.kind() == Entry.Kind.VIEW_START) {
+          viewStarts.merge(group, entry, LATER);
+        }
+      }
+      case Event.Stored stored ->
+          checkpoints.merge(
+              stored.group(),
+              stored.checkpoint(),
+              maxBy(Comparator.comparingLong(Checkpoint::view).thenComparingLong(Checkpoint::op)));
       case Event.Sent(ObservedCall call) when !isGated ->
           exposures.add(
               new Exposure(
@@ -112,6 +129,22 @@ final class Losses implements Checker {
     exposures.clear();
     emittedAfter.clear();
     return lost;
+  }
+
+  /**
+   * Whether the storage lacks entries from before a group's latest view, and has nothing beyond a
+   * member's checkpoint. That view's primary cannot tell this from a storage that has lost them.
+   */
+  boolean endsBeforeAFailOver(ArchivedHistory history) throws IOException {
+    HistoryReader reader = new HistoryReader(history);
+    for (Map.Entry<Integer, Entry> start : viewStarts.entrySet()) {
+      Checkpoint dropped = checkpoints.get(start.getKey());
+      if (dropped != null
+          && reader.end(start.getKey()).op() <= Math.min(start.getValue().op() - 2, dropped.op())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Neither the operator, the cluster file nor a surviving node knows of these calls. */
@@ -163,11 +196,7 @@ final class Losses implements Checker {
         .allMatch(op -> stored.contains(new Position(exposure.call.id().group(), op)));
   }
 
-  /**
-   * Entries beyond a hole cannot be read until a checkpoint has bridged it, and those beyond that
-   * checkpoint not until a later segment says that they follow it.
-   */
-  private static Set<Position> entriesIn(ArchivedHistory history, int groups) throws IOException {
+  static Set<Position> streamedIn(ArchivedHistory history) throws IOException {
     Set<Position> stored = new HashSet<>();
     for (int stream : history.streamEnds().keySet()) {
       Series<StreamSegment> series = history.stream(stream);
@@ -177,6 +206,15 @@ final class Losses implements Checker {
         }
       }
     }
+    return stored;
+  }
+
+  /**
+   * Entries beyond a hole cannot be read until a checkpoint has bridged it, and those beyond that
+   * checkpoint not until a later segment says that they follow it.
+   */
+  private static Set<Position> entriesIn(ArchivedHistory history, int groups) throws IOException {
+    Set<Position> stored = streamedIn(history);
     for (int group : IntStream.range(0, groups).toArray()) {
       ArchivedCheckpoint latest = history.checkpoints(group).series().latest();
       long hole =

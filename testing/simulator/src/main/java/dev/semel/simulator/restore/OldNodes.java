@@ -17,8 +17,10 @@ import java.util.function.BiConsumer;
  * The nodes of the old cluster that a take-over reaches.
  *
  * @param pause lets some time pass
+ * @param gaps looks whenever they have been asked, as they are before and after each trial
  */
-record OldNodes(List<Machine> machines, int groups, Runnable pause) implements Planner.Survivors {
+record OldNodes(List<Machine> machines, int groups, Runnable pause, GapWatch gaps)
+    implements Planner.Survivors {
   private static final int POLLS_OF_A_DRAIN = 12;
 
   @Override
@@ -32,6 +34,9 @@ record OldNodes(List<Machine> machines, int groups, Runnable pause) implements P
               host.archiveStatusBeside(heard)
                   .thenAccept(status -> status.evidence(node, groups).forEach(evidence::add));
         });
+    if (!heard.isEmpty()) {
+      gaps.look();
+    }
     return List.copyOf(evidence);
   }
 

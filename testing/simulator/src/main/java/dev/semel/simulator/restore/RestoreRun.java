@@ -362,11 +362,7 @@ public final class RestoreRun {
                 + ", and is "
                 + manner);
     isIntact &= losses.isGated();
-    RestoreTool.Restored restored =
-        restore(
-            wanted,
-            new OldNodes(
-                fate == OldCluster.REACHED ? old : List.of(), shape.groups(), () -> pollFor(100)));
+    RestoreTool.Restored restored = restore(wanted, fate == OldCluster.REACHED ? old : List.of());
     if (losses.isGated()) {
       world.after(10 * World.SECOND, () -> old.forEach(Machine::destroy));
     } else {
@@ -385,22 +381,36 @@ public final class RestoreRun {
     }
   }
 
-  private RestoreTool.Restored restore(RestoreOptions options, OldNodes reached) {
-    return switch (tool.run(requestOf(true, options), reached, this::newCluster)) {
+  private RestoreTool.Restored restore(RestoreOptions options, List<Machine> reached) {
+    GapWatch gaps = watchGaps();
+    OldNodes survivors = new OldNodes(reached, shape.groups(), () -> pollFor(100), gaps);
+    return switch (tool.run(requestOf(true, options), survivors, this::newCluster)) {
       case RestoreTool.Restored restored -> restored;
+      case RestoreTool.Refused(String why)
+          when why.contains("Stop the old nodes") && gaps.sawNewGapEachTime() -> {
+        reached.forEach(Machine::destroy);
+        yield restore(options, reached);
+      }
       case RestoreTool.Refused(String why) ->
           restore(options.after(why, isIntact, archive.hasPruned()), reached);
     };
   }
 
-  private void goOnWith(RestoreTool.Restored restored, Releases.Manner manner) {
+  GapWatch watchGaps() {
+    return new GapWatch(archive.direct().history(histories().getLast()), shape.groups());
+  }
+
+  private void goOnWith(RestoreTool.Restored restored, Releases.Manner manner) throws IOException {
     RestorePlan plan = restored.plan();
     RestoreOptions options = RestoreOptions.of(plan.request());
     isIntact &= options.trust() == Trust.AS_FOUND;
-    isExact &= isIntact && options.equals(RestoreOptions.NONE);
     if (isIntact && plan.whyIncomplete() != null) {
-      throw new Violation("an archive that effects wait for is complete", plan.whyIncomplete());
+      if (!losses.endsBeforeAFailOver(archive.direct().history(histories().getLast()))) {
+        throw new Violation("an archive that effects wait for is complete", plan.whyIncomplete());
+      }
+      isIntact = false;
     }
+    isExact &= isIntact && options.equals(RestoreOptions.NONE);
     checker.onRestored(restored.findings());
     errands.onRestored(isIntact);
     orders.forEach(order -> order.onRestored(options.cutMillis(), isIntact, losses.isGated()));

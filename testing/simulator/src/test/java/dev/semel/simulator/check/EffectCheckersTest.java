@@ -75,6 +75,23 @@ class EffectCheckersTest {
   }
 
   @Test
+  void oneClockExcusesAKeyedRepeatOnlyIfItPassedForRightAndPostdatedAnEarlierViewsCall() {
+    Event slightlyFast = new Event.ClockJumped(1, 2_000);
+    Event repeat = new Event.Acted(new ObservedCall(2, Provider.CARDS, ID, 6, 1), 201, true);
+    List.of(slightlyFast, CHARGED, repeat).forEach(new ExactlyOnce(5, _ -> false)::observe);
+
+    for (Event[] history :
+        new Event[][] {
+          {slightlyFast, CHARGED, CHARGED},
+          {CHARGED, slightlyFast, repeat},
+          {new Event.ClockJumped(1, 6_000), CHARGED, repeat},
+          {new Event.ClockJumped(1, -2_000), CHARGED, repeat}
+        }) {
+      rejects(new ExactlyOnce(5, _ -> false), "at most once", history);
+    }
+  }
+
+  @Test
   void anOperatorMayNotBeToldThatAnEffectWhichHappenedHasNotActed() {
     rejects(
         new OperatorInformed(),

@@ -79,6 +79,46 @@ class RestoreScriptsTest {
   }
 
   @Test
+  void onlyNewGapsExcuseATakeOverThatGivesUpOnItsTrials() {
+    RestoreRun run = started(1);
+    GapWatch gaps = run.watchGaps();
+    gaps.look();
+    beginLongOutage(run).run();
+    run.pollFor(5_000);
+    gaps.look();
+    assertThat(gaps.sawNewGapEachTime()).isTrue();
+
+    run.loadCalmly(4);
+    run.pollFor(5_000);
+    gaps.look();
+    assertThat(gaps.sawNewGapEachTime()).isFalse();
+  }
+
+  @Test
+  void anArchiveThatANewPrimaryCannotJoinMayCountAsIncomplete() throws IOException {
+    RestoreRun run = started(1);
+    ArchivedHistory history = run.archive.direct().history(Cluster.FIRST_HISTORY);
+    assertThat(run.losses.endsBeforeAFailOver(history)).isFalse();
+    run.archive.delayBy(60 * World.SECOND);
+    run.loadCalmly(4);
+    run.cluster().machines().forEach(Machine::kill);
+    run.archive.delayBy(0);
+    Runnable mend = run.archive.suffer(FakeArchive.Trouble.DOWN, _ -> true);
+    run.start();
+    run.loadCalmly(100);
+    Runnable letArrive = run.archive.stallCheckpoints();
+    mend.run();
+    run.pollFor(5_000);
+
+    run.takeOver(RestoreOptions.NONE, OldCluster.DESTROYED, Releases.Manner.CAREFUL);
+    letArrive.run();
+    run.start();
+    run.settle();
+
+    assertThat(run.lastPlan().whyIncomplete()).isNotNull();
+  }
+
+  @Test
   void anActionThatAnOperatorResolvedInAnotherHistoryIsListedOnce() {
     new Disasters(new World(670777876225L, null)).play();
   }
