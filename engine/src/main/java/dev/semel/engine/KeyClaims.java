@@ -119,7 +119,11 @@ record KeyClaims(
               ? afterCall(claim, nowMillis)
               : holds ? with(others, pinned, fate) : null;
       case ANSWERED -> holds ? knowing(Fate.ANSWERED) : null;
-      case REFUSED -> holds && fate != Fate.ANSWERED ? with(others, pinned, Fate.REFUSED) : null;
+      // A key of the old form cannot note the refusal, so its holder stays and keeps it spent.
+      case REFUSED ->
+          holds && (fate == Fate.OPEN || fate == Fate.REFUSED)
+              ? with(others, pinned, Fate.REFUSED)
+              : null;
       case RELEASE -> holds ? with(others, pinned, fate) : null;
       case LEAVE -> holds && fate != Fate.ANSWERED ? with(others, true, fate) : null;
       case CLASH -> standing(claim) == Standing.SOLE ? soleOf(claim, LONG_AGO) : null;

@@ -8,6 +8,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,25 @@ class SharedKeyAgeTest extends SharedKeyFixture {
     emit("second");
     assertThat(pay.calls).hasSize(calls);
     assertThat(group.report("pay").unknown()).isEqualTo(unknown);
+  }
+
+  @Test
+  void aRefusalDoesNotFreeAKeyThatWasClaimedInTheOldForm() {
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS - 1;
+    start();
+    pay.instead = _ -> FakeServices.response(400, "{}");
+    List<Runnable> answers = new ArrayList<>();
+    group.claimAnswers = answers::add;
+    emit("first");
+    group.featureLevel = FeatureLevel.HIGHEST;
+    group.run(Duration.ofMillis(200));
+    group.claimAnswers = Runnable::run;
+    answers.forEach(Runnable::run);
+    group.runSeconds(5);
+    assertThat(heard).containsEntry("first", "refused");
+
+    emit("second", "key", "another body");
+    assertThat(pay.calls).hasSize(1);
   }
 
   @Test
