@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,32 @@ class SharedKeyWithdrawalTest extends SharedKeyFixture {
     emit("second", "key", "another body");
     group.runSeconds(10);
     assertThat(heard).isEqualTo(Map.of("first", "withdrawn", "second", "done"));
+  }
+
+  @Test
+  void moreCancelledCallsThanMemoryHoldsAreAllWithdrawn() {
+    group.limits = Limits.DEFAULT.withLittleMemory(4);
+    start();
+    pause(true);
+    List<String> names = IntStream.range(0, 400).mapToObj(i -> "call-" + i).toList();
+    names.forEach(name -> emit(name, name, "body"));
+    group.claimsFail = true;
+    names.forEach(name -> app.run(tx -> tx.cancel(name)));
+    group.runSeconds(10);
+    group.checkpoint();
+    group.claimsFail = false;
+    List<Runnable> answers = new ArrayList<>();
+    group.claimAnswers = answers::add;
+
+    for (int i = 0; i < 100; i++) {
+      group.run(Duration.ofMillis(300));
+      answers.forEach(Runnable::run);
+      answers.clear();
+      group.run(Duration.ZERO);
+      group.checkpoint();
+    }
+
+    assertThat(heard.values()).hasSize(names.size()).containsOnly("withdrawn");
   }
 
   @Test

@@ -321,6 +321,8 @@ public final class Scheduler {
             return;
           } else if (released && effect.key().isUnsettled()) {
             makeUnknown(effect, ChosenKeys.UNSETTLED);
+          } else if (released && withdrawals.tryWithdraw(effect)) {
+            resume(effect); // At the back of a long queue it would be spilled, and forget this.
           } else {
             waitOn(effect, released ? 0 : SECOND_NANOS);
           }

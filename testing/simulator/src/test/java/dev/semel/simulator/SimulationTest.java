@@ -56,8 +56,10 @@ class SimulationTest {
         6014081,
         6015636,
         6017717,
-       
-        6028777
+        6028777,
+        6010548,
+        6019468,
+        6036309
       })
   void seedsThatOnceFailedAreClean(long seed) {
     assertThat(Simulation.run(seed, null).violation()).isNull();
