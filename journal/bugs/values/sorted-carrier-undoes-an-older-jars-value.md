@@ -10,16 +10,16 @@ After a rename that was not noted, and a rollback, the older jar writes `{"limit
 
 **Fixed for that map,** which now keeps the stored order. A first attempt reversed it, since Jackson fills it from the end.
 
-**Fixed for a class that sorts or copies the map, whatever else it adds or removes.** This was first thought impossible, since no later reader can tell. But the run has read the original. Each carried name is a string of its own, which every copy of the map shares. `put` knows it by its identity, and writes the names of one stored object in that object's order.
+**Fixed for a class that sorts the map, or copies it with `Map.copyOf`.** This was first thought impossible, since no later reader can tell. But the run has read the original. It notes the order of each object's carried names, and writes a map with the same names in that order.
 
-**What remains.** A record that is read as a plain `Map` and sorted loses its order. So does a sorted map of other fields whose keys the class has rebuilt as new strings.
+**What remains.** The order is still lost if the class reorders its map and also adds or removes a name, or if the run has read the same names in two orders. A map that has lost a name can even take another object's order. A record that is read as a plain `Map` and sorted is not covered either.
 
 | Tried | Why it was dropped |
 |---|---|
 | Failing the read whenever two names differ | It [shut records that released builds read rightly](upgrade-strands-a-record-with-two-names.md) |
-| Matching a map to a stored object by its set of names | It missed a map that had gained or lost a name, and names that were read in two orders. A map that had lost a name could even take another object's order. |
 | Refusing the `put` of a copied map that matches no single order | The class cannot know whether two names are one field. So this refused a `Map.copyOf` of `size` and `colour`, which two clients had given in different orders. |
+| Making each name that is read a string of its own, and following it by its identity (ca80ad7e) | It passed every test but the plain map's. A model then broke it twice on real processes. A class that seeded its map with a literal key lost an order that had been kept. And the notes grew with every read, so 12,000 reads of a 20 KB record filled a heap of 400 MB and halted two nodes. |
 
-**Left to try.** The readers of plain maps could note their keys too. That would slow every such read, and reorder maps that handlers have sorted on purpose.
+**Left to try.** Identity and sets of names together passed the seeded case too, but would need a bound on their notes. The readers of plain maps could note their keys, which would slow every such read, and reorder maps that handlers have sorted on purpose.
 
-**Tests.** The kit's `CarriedOrderTest`, whose `aPlainMapThatIsSortedUndoesNoValue` is expected to fail. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue` and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`.
+**Tests.** The kit's `CarriedOrderTest`, four of whose tests are expected to fail. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue`, and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`, which is expected to fail.

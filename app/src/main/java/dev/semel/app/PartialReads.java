@@ -27,7 +27,7 @@ final class PartialReads {
   private final CarriedOrder order = new CarriedOrder();
 
   void add(String name, StoredJson.Bound<?> record) {
-    order.add(record.carried());
+    record.carried().forEach(order::add);
     renames.computeIfAbsent(name, _ -> new HashSet<>()).addAll(record.renames());
     String lack = record.lacks();
     if (lack != null) {

@@ -30,10 +30,10 @@ public final class StoredJson {
       @Nullable String lacks,
       Set<Class<?>> narrow,
       Set<Integer> renames,
-      List<CarriedOrder.Field> carried) {
+      Set<List<String>> carried) {
     /** A value that holds all of its record. */
     public Bound(T value) {
-      this(value, null, Set.of(), Set.of(), List.of());
+      this(value, null, Set.of(), Set.of(), Set.of());
     }
   }
 

@@ -16,8 +16,10 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -103,23 +105,18 @@ final class StoredNames extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      return new Pending(standard.deserialize(parser, context), UndeclaredFields.of(context));
+      UndeclaredFields record = UndeclaredFields.of(context);
+      record.carrying = record.carrying.isEmpty() ? new ArrayList<>() : record.carrying;
+      record.carrying.add(parser.currentName());
+      return standard.deserialize(parser, context);
     }
 
     /** Jackson sets them from the last to the first. */
     @Override
     @SuppressWarnings("unchecked")
     protected void _set(Object map, Object name, Object value) {
-      var others = (LinkedHashMap<Object, @Nullable Object>) map;
-      Pending pending = (Pending) value;
-      // The parser shares equal names, and CarriedOrder tells them apart by identity.
-      String own = new String((String) name);
-      others.putFirst(own, pending.value);
-      pending.record.carried.add(new CarriedOrder.Field(own, map, -others.size()));
+      ((LinkedHashMap<Object, Object>) map).putFirst(name, value);
     }
-
-    /** A value and its record's notes, since Jackson gives {@link #_set} no context. */
-    private record Pending(@Nullable Object value, UndeclaredFields record) {}
   }
 
   /**
@@ -133,6 +130,22 @@ final class StoredNames extends BeanDeserializerModifier {
     public Object read(JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
         throws IOException {
       UndeclaredFields record = UndeclaredFields.of(context);
+      List<String> outer = record.carrying;
+      record.carrying = List.of();
+      Object value = bind(inner, parser, context, record);
+      if (record.carrying.size() > 1) {
+        record.carried.add(record.carrying);
+      }
+      record.carrying = outer;
+      return value;
+    }
+
+    private Object bind(
+        JsonDeserializer<?> inner,
+        JsonParser parser,
+        DeserializationContext context,
+        UndeclaredFields record)
+        throws IOException {
       if ((hidden.isEmpty() && record.renames.isEmpty()) || !Wrapped.isAtObject(parser)) {
         return inner.deserialize(parser, context);
       }

@@ -18,7 +18,6 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,8 +38,11 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   /** Those by which a field was read under its former name. */
   final Set<Integer> undone = new HashSet<>();
 
-  /** The fields that the record's objects have put into their maps of other fields. */
-  final List<CarriedOrder.Field> carried = new ArrayList<>();
+  /** The names that each object carries, in their order, if it has several. */
+  final Set<List<String>> carried = new HashSet<>();
+
+  /** Those that the object which is being bound carries. */
+  List<String> carrying = List.of();
 
   /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Set<String> current;
