@@ -1,6 +1,6 @@
 # A setting of a cluster's first jar stopped a restart
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that tested from outside.
 
@@ -8,6 +8,8 @@ A cluster had run only the outbox. `[settings.billing]` was added for its first 
 
 **Cause.** [The earlier fix](new-setting-keeps-nodes-down.md) took a cluster with no deployment for one that is not founded yet.
 
-**Fix.** A node that has data and lists no jars only warns, as it does once there is a deployment. A node with an empty disk still exits, since that may be a cluster's first start.
+**Tried and undone.** A node that had data and listed no jars only warned, as it does once there is a deployment. That [let a misspelt table refuse every call](misspelt-outbox-table-starts-a-node.md), which is worse than a node that exits and names the cause.
 
-**Test.** `NodeJarsTest.aSettingOfAFirstJarStopsOnlyAFirstStart`.
+**Left to try.** The outbox's settings could be remembered as a jar's are, so that a name which displaces one is still refused.
+
+**Test.** `NodeJarsTest.aSettingOfAFirstJarStopsNoRestart`. It is expected to fail.

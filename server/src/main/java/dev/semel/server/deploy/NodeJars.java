@@ -108,7 +108,7 @@ public final class NodeJars implements JarStore {
       knownSettings.addAll(files.settingNames());
     }
     try {
-      start(file, last, isBlank);
+      start(file, last);
     } catch (IllegalArgumentException e) {
       // A node that has missed a deployment may have older jars, and the settings for the latest.
       // A silent peer may know of one, unless a majority knows of none at all. At a cluster's first
@@ -128,7 +128,7 @@ public final class NodeJars implements JarStore {
     warnings().forEach(warning -> LOG.warn("this node starts, but {}", warning));
   }
 
-  private void start(ClusterFile file, Deployment last, boolean isBlank) throws IOException {
+  private void start(ClusterFile file, Deployment last) throws IOException {
     boolean isFirst = last.number() == 0;
     List<Path> listed =
         file.applications().stream().filter(it -> isFirst || Files.isRegularFile(it)).toList();
@@ -142,8 +142,7 @@ public final class NodeJars implements JarStore {
         files.copy(listed.get(i), jars.get(i));
       }
       // Before a deployment, the file has settings that only the next jar reads.
-      boolean refusesUnread = isFirst && (isBlank || !jars.isEmpty());
-      Map<String, Handlers> apps = register(jars, file.settings(), refusesUnread);
+      Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
       Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
       applications.install(
           new Installed(own, isFirst ? Standing.LISTED : Standing.COMMITTED, apps));

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DroppedPartsTest {
   private record Billing(List<String> reads) implements Application {
@@ -31,6 +32,13 @@ class DroppedPartsTest {
     assertThat(DroppedParts.of(jar("fee page", "fee"), jar("commission page", "fee"), false))
         .containsExactly(
             "the setting fee of billing (if it is now called commission, set that too)");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: dropped-fallback-takes-a-default")
+  void soIsOneThatWasTheFallbackOfAnUnsetOne() {
+    assertThat(DroppedParts.of(jar("commission fee", "fee"), jar("commission", "fee"), false))
+        .isNotEmpty();
   }
 
   @Test
