@@ -129,7 +129,7 @@ class AmbiguousServiceTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 402})
   void aRunOfPaymentsThatTheServiceCallsPendingSlowsNoCall(int status) {
-    orderFiftyThatTheServiceLeavesUnknown(status);
+    orderFiftyThatTheServiceLeavesUnknown(status, presetThatCallsItUnknown(status));
     assertThat(group.report("pay").unknown()).isEqualTo(50);
     assertThat(group.report("pay").breaker()).isNull();
     assertThat(pay.calls).hasSize(50);
@@ -137,17 +137,34 @@ class AmbiguousServiceTest {
 
   @Test
   void aRunOfTheServicesOwnFailuresStillOpensTheBreaker() {
-    orderFiftyThatTheServiceLeavesUnknown(500);
+    orderFiftyThatTheServiceLeavesUnknown(500, presetThatCallsItUnknown(500));
     assertThat(group.report("pay").unknown()).isLessThan(20);
     assertThat(group.report("pay").breaker()).contains("HTTP 500");
   }
 
-  private void orderFiftyThatTheServiceLeavesUnknown(int status) {
-    Rule open = new Rule(new Match(Set.of(status), null, "/open", Set.of()), Meaning.UNKNOWN);
+  @Test
+  void soDoesARunOfFailuresThatItReportsInA200() {
+    Rule failed = new Rule(isOpen(200), Meaning.UNKNOWN);
+    orderFiftyThatTheServiceLeavesUnknown(200, ReplyRules.NONE.withRules(List.of(failed)));
+    assertThat(group.report("pay").unknown()).isLessThan(20);
+    assertThat(group.report("pay").breaker()).contains("HTTP 200");
+  }
+
+  private static Match isOpen(int status) {
+    return new Match(Set.of(status), null, "/open", Set.of());
+  }
+
+  private static ReplyRules presetThatCallsItUnknown(int status) {
+    var rule = new ReplyRules.PresetRule(List.of(isOpen(status)), null, Meaning.UNKNOWN);
+    return new ReplyRules(
+        List.of(), List.of(), List.of(rule), List.of(), ReplyRules.NONE.operations(), false);
+  }
+
+  private void orderFiftyThatTheServiceLeavesUnknown(int status, ReplyRules rules) {
     group.destinations =
         List.of(
             Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1))
-                .withReplies(ReplyRules.NONE.withRules(List.of(open))),
+                .withReplies(rules),
             Destination.fenced("ship"));
     group.newView();
     pay.instead = _ -> response(status, "{\"open\":true}");

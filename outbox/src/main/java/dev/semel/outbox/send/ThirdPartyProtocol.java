@@ -288,9 +288,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
       case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
       case DOUBT -> doubt(effect, response);
       case UNKNOWN ->
-          reading.fromService() && ReplyRules.isResultOfRunning(response.status())
-              ? pending(effect, response)
-              : unknown(effect, failure(response));
+          reading.hasRun() ? pending(effect, response) : unknown(effect, failure(response));
     };
   }
 

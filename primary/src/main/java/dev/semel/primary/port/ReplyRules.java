@@ -227,11 +227,6 @@ public record ReplyRules(
     return USUAL_REPLAY.test(response, MissingNode.getInstance());
   }
 
-  /** Whether a service's own reply with this status tells what came of running the call. */
-  public static boolean isResultOfRunning(int status) {
-    return status == PAYMENT_REQUIRED || status / 100 == 2;
-  }
-
   /** Whether the provider would act no second time for a repeat of this call under its key. */
   public boolean allowsRepeat(String path, @Nullable Shape shape) {
     return operations.repeatable().matcher(operations.nameOf(path, shape)).matches();
@@ -254,7 +249,8 @@ public record ReplyRules(
     }
     Meaning known = preset.isEmpty() ? null : byPreset(path, shape, response, json);
     if (known != null) {
-      return new Reading(known, true, replay, isResultOfRunning(response.status()));
+      int status = response.status();
+      return new Reading(known, true, replay, status == PAYMENT_REQUIRED || status / 100 == 2);
     }
     Meaning listed = configured(false, response, json);
     if (listed == null && !trustsStatus) {
