@@ -141,7 +141,8 @@ public final class HistoryReader {
   /** The same, with readers that fetch segments ahead. */
   public void replay(long[] afterOps, long[] throughOps, Executor readers, Sink sink)
       throws IOException {
-    long[] reached = replayAvailable(afterOps, throughOps, readers, sink);
+    long[] reached =
+        replayAvailable(afterOps, new long[afterOps.length], throughOps, readers, sink);
     for (int group = 0; group < reached.length; group++) {
       if (reached[group] < throughOps[group]) {
         throw new BadArchive(
@@ -156,13 +157,18 @@ public final class HistoryReader {
 
   /** Like {@link #replay}, but a group stops at a gap. Returns the op that each has reached. */
   public long[] replayAvailable(long[] afterOps, long[] throughOps, Sink sink) throws IOException {
-    return replayAvailable(afterOps, throughOps, Runnable::run, sink);
+    return replayAvailable(afterOps, new long[afterOps.length], throughOps, Runnable::run, sink);
   }
 
-  /** The same, with readers that fetch segments ahead. */
-  public long[] replayAvailable(long[] afterOps, long[] throughOps, Executor readers, Sink sink)
+  /**
+   * The same, with readers that fetch segments ahead.
+   *
+   * @param afterHashes of the entries at {@code afterOps}, or 0. Another branch's are not taken.
+   */
+  public long[] replayAvailable(
+      long[] afterOps, long[] afterHashes, long[] throughOps, Executor readers, Sink sink)
       throws IOException {
-    StreamMerge merge = new StreamMerge(history, afterOps, throughOps, readers);
+    StreamMerge merge = new StreamMerge(history, afterOps, afterHashes, throughOps, readers);
     for (Map.Entry<Integer, StreamEnd> end : ends.entrySet()) {
       merge.add(end.getKey(), manifest.stream(end.getKey()).first(), end.getValue().number());
     }

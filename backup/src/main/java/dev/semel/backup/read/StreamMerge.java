@@ -39,12 +39,17 @@ final class StreamMerge {
   private final List<PriorityQueue<Early>> early = new ArrayList<>();
   private final ArrayDeque<Run> ready = new ArrayDeque<>();
 
-  StreamMerge(ArchivedHistory history, long[] afterOps, long[] throughOps, Executor readers) {
+  StreamMerge(
+      ArchivedHistory history,
+      long[] afterOps,
+      long[] afterHashes,
+      long[] throughOps,
+      Executor readers) {
     this.readers = readers;
     this.history = history;
     this.throughOps = throughOps;
     reachedOps = afterOps.clone();
-    hashes = new long[afterOps.length];
+    hashes = afterHashes.clone();
     for (int group = 0; group < afterOps.length; group++) {
       early.add(new PriorityQueue<>(Comparator.comparingLong(Early::firstOp)));
     }

@@ -197,7 +197,9 @@ public final class StoreBuilder {
       }
       HistoryReader reader = new HistoryReader(archive.history(history.getKey()));
       for (boolean bridged = true; bridged; ) {
-        long[] reached = reader.replayAvailable(after, through, readers, this::add);
+        long[] hashes = new long[after.length];
+        history.getValue().forEach(group -> hashes[group.number] = group.checkpointHash);
+        long[] reached = reader.replayAvailable(after, hashes, through, readers, this::add);
         batches.flush();
         refuseGaps(
             reader,
@@ -328,6 +330,10 @@ public final class StoreBuilder {
     final GroupRestore restore;
     ClockLeads.@Nullable GroupTimes times;
     long highestView;
+
+    /** Of the checkpoint that the next entries must follow, or 0 if they follow none. */
+    long checkpointHash;
+
     GroupRestore.@Nullable Result result;
 
     Group(int number, Attachment attachment) throws IOException {
@@ -386,6 +392,7 @@ public final class StoreBuilder {
 
     /** Returns the op after which a later history's own entries start. */
     long begin(Log log) throws IOException {
+      checkpointHash = 0;
       String name = RestorePlan.startOf(log.history(), number);
       boolean isLacking = log.endOp() == 0 && !planned.begun().contains(log.history());
       byte[] start = isLacking ? null : archive.vault().get(name);
@@ -412,6 +419,7 @@ public final class StoreBuilder {
 
     private void load(int into, CheckpointShelf shelf, ArchivedCheckpoint checkpoint)
         throws IOException {
+      checkpointHash = checkpoint.checkpoint().hash();
       StateStore.Install install = store.beginInstall(into);
       try {
         for (ArchivedCheckpoint.Part part : checkpoint.parts()) {

@@ -67,6 +67,7 @@ public record TakeOverTrial(
         plan.groups().stream().map(it -> it.source().history()).distinct().toList()) {
       List<CompletableFuture<?>> parts = new ArrayList<>();
       long[] after = new long[plan.groups().size()];
+      long[] hashes = new long[after.length];
       long[] through = new long[after.length];
       for (int number = 0; number < after.length; number++) {
         RestorePlan.Group group = plan.groups().get(number);
@@ -82,6 +83,7 @@ public record TakeOverTrial(
                   },
                   workers));
           after[number] = checkpoint.op();
+          hashes[number] = checkpoint.checkpoint().hash();
           through[number] = group.source().endOp();
         }
       }
@@ -90,7 +92,7 @@ public record TakeOverTrial(
           new EntryBatches(workers, (group, entries) -> heard.get(group).addEntries(entries));
       long[] reached =
           new HistoryReader(archive.history(name))
-              .replayAvailable(after, through, readers, isChecked ? scans::add : _ -> {});
+              .replayAvailable(after, hashes, through, readers, isChecked ? scans::add : _ -> {});
       scans.flush();
       if (Arrays.compare(reached, through) < 0) {
         return true;
