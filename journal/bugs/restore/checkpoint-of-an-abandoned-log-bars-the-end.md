@@ -6,7 +6,7 @@ Status: open.
 
 **How it shows.** Every disk is put back to a point beyond the end of a group's stream, but before its latest checkpoint. The group is not reported as `forked`, and archives its new entries. Until its next checkpoint is uploaded, a restore to the end is refused, since the archive "lacks" the entry after the old checkpoint. The refusal names an earlier time for `--at`, which drops the later commands.
 
-**Cause.** The primary went on with the stream though the latest checkpoint was not of its log; why that was not noticed has not been traced. A restore to the end starts only from the latest checkpoint.
+**Cause.** `GroupArchiver.forksAt` compares the log with the archive at one op only, and in the seed that was evidently not the checkpoint's. Why is not traced. A restore to the end starts only from the latest checkpoint.
 
 **Left to try.** The primary could compare its log with that checkpoint, and count a difference as a fork. Or the restore could start from an earlier checkpoint, and count the archive as incomplete. Neither has been tried.
 
