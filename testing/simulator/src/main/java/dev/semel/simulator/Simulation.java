@@ -280,7 +280,8 @@ public final class Simulation {
 
     if (world.prng().nextBoolean()) {
       nemesis.beginPermanentFaults();
-      operator.onNodesGone();
+      DueByMostClocks clocks = new DueByMostClocks(cluster);
+      operator.onNodesGone(deadline -> clocks.isUndecidable(deadline, world.now()));
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     }

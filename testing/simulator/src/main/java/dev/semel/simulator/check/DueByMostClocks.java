@@ -3,18 +3,23 @@ package dev.semel.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * No timer fires and no deadline passes before a majority's clocks have shown its time, however
  * many of them are wrong.
  */
 public final class DueByMostClocks implements Checker {
+  private static final long RIGHT_MILLIS = 5_000;
+
   private final Cluster cluster;
   private final Map<Integer, Long> deadlines = new HashMap<>();
 
@@ -44,6 +49,27 @@ public final class DueByMostClocks implements Checker {
             .filter(machine -> machine.latestWallMillisBy(byNanos) >= wallMillis)
             .count();
     return 2 * clocks > cluster.founders().getFirst().size();
+  }
+
+  /**
+   * Whether half of a group's clocks or more can be wrong, and the clocks differ on whether a time
+   * has passed. Nothing then promises that a bare majority can decide it.
+   */
+  static boolean isUndecidable(long wallMillis, long trueMillis, long[] clocks, int members) {
+    long wrong =
+        LongStream.of(clocks).filter(it -> Math.abs(it - trueMillis) > RIGHT_MILLIS).count();
+    return 2 * wrong >= members
+        && LongStream.of(clocks).anyMatch(it -> it > wallMillis)
+        && LongStream.of(clocks).anyMatch(it -> it <= wallMillis);
+  }
+
+  /** The same, by the machines' clocks at this true time. */
+  public boolean isUndecidable(long wallMillis, long nanos) {
+    return isUndecidable(
+        wallMillis,
+        Machine.WALL_ORIGIN_MILLIS + nanos / World.MILLI,
+        cluster.machines().stream().mapToLong(Machine::wallMillis).toArray(),
+        cluster.founders().getFirst().size());
   }
 
   private void check(Decision decision, long dueMillis) {

@@ -14,8 +14,11 @@ import dev.semel.simulator.service.ProviderLedger.Finding;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.World;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * An honest operator. It lists each group's open effects now and then, looks one up in the
@@ -38,7 +41,7 @@ public final class FakeOperator {
   /** How often it gives up an effect or an outcome that Semel is still working on. */
   private double giveUpChance;
 
-  private boolean nodesAreGone;
+  private Predicate<EffectReport> mayStayOpen = _ -> false;
 
   private record Listing(long askedNanos, List<EffectReport> effects) {}
 
@@ -65,20 +68,21 @@ public final class FakeOperator {
 
   /**
    * Some nodes will never answer again. It cannot remove them, so what they may yet send stays
-   * open.
+   * open. So does a call whose deadline only their clocks could decide.
    */
-  public void onNodesGone() {
-    nodesAreGone = true;
+  public void onNodesGone(LongPredicate isUndecidable) {
+    mayStayOpen =
+        effect ->
+            awaitsASilentNode(effect)
+                || (!effect.notAfter().isEmpty()
+                    && isUndecidable.test(Instant.parse(effect.notAfter()).toEpochMilli()));
   }
 
   /** Why the groups are not known to have had no open effect since then; empty if they are. */
   public List<String> openSince(long nanos) {
     for (int group = 0; group < listings.size(); group++) {
       Listing listing = listings.get(group);
-      List<EffectReport> open =
-          listing.effects().stream()
-              .filter(it -> !(nodesAreGone && awaitsASilentNode(it)))
-              .toList();
+      List<EffectReport> open = listing.effects().stream().filter(mayStayOpen.negate()).toList();
       if (!open.isEmpty()) {
         return List.of("group " + group + " still lists " + open.getFirst());
       }
