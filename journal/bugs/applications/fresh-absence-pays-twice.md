@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** When a peer's clock jumps, each peer whose clock it leaves behind stops counting until it is heard again a second later. That second passes over heartbeats that had queued up.
 
-**Cost.** A peer's clock that is really set ahead by over 5 s looks the same. For a second, timers and calls with deadlines then wait, and a command that asks for the time gets 429, as after a jump of the node's own clock.
+**Cost.** A peer's clock that is really set ahead by over 5 s looks the same, and [hides the time for a second](jumping-clock-hides-the-time.md).
 
 **Not chosen.** Counting the very next heartbeat: one of a member that died during the standstill may be read last. A node that has heard nobody since it woke is [another bug](woken-machine-calls-before-it-hears.md).
 

@@ -203,6 +203,40 @@ class MemberClocksTest {
   }
 
   @Test
+  void oneThatGoesOnJumpingAheadHidesItNoLonger() {
+    run(0, 0L, 0L, 0L, 0L);
+    for (int beat = 0; beat < 200; beat++) {
+      pass(50);
+      hear(6_000L * (1 + beat / 10), 0L, 0L, 0L);
+      if (beat > 20) {
+        assertOnTime();
+      }
+    }
+  }
+
+  @Test
+  void aStandstillIsNoticedThoughAPeersQueuedHeartbeatsShowNoSingleJump() {
+    run(0, 0L, 0L, 0L, 0L);
+    trueMillis += 40_000;
+    ownError = -40_000;
+    for (long age = 39_950; age >= 0; age -= 50) {
+      hear(-age, -age, null, null);
+    }
+    assertThat(clocks.mayHavePassed(MEMBERS, trueMillis - 2)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: jumping-clock-hides-the-time")
+  void aBackupsClockThatJumpsAheadDelaysNothing() {
+    run(0, 0L, 0L, 0L, 0L);
+    for (int beat = 0; beat < 10; beat++) {
+      pass(50);
+      hear(DAY, 0L, 0L, 0L);
+    }
+    assertOnTime();
+  }
+
+  @Test
   void aClockThatIsSetBackDoesNotRunOnAsItWas() {
     run(0, 0L, 0L, -DAY, -DAY);
     long lastShownByThree = trueMillis;
