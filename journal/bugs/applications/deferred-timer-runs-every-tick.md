@@ -1,6 +1,6 @@
-# A waiting timer's command ran at every tick
+# A waiting timer's command runs at every tick
 
-Status: fixed.
+Status: open.
 
 **Found by** a model that tested from outside.
 
@@ -8,8 +8,6 @@ Status: fixed.
 
 **Cause.** The rest between [sweeps](../../decisions/applications/deferring-timers.md) counted from the last tick that saw one under way. A short sweep ends before any tick sees it.
 
-**Fix.** The start of a sweep counts as such a tick.
+**Tried and undone.** Counting the start of a sweep as such a tick. Timers that wait for a small backlog quota then fire only one quota's worth a second, which is worse than the wasted runs.
 
-**Cost.** A timer now fires up to a second after its cause has gone, as those of longer sweeps always did.
-
-**Test.** `DeferredTimersTest.oneIsRunAgainOnceASecond`.
+**Test.** `DeferredTimersTest.oneIsRunAgainOnceASecond`. It is expected to fail.

@@ -187,7 +187,6 @@ public final class DeferringQueue {
     if (last == null || sweepEnd != null) {
       restedSinceNanos = nowNanos;
     } else if (nowNanos - restedSinceNanos >= SWEEP_GAP_NANOS) {
-      restedSinceNanos = nowNanos; // The sweep may end before the next tick.
       sweep++;
       sweepEnd = last;
       cursor = null;
