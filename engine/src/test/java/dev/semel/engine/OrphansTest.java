@@ -233,6 +233,24 @@ class OrphansTest {
   }
 
   @Test
+  void aRefusalIsNotKeptIfTheHandlerThatHeardItPurgesTheKey() {
+    lone.app.destinations = Set.of();
+    lone.app.onOutcome =
+        (tx, outcome) -> {
+          heard.add(outcome.context());
+          tx.purge();
+        };
+    group.newView();
+    isMended = true;
+    Effect message = lone.message("bob", this::refuseOnceMended);
+    lone.run("ann", tx -> tx.emit(message.then(Scripted.OUTCOME, MARKER)));
+    lone.runSeconds(15);
+
+    assertThat(heard).containsExactly(MARKER);
+    assertThat(lone.messages()).isEqualTo(MessageCounts.NONE);
+  }
+
+  @Test
   void anOperatorSeesNoPurgedTimerOrRefusalBeforeTheSweep() {
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     isMended = true;

@@ -173,8 +173,11 @@ record MessageRuns(
     } else if (!log.hasRoom()) {
       messages.outgoing().putBack(message);
       return;
-    } else if (!row.intent().hasHandler()) {
-      close(message);
+    }
+    // The handler may purge the key itself, and has heard the answer then.
+    boolean isOrphan = runs.isOrphan(row);
+    if (!row.intent().hasHandler()) {
+      close(message, isOrphan);
       return;
     }
     outcomes.runHandler(
@@ -197,13 +200,13 @@ record MessageRuns(
 
           @Override
           public void onDecided(List<OpenEffect> calls) {
-            close(message);
+            close(message, isOrphan);
           }
         });
   }
 
-  private void close(OpenMessage message) {
-    messages.outgoing().close(message, runs.isOrphan(message.row().effect()));
+  private void close(OpenMessage message, boolean isOrphan) {
+    messages.outgoing().close(message, isOrphan);
     settlements.check(message.row().effect().commandId());
     log.sealIfFull();
   }
