@@ -7,12 +7,17 @@
 | Page | Status |
 |---|---|
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
+| [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | open |
+| [A machine that wakes can make a call before it has heard the time](applications/woken-machine-calls-before-it-hears.md) | open |
 | [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
 | [A rollback after an upgrade can take a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | open |
+| [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | open |
+| [A waiting timer's command runs at every tick](applications/deferred-timer-runs-every-tick.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
+| [One clock that jumps ahead hides the time for a second](applications/jumping-clock-hides-the-time.md) | open |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -26,6 +31,7 @@
 | [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
 | [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
+| [A jar that renamed a setting was deployed with its default](applications/renamed-setting-is-deployed-with-its-default.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | fixed |
@@ -36,15 +42,19 @@
 | [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | fixed |
 | [A new disk refused every deployment after a rename](applications/new-disk-refuses-every-deploy-after-a-rename.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
+| [A node restarted with a misspelt table for the outbox](applications/misspelt-outbox-table-starts-a-node.md) | fixed |
 | [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | fixed |
+| [A paused machine repeated a keyed call after two backups had just died](applications/fresh-absence-pays-twice.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
 | [A purge kept a refused message](applications/purge-keeps-a-refused-message.md) | fixed |
 | [A purge lost a charge's outcome without a trace](applications/purge-loses-a-charges-outcome.md) | fixed |
+| [A purge lost a message's refusal without a trace](applications/purge-loses-a-messages-refusal.md) | fixed |
 | [A purged key stalled early in an outage of the archive](applications/purged-key-stalls-while-the-archive-is-away.md) | fixed |
 | [A purged key's timer raised a false alarm](applications/purge-with-a-timer-raises-a-false-alarm.md) | fixed |
 | [A query of many large records started afresh for every few](applications/costly-run-restarts-for-each-record.md) | fixed |
 | [A quota held the timer that would have cancelled](applications/quota-holds-the-timer-that-would-cancel.md) | fixed |
+| [A refusal that its handler had heard was kept for an operator](applications/handled-refusal-is-kept-after-its-purge.md) | fixed |
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
@@ -81,6 +91,7 @@
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
+| [One clock that kept jumping ahead stopped all timers](applications/one-racing-clock-stops-all-timers.md) | fixed |
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
 | [One slow message shut its command's other runs out of its key](applications/slow-message-locks-out-its-key.md) | fixed |
@@ -94,6 +105,7 @@
 | [Slow messages locked out a sound worker](applications/slow-messages-lock-out-a-sound-worker.md) | fixed |
 | [Some stuck messages were never tried again](applications/stuck-message-is-never-retried.md) | fixed |
 | [The built-in outbox could not delete on a full disk](applications/outbox-cannot-delete-on-a-full-disk.md) | fixed |
+| [The feed dated a record's expiry by one wrong clock](applications/feed-dates-expiry-by-one-wrong-clock.md) | fixed |
 | [The hold after a full restart missed timers and messages](applications/restart-hold-missed-timers.md) | fixed |
 | [The manual's ID for Adyen dropped failed captures](applications/manuals-adyen-id-drops-failed-captures.md) | fixed |
 | [The manual's route for Stripe took no dispute](applications/manuals-stripe-route-takes-no-dispute.md) | fixed |
@@ -113,6 +125,7 @@
 
 | Page | Status |
 |---|---|
+| [A node that was paused or cut off is ready before it knows of its lag](cluster/reconnected-node-is-ready-too-soon.md) | open |
 | [A service whose calls all hang holds other services' calls during a move](cluster/hung-calls-hold-sound-ones-at-a-move.md) | open |
 | [During an upgrade, a repair can wait for a node of the earlier release](cluster/healing-picks-a-node-of-an-earlier-release.md) | open |
 | [A clean stop counted as a partition](cluster/clean-stop-counts-as-a-partition.md) | fixed |
@@ -122,12 +135,14 @@
 | [A dead node that returned put majorities into one region](cluster/returning-dead-node-crowds-a-region.md) | fixed |
 | [A drained node with a full disk kept its group](cluster/drained-node-with-a-full-disk-keeps-its-group.md) | fixed |
 | [A fail-over after restarts in turn passed for a full restart](cluster/rolling-restart-passes-for-a-full-one.md) | fixed |
+| [A feed's token was withdrawn as soon as its file was missing](cluster/missing-feed-token-ends-an-export.md) | fixed |
 | [A flood of `/healthz` or `/metrics` starved `/healthz`](cluster/flood-starves-the-health-check.md) | fixed |
 | [A folder that could not be searched withdrew a webhook's secret](cluster/unsearchable-folder-withdraws-a-webhook-secret.md) | fixed |
 | [A group of three had its majority in one zone](cluster/three-member-group-lives-in-one-zone.md) | fixed |
 | [A hand-over made a node unready for a moment](cluster/hand-over-makes-a-node-unready.md) | fixed |
 | [A hiccup cost a node its groups after it had passed](cluster/hand-over-outlives-its-reason.md) | fixed |
 | [A leaked token worked until three rolling restarts ended](cluster/leaked-token-needs-restarts.md) | fixed |
+| [A leaver with an empty disk was ready if no primary answered it](cluster/wiped-leaver-is-ready-while-no-primary-answers.md) | fixed |
 | [A leaver with an empty disk was ready while it copied](cluster/wiped-leaver-is-ready-while-it-copies.md) | fixed |
 | [A member that was to leave never rejoined with an empty disk](cluster/leaver-with-an-empty-disk-stays-out.md) | fixed |
 | [A move passed through a majority in one region](cluster/a-move-crowds-a-region.md) | fixed |
@@ -140,6 +155,7 @@
 | [A receiver of build e92b62ad took dry runs](cluster/dry-run-is-taken.md) | fixed |
 | [A removal that left only drained members never ended](cluster/remove-leaves-only-drained-members.md) | fixed |
 | [A replacement with swapped nodes said that it was done](cluster/swapped-replace-says-done.md) | fixed |
+| [A returning node was ready while it lacked large entries](cluster/returning-node-is-ready-while-it-lags.md) | fixed |
 | [A shredded operator's token locked a node out](cluster/shredded-operator-token-locks-a-node-out.md) | fixed |
 | [A stale `node.token` revived an operator's token](cluster/stale-node-token-revives-a-token.md) | fixed |
 | [A successor of the dead member's own release was refused](cluster/old-successor-is-refused-though-it-fits.md) | fixed |
@@ -147,6 +163,7 @@
 | [Adding a node made slow calls unknown](cluster/optional-move-drops-slow-calls.md) | fixed |
 | [An effect could be given up while its fenced call still ran](cluster/removed-destination-resolves-too-early.md) | fixed |
 | [An emptied token file revoked nothing](cluster/emptied-token-file-revokes-nothing.md) | fixed |
+| [An export failed if its first node was in no cluster yet](cluster/export-fails-on-a-blank-first-node.md) | fixed |
 | [An intermediate certificate expired unannounced](cluster/intermediate-expires-unannounced.md) | fixed |
 | [An unreadable secret refused every webhook](cluster/unreadable-secret-refuses-every-webhook.md) | fixed |
 | [Calls hung once the authority's file was gone](cluster/authority-file-removed-hangs-calls.md) | fixed |
@@ -181,14 +198,13 @@
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
-| [A resolved call holds equal ones back until it has closed](effects/bulk-resolve-of-equal-calls-fails.md) | open |
-| [After a change of host, an effect can be given up while an equal call runs](effects/resolve-after-a-move-asks-one-host.md) | open |
+| [A repeat is taken after an equal call's unreported success](effects/repeat-follows-an-unreported-success.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
-| [An effect can be given up while an equal keyed call runs](effects/resolve-ignores-an-equal-call.md) | open |
-| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
+| [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
+| [A Stripe object with no ID was unknown](effects/stripe-object-without-an-id-is-unknown.md) | fixed |
 | [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | fixed |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
 | [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
@@ -197,6 +213,7 @@
 | [A burst of commands that each take the next record got 429](effects/queue-on-disk-refuses-a-burst.md) | fixed |
 | [A burst of compressed answers deposes its primary](effects/compressed-answers-stall-the-loop.md) | fixed |
 | [A burst of large answers deposes its primary](effects/large-answers-stall-the-loop.md) | fixed |
+| [A call that the provider had declined was withdrawn after a full restart](effects/declined-call-is-withdrawn-after-a-restart.md) | fixed |
 | [A call that was cancelled before it was emitted acted after a fail-over](effects/call-cancelled-before-it-was-emitted-acts.md) | fixed |
 | [A call that was cancelled during its claim was sent after a fail-over](effects/cancelled-call-keeps-its-mark-during-a-claim.md) | fixed |
 | [A call that was held after a full restart was shown as not having acted](effects/held-call-shows-as-not-acted.md) | fixed |
@@ -233,6 +250,7 @@
 | [A late repeat read a pending debit as paid](effects/late-repeat-reads-a-pending-debit-as-paid.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
+| [A new group forgot its claims early, and a waiting call acted again](effects/new-group-forgets-its-claims.md) | fixed |
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
@@ -250,6 +268,11 @@
 | [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
 | [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |
 | [A receiver that is slow and then hangs delays a new view](effects/slow-receiver-delays-a-new-view.md) | fixed |
+| [A refusal freed a key that was claimed in the old form](effects/refusal-frees-an-old-claim.md) | fixed |
+| [A refused repeat took a turn](effects/refused-repeat-takes-a-turn.md) | fixed |
+| [A release with nothing to release stopped the calls](effects/repeated-release-stops-calls.md) | fixed |
+| [A repeat that waited paid again](effects/waiting-repeat-pays-again.md) | fixed |
+| [A repeat that waited through a move acted after an equal call](effects/waiting-repeat-acts-twice-after-a-move.md) | fixed |
 | [A repeat that was cancelled before it was sent still acted](effects/cancelled-repeat-is-sent.md) | fixed |
 | [A reply that was not HTTP was quoted, with its secret](effects/bad-reply-is-quoted.md) | fixed |
 | [A reserved call acted long after its deadline](effects/reserved-call-acts-long-after-its-deadline.md) | fixed |
@@ -262,6 +285,7 @@
 | [A rule missed a decimal code](effects/rule-misses-a-decimal-code.md) | fixed |
 | [A rule read only the first header of its name](effects/header-rule-reads-one-value.md) | fixed |
 | [A run of bad effects slowed a quiet backlog](effects/bad-run-slows-a-quiet-backlog.md) | fixed |
+| [A run of pending debits opened the breaker](effects/pending-debits-open-the-breaker.md) | fixed |
 | [A second full restart forgot a key's age](effects/second-restart-forgets-a-keys-age.md) | fixed |
 | [A second full restart freed a timer's call](effects/second-restart-frees-a-timers-call.md) | fixed |
 | [A service whose 429s are slow is flooded](effects/slow-429-is-flooded.md) | fixed |
@@ -276,11 +300,13 @@
 | [A trial with a pending set-up fee read as paid](effects/trial-with-a-pending-fee-reads-as-paid.md) | fixed |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
+| [After a change of host, an effect could be given up while an equal call ran](effects/resolve-after-a-move-asks-one-host.md) | fixed |
 | [After a power cut, a declined card waited for an operator](effects/decline-after-a-power-cut-needs-an-operator.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
 | [An earlier invoice made a change to a subscription unknown](effects/earlier-invoice-makes-an-update-unknown.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
+| [An effect could be given up while an equal keyed call ran](effects/resolve-ignores-an-equal-call.md) | fixed |
 | [An effect could fall into doubt between a look and a resolve](effects/resolve-misses-a-new-doubt.md) | fixed |
 | [An effect that may have acted showed ACTED no](effects/given-up-effect-shows-as-not-acted.md) | fixed |
 | [An effect that was never made was said to be closed at its receiver](effects/closed-id-passes-for-the-effect.md) | fixed |
@@ -288,8 +314,10 @@
 | [An effect was withdrawn though its shared key had been paid](effects/shared-key-is-withdrawn-though-paid.md) | fixed |
 | [An effect with a shared key was shown as not having acted](effects/shared-key-shows-as-not-acted.md) | fixed |
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
+| [An open breaker's trial was spent though no call left](effects/unsent-trial-is-spent.md) | fixed |
 | [An operator's repeat was sent while an equal call ran](effects/repeat-overtakes-an-equal-call.md) | fixed |
 | [An outage made every call unknown whose key the provider ignores](effects/outage-makes-unkeyed-calls-unknown.md) | fixed |
+| [An outage that was reported in 200s made a whole backlog unknown](effects/outage-in-a-200-makes-the-backlog-unknown.md) | fixed |
 | [An outage turned a clash into a success](effects/outage-turns-a-clash-into-success.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
 | [An overdue call left just after its primary's clock was set back](effects/overdue-call-leaves-after-a-clock-jump.md) | fixed |
@@ -298,17 +326,20 @@
 | [An upgrade let a running call be repeated](effects/upgrade-lets-a-running-call-be-repeated.md) | fixed |
 | [An upgrade moved a retry to another path](effects/upgrade-moves-a-retry-to-another-path.md) | fixed |
 | [An upgrade paused a destination that had been resumed](effects/upgrade-brings-back-a-pause.md) | fixed |
+| [An upgrade through a Stripe schedule succeeded with its invoice unpaid](effects/schedules-declined-invoice-reads-as-paid.md) | fixed |
 | [Answers that waited for effects filled the heap](effects/waiting-answers-fill-the-heap.md) | fixed |
 | [Answers to calls in flight exhausted the heap](effects/answers-fill-the-heap.md) | fixed |
 | [At-most-once calls went on with a refused OAuth token](effects/refused-token-leaves-more-calls-unknown.md) | fixed |
 | [Behind a gateway that strips the replay header, a pending debit read as paid](effects/stripped-replay-hides-a-pending-debit.md) | fixed |
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
+| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | fixed |
 | [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
 | [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | fixed |
 | [Effects in progress blocked the backlog after a restart](effects/in-progress-effects-block-the-backlog.md) | fixed |
 | [Effects on disk were never tried again while others kept failing](effects/failing-effects-starve-those-on-disk.md) | fixed |
 | [Effects that kept failing passed for an outage, and starved those that no longer failed](effects/failing-retries-pass-for-an-outage.md) | fixed |
+| [Equal calls could not be repeated after their URL was corrected](effects/corrected-url-bars-equal-calls.md) | fixed |
 | [Equal calls were never sent after their host was corrected](effects/moved-host-strands-equal-calls.md) | fixed |
 | [Fields of events and answers were changed on their way](effects/filled-text-is-changed.md) | fixed |
 | [Forbidden calls stalled an at-most-once destination with OAuth](effects/forbidden-calls-stall-the-others.md) | fixed |
@@ -320,12 +351,15 @@
 | [Keyed answers crowded out at-most-once answers at a hand-over](effects/keyed-answers-crowd-out-at-most-once.md) | fixed |
 | [Large pending outcomes that failed slowly stopped their destination's calls](effects/large-pending-outcomes-stop-calls.md) | fixed |
 | [Late timeouts sent calls back to a hung address](effects/late-timeouts-leave-the-good-address.md) | fixed |
+| [Many cancelled calls with chosen keys were never withdrawn](effects/spilled-withdrawals-never-end.md) | fixed |
 | [Many deadlines in a backlog stopped a group](effects/many-deadlines-stop-a-group.md) | fixed |
 | [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
 | [Old equal calls took no turns once their key was used again](effects/reused-key-lets-repeats-overtake.md) | fixed |
 | [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |
 | [One forbidden call starved a destination with OAuth](effects/one-forbidden-call-starves-an-oauth-destination.md) | fixed |
 | [One overdue call held every keyed call after a full restart](effects/one-deadline-holds-keyed-calls-after-a-restart.md) | fixed |
+| [One repeat sent equal calls twice](effects/one-repeat-sends-equal-calls-twice.md) | fixed |
+| [One resolve of several equal calls refused some](effects/bulk-resolve-of-equal-calls-fails.md) | fixed |
 | [One wrong clock spoilt signatures and the ages of keys](effects/wrong-clock-stops-signed-calls.md) | fixed |
 | [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
 | [Paying a paid Stripe invoice read as refused](effects/stripe-paid-invoice-reads-as-refused.md) | fixed |
@@ -484,9 +518,11 @@
 | Page | Status |
 |---|---|
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
-| [A group answers with old values although its archive proves a loss](restore/forked-group-answers.md) | open |
+| [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | open |
+| [A handler hears a withdrawal before the receivers have confirmed the archive](restore/refusal-is-heard-before-the-receivers-confirm.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
+| [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
@@ -513,8 +549,10 @@
 | [A detachment's name that was spent at level 7 is taken again](restore/detachment-name-of-level-7-is-taken-again.md) | fixed |
 | [A drill called a sound archive damaged](restore/drill-calls-a-sound-archive-damaged.md) | fixed |
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
+| [A drill's folders were imported, and could never be released](restore/imported-drill-is-never-released.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
 | [A gap hid an operator's repeat from the findings](restore/gap-hides-a-repeat.md) | fixed |
+| [A group answered with old values although its archive proved a loss](restore/forked-group-answers.md) | fixed |
 | [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
 | [A handler heard of a withdrawal after another history had made the call](restore/pending-withdrawal-outlives-a-repeat.md) | fixed |
@@ -522,6 +560,7 @@
 | [A history that the archive had lost whole was taken to have done nothing](restore/lost-history-is-not-asked-about.md) | fixed |
 | [A jar that was deployed during an outage of the archive stayed unarchived](restore/jar-deployed-while-detached-is-not-archived.md) | fixed |
 | [A killed node's unfinished upload stayed in a folder archive](restore/purged-value-stays-in-an-unfinished-upload.md) | fixed |
+| [A lagging backup's checkpoint hid a damaged segment's loss](restore/lagging-checkpoint-ends-a-note.md) | fixed |
 | [A later backup, restored after an earlier one, sends a follow-on again](restore/later-backup-sends-a-follow-on-again.md) | fixed |
 | [A lost node's last segments never expired](restore/purged-value-stays-in-a-lost-nodes-stream.md) | fixed |
 | [A lost object that was not the newest went unnoticed](restore/lost-checkpoint-part-goes-unnoticed.md) | fixed |
@@ -531,14 +570,17 @@
 | [A purge made a dropped event count as taken](restore/purge-acknowledges-a-dropped-event.md) | fixed |
 | [A receiver's former store halted its destination after an ordinary restore](restore/old-store-halts-an-ordinary-restore.md) | fixed |
 | [A receiver's restore hides an action that it never reported](restore/restore-hides-an-unreported-action.md) | fixed |
+| [A refused take-over did not say that the old cluster was refusing commands](restore/refused-take-over-hides-its-drain.md) | fixed |
 | [A release forgot to ask for the address check](restore/release-forgets-the-address-check.md) | fixed |
 | [A release without receivers booked twice when the receiver came back](restore/release-without-receivers-books-twice.md) | fixed |
 | [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
+| [A restore applied one branch's entries to another's checkpoint](restore/restore-joins-two-branches.md) | fixed |
 | [A restore hid the call that had undone a booking](restore/restore-hides-an-undone-booking.md) | fixed |
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
 | [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
+| [A restore to an earlier time ran the old jar with a renamed setting's default](restore/earlier-restore-runs-the-old-jar-with-a-default.md) | fixed |
 | [A restore to an earlier time trusted a hybrid clock that ran ahead](restore/cut-trusts-a-fast-hybrid-clock.md) | fixed |
 | [A restore to before a purge lost the calls that the purge had withdrawn](restore/restore-before-a-purge-loses-calls.md) | fixed |
 | [A restored call was repeated while the old cluster's call still ran](restore/restored-call-is-repeated-while-its-twin-runs.md) | fixed |
@@ -601,6 +643,7 @@
 | [The retry of a dropped command got 422](restore/dropped-command-gets-422.md) | fixed |
 | [The simulator took a true alarm after a restore for a false one](restore/false-alarm-after-a-restore.md) | fixed |
 | [Two fail-overs after a restore blocked its release](restore/fail-overs-block-a-release.md) | fixed |
+| [Two restores of a restored cluster chose the same view](restore/two-restores-of-a-restored-cluster-share-a-view.md) | fixed |
 | [`backup verify` called an archive sound that could not be restored](restore/verify-skips-the-restores-plan.md) | fixed |
 | [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
 | [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |
@@ -696,7 +739,6 @@
 | Page | Status |
 |---|---|
 | [Some chaos scenarios miss their own time limits at full size](testing/scenarios-miss-their-time-limits.md) | open |
-| [The simulator forbids a freed key to serve another call](testing/check-forbids-a-freed-key.md) | open |
 | [A cold node's first command failed tests on a slow host](testing/cold-command-fails-the-harness.md) | fixed |
 | [A lent call left after its cancellation](testing/lent-call-is-dated-too-late.md) | fixed |
 | [A repeat that was only asked for excused a cancelled call](testing/a-refused-repeat-excuses-a-cancelled-call.md) | fixed |
@@ -710,10 +752,16 @@
 | [The checker wants a restore to list an action that follows a gap in its archive](testing/unlisted-action-after-a-gap.md) | fixed |
 | [The fixed seeds met an unknown message only by luck](testing/unknown-message-reached-by-luck.md) | fixed |
 | [The record checker dated a withdrawal by its handler, and took a decline for an action](testing/checker-dates-a-withdrawal-by-its-handler.md) | fixed |
+| [The record checker forbade the repeat of a call that was withdrawn later](testing/checker-forbids-a-withdrawn-calls-repeat.md) | fixed |
+| [The simulated operator did not stop old nodes that kept leaving gaps](testing/operator-does-not-stop-the-old-nodes.md) | fixed |
 | [The simulated users' reads shut out their own retries](testing/simulated-reads-shut-out-retries.md) | fixed |
+| [The simulator asked a key of 3 s to survive a clock that was 2 s fast](testing/check-asks-too-much-of-a-fast-clock.md) | fixed |
 | [The simulator believed the restore that it was checking](testing/simulator-believes-the-restore.md) | fixed |
 | [The simulator blamed a write that only split pages](testing/checker-blames-a-split-of-pages.md) | fixed |
+| [The simulator demanded a deadline's decision while most clocks were wrong](testing/progress-was-demanded-of-wrong-clocks.md) | fixed |
+| [The simulator forbade a freed key to serve another call](testing/check-forbids-a-freed-key.md) | fixed |
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
+| [Two checks forbade a new primary's doubt of the archive](testing/checks-forbid-a-new-primarys-doubt.md) | fixed |
 | [Two checks forbade what the manual allows](testing/checks-forbid-what-the-manual-allows.md) | fixed |
 | [Two checks took Semel's word for an excuse](testing/checks-take-semels-word.md) | fixed |
 | [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | fixed |
@@ -755,6 +803,7 @@
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
+| [A map that began with defaults undid an older jar's value](values/seeded-carrier-undoes-a-value.md) | fixed |
 | [A message that lacked a field of its command's bean ran with null](values/message-leaves-a-beans-field-null.md) | fixed |
 | [A message turned false into true](values/message-turns-false-into-true.md) | fixed |
 | [A message's 1 or "true" ran as a boolean](values/messages-number-runs-as-a-boolean.md) | fixed |
@@ -806,6 +855,7 @@
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
 | [Inputs lost fields in silence](values/inputs-lose-fields-in-silence.md) | fixed |
+| [Notes of carried fields filled the heap](values/carried-reads-fill-the-heap.md) | fixed |
 | [One class's rename changed an object of another](values/rename-hits-another-class.md) | fixed |
 | [One emoji stopped the manual's feed into PostgreSQL](values/one-emoji-stops-the-postgresql-feed.md) | fixed |
 | [Some of Jackson's annotations were passed over](values/shared-annotations-are-passed-over.md) | fixed |
