@@ -12,4 +12,4 @@ Status: fixed.
 
 **Not chosen.** Waiting longer only while the key's group has a known primary: a node knows none for groups that it does not hold. Answering a retried claim without writing it again: the newer attempt's time is what `ALONE` is judged by.
 
-**Test.** `SlowArchiveTest`, and `OpenClaimsTest.aClaimTakesALateAnswerWhileMostOfItsGroupIsHeard`.
+**Test.** `SlowArchiveTest`, and `OpenClaimsTest.aClaimWaitsLongerIfItsAnswerWaitsForAnArchive`.

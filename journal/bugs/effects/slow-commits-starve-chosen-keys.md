@@ -1,6 +1,6 @@
 # Calls with chosen keys never left groups whose commits were very slow
 
-Status: fixed.
+Status: open.
 
 **Found by** the simulator's seed 5000396, one of 753 new seeds at 9776fe94. It has not been shown on real processes.
 
@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A claim gave up after 2 s. Its effect then lifted its mark, backed off, wrote a new mark and claimed again, which wrote the key's row again. So each effect added entries faster than they committed, and its slot did not bound that load. [The slow archive's bug](slow-archive-starves-answers.md) had the same cause, but its fix made a claim wait longer only in an archived cluster.
 
-**Fix.** In every cluster, a claim to a key waits for up to 12 s while most of the key's group is heard. A group that takes longer than that for a commit counts as down.
+**Tried and undone.** In every cluster, a claim to a key waited for up to 12 s while most of the key's group was heard. That cured the stall.
 
 Runs of shared keys on that seed's cluster, with 32 different seeds for the load and the faults:
 
@@ -18,8 +18,8 @@ Runs of shared keys on that seed's cluster, with 32 different seeds for the load
 | 12 s | 0 |
 | 1,000 s | 0 |
 
-**Cost.** If a group is heard but answers no claim, as when all of its disks are full, each call whose key hashes to it holds its slot for 12 s, not 2. Archived clusters did so already.
+But a group can be heard and answer no claim, as while it waits out `restart-wait`. Each call whose key hashes to it then held its slot for 12 s, not 2. A model that tested real processes from outside showed that this held back a sound group's calls with generated keys. That is worse than a stall which only the simulator has shown. Archived clusters have that wait, and so probably that flaw.
 
-**Not chosen.** Waiting without a limit settled no more runs, and would let such a group take all of a destination's slots for good.
+**What a fix needs.** The asker must tell a group that is committing its claim from one that has no primary, or a claim must not hold its call's slot.
 
-**Test.** `OpenClaimsTest.aClaimTakesALateAnswerWhileMostOfItsGroupIsHeard`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.
+**Test.** `OpenClaimsTest.aClaimTakesALateAnswerWhileMostOfItsGroupIsHeard` is expected to fail.

@@ -141,7 +141,7 @@ record EnginePorts(
 
   @Override
   public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
-    claims.claim(claim, then);
+    claims.claim(claim, archive().use() == ArchiveProgress.Use.EFFECTS_WAIT, then);
   }
 
   @Override

@@ -90,8 +90,8 @@ public final class GroupRelay {
     cluster.nodesOf(group).forEach(cluster::hears);
   }
 
-  /** Whether most of a group's nodes are up, and of a release that reads every form of claim. */
-  boolean mayAnswerLate(int group) {
+  /** Whether most of a group's nodes are up, and of a release whose claims await the archive. */
+  boolean mayAwaitArchive(int group) {
     long heard =
         cluster.levelsHeardIn(group).filter(it -> it >= FeatureLevel.RECORDED_DOUBTS).count();
     return 2 * heard > cluster.nodesOf(group).size();

@@ -27,12 +27,14 @@ public final class OpenClaims {
     final Claim claim;
     final Consumer<GroupReply> then;
     final long askedNanos;
+    final boolean isArchived;
     long sentNanos;
 
-    Open(Claim claim, Consumer<GroupReply> then, long askedNanos) {
+    Open(Claim claim, Consumer<GroupReply> then, long askedNanos, boolean isArchived) {
       this.claim = claim;
       this.then = then;
       this.askedNanos = askedNanos;
+      this.isArchived = isArchived;
     }
   }
 
@@ -49,9 +51,10 @@ public final class OpenClaims {
     this.relay = relay;
   }
 
-  public void claim(Claim claim, Consumer<GroupReply> then) {
+  /** In a cluster that {@code isArchived}, the answer about a key waits for the archive too. */
+  public void claim(Claim claim, boolean isArchived, Consumer<GroupReply> then) {
     long nonce = tasks.random().nextLong();
-    Open asked = new Open(claim, then, tasks.nanos());
+    Open asked = new Open(claim, then, tasks.nanos(), isArchived && claim instanceof ClaimKey);
     open.put(nonce, asked);
     send(nonce, asked, false);
   }
@@ -80,16 +83,11 @@ public final class OpenClaims {
     }
   }
 
-  /**
-   * The answer about a key waits for a commit, and perhaps for the archive. A claim that gave up on
-   * a slow group would be followed by another, whose writes would keep both groups slow.
-   */
   private boolean hasLapsed(Open asked, long nowNanos) {
     long overdueNanos = nowNanos - asked.askedNanos - PATIENCE_NANOS;
     return overdueNanos > ArchiveGate.LONGEST_WAIT_NANOS
         || (overdueNanos > 0
-            && !(asked.claim instanceof ClaimKey
-                && relay.mayAnswerLate(asked.claim.groupAmong(groupCount))));
+            && !(asked.isArchived && relay.mayAwaitArchive(asked.claim.groupAmong(groupCount))));
   }
 
   private void send(long nonce, Open asked, boolean unanswered) {
