@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The refusal was first reported to the key's group. Now such a call is [never withdrawn](declined-call-is-withdrawn-after-a-restart.md).
 
-**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsRefusedAndLeavesItsKeySpent`.
+**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsUnknownAndLeavesItsKeySpent`.

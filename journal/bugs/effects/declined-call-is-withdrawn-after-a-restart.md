@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** Such a refusal is no verdict, but it did not count as a doubt either. So the effect passed for one whose attempts had certainly done nothing. That held for any refusal, even one of a run of identical ones that the breaker would have taken for a gateway's.
 
-**Fix.** An effect that the service may have decided is never withdrawn. It is retried under its key until it has a verdict, as a later primary did already, since its mark stays. That replaces [the special report](decline-after-a-restart-frees-its-key.md) with which such a withdrawal kept its chosen key spent.
+**Fix.** An effect that the service may have decided is never withdrawn. If it is cancelled, it becomes unknown. The first fix retried it instead, which [could charge](cancelled-call-is-charged-after-a-restart.md). That replaces [the special report](decline-after-a-restart-frees-its-key.md) with which such a withdrawal kept its chosen key spent.
 
-**Cost.** Such a call is sent again after its cancellation or its deadline. A provider that has not stored its refusal may then accept it, and the handler hears of that success.
+**Cost.** Such a call needs an operator.
 
 **Not chosen.** Keeping the last refusal in memory, and giving it to the handler after the release. A gateway may have written it, and a spill or a fail-over would lose it.
 
-**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsRefusedAndLeavesItsKeySpent`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.
+**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsUnknownAndLeavesItsKeySpent`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.

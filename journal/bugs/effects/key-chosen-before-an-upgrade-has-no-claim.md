@@ -6,7 +6,7 @@ Status: open.
 
 **Cause.** That build wrote no claims, and kept nothing of closed effects.
 
-**Fix.** The entry that leaves level 3 or 4 notes it. For twice `key-lifetime`, a first attempt with an unshared chosen key is then unknown if its reply has `idempotent-replayed: true`. Other rules for replays do not count, since those of Adyen and PayPal match every success.
+**Fix.** The entry that leaves level 3 or 4 notes it. For twice `key-lifetime`, a call with a chosen key is then unknown if its reply has `idempotent-replayed: true`, [unless an equal call has been answered](marked-replay-of-an-old-key-reads-as-done.md) or an operator has repeated it. Other rules for replays do not count, since those of Adyen and PayPal match every success.
 
 **What is left.** A provider that replays with no such header and compares no bodies, as in the run that found this, and a cluster that another build has already taken past level 4. There a replay looks just like a first answer, so only holding every chosen key for its lifetime would help.
 

@@ -113,6 +113,25 @@ class SharedKeyAddressTest extends SharedKeyFixture {
   }
 
   @Test
+  void orWhileOneIsRunningAtTheFormerAccount() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emit("first"), emit("second"));
+    group.runSeconds(200);
+    pay.calls.clear();
+    pay.instead = _ -> null;
+    pay.delayMillis = _ -> 900;
+    group.ask(new GroupRequest.RepeatEffect(ids.getFirst(), 0));
+    group.run(Duration.ofMillis(500));
+    assertThat(pay.calls).hasSize(1);
+    account = 2;
+
+    group.ask(new GroupRequest.RepeatEffect(ids.getLast(), 0));
+    group.runSeconds(10);
+    assertThat(pay.calls).hasSize(1);
+  }
+
+  @Test
   void aLateClaimFromAnotherAccountDoesNotStrikeOffAHolder() {
     start();
     pay.down = true;

@@ -68,6 +68,27 @@ class SharedKeyUpgradeTest extends SharedKeyFixture {
   }
 
   @Test
+  void norIsItAfterALostAnswerOrForAnEqualCall() {
+    startAfterLevel4();
+    var replay = FakeServices.response(200, "{}", "idempotent-replayed", "true");
+    pay.instead = _ -> pay.calls.size() == 1 ? FakeServices.TIMED_OUT : replay;
+    emit("first");
+    group.runSeconds(10);
+    emit("second");
+    assertThat(heard).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  void butItIsOnceAnEqualCallHasHadAFirstAnswer() {
+    startAfterLevel4();
+    emit("first");
+    pay.instead = _ -> FakeServices.response(200, "{}", "idempotent-replayed", "true");
+    emit("second");
+    assertThat(heard).isEqualTo(Map.of("first", "done", "second", "done"));
+  }
+
+  @Test
   @ExpectedToFail("Known issue: key-chosen-before-an-upgrade-has-no-claim")
   void norIsOneThatTheProviderDoesNotMark() {
     startAfterLevel4();

@@ -67,23 +67,29 @@ class SharedKeyWithdrawalTest extends SharedKeyFixture {
     assertThat(heard.values()).hasSize(names.size()).containsOnly("withdrawn");
   }
 
-  @Test
-  void aCallThatIsCancelledAfterAnUnprovenRefusalIsRefusedAndLeavesItsKeySpent() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void aCallThatIsCancelledAfterAnUnprovenRefusalIsUnknownAndLeavesItsKeySpent(int calls) {
+    group.limits = Limits.DEFAULT.withLittleMemory(4);
     start();
     pause(true);
-    emit("first");
+    List<String> names = IntStream.range(0, calls).mapToObj(i -> "call-" + i).toList();
+    names.forEach(name -> emit(name, name, "body"));
     group.restartAll(group.commit);
     pay.instead = _ -> FakeServices.response(400, "{}");
     pause(false);
     group.runSeconds(20);
-    cancel("first");
-    group.release();
-    group.runSeconds(5);
-    assertThat(pay.calls).isNotEmpty();
-    assertThat(heard).containsEntry("first", "refused");
+    group.checkpoint();
+    names.forEach(this::cancel);
+    assertThat(pay.calls).hasSizeGreaterThanOrEqualTo(calls);
 
     pay.calls.clear();
-    emit("second", "key", "another body");
+    pay.instead = _ -> null;
+    group.release();
+    group.runSeconds(10);
+    assertThat(heard).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(calls);
+    emit("second", names.getFirst(), "another body");
     assertThat(pay.calls).isEmpty();
   }
 

@@ -235,6 +235,27 @@ class SharedUnkeyedCallTest {
   }
 
   @Test
+  void evenIfAnOperatorHasResolvedThatOneAsDone() {
+    useUrl("a");
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId first = emitWithChosenKey();
+    group.runSeconds(60);
+    pay.instead = _ -> new Result.Response(429, _ -> null, new byte[0], false, 200_000);
+    repeat(first);
+    useUrl("b");
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    EffectId twin = emitWithChosenKey();
+    group.runSeconds(60);
+    ServiceAnswer done = new ServiceAnswer(true, 200, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(twin, done, EffectReport.State.UNKNOWN, 0));
+    assertThat(group.report("pay").unknown()).isZero();
+
+    group.runSeconds(200);
+    assertThat(pay.calls).hasSize(3);
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
   void aRefusedRepeatTakesNoTurn() {
     group.newView();
     List<EffectId> ids = threeUnknown();

@@ -36,8 +36,10 @@ public record EqualCalls(ChosenKeys keys) {
    */
   private static final int MOST_STEPS = 40;
 
+  private static final Set<Activity> ENDED = Set.of(Activity.CLOSED, Activity.ANSWERED);
+
   private static final String NOT_ITS_TURN =
-      "an equal call that holds its key may still act; resolve that effect first, or look at the service's records when it has ended";
+      "an equal call that holds its key may have acted or may still act; resolve that effect first, or look at the service's records when it has ended";
 
   private static final String DONE =
       "the service has answered an equal call, and ignores its key, so a repeat would act again; look at the service's records, and resolve this effect";
@@ -57,23 +59,28 @@ public record EqualCalls(ChosenKeys keys) {
     }
     boolean givesUp =
         change instanceof GroupRequest.ResolveEffect resolve && !resolve.answer().succeeded();
-    List<ClaimKey> hosts =
-        givesUp && keys.level() >= FeatureLevel.ASKED_HOLDERS
-            ? keys.claimsAs(NOBODY, effect, Purpose.READ)
-            : List.of();
+    List<ClaimKey> hosts = givesUp ? hostsOf(effect) : List.of();
     keys.mayBeShared(
         effect.isUnknown() ? List.of() : keys.claims(effect, Purpose.READ),
         shared ->
-            objectToGivingUp(
-                effect, hosts, NOBODY, 0, why -> then.accept(new Finding(shared, why))));
+            askHolders(
+                effect,
+                effect.isUnknown(),
+                hosts,
+                NOBODY,
+                0,
+                why -> then.accept(new Finding(shared, why))));
   }
 
   /**
-   * Asks each holder after {@code last} whether it is calling. An unknown effect also waits for one
-   * that will call. That one does not wait in return, so no two wait for each other.
+   * Asks each holder after {@code last} whether it is calling.
+   *
+   * @param awaitsAll whether to wait for one that will call too. Only an unknown effect may, so
+   *     that no two wait for each other.
    */
-  private void objectToGivingUp(
+  private void askHolders(
       OpenEffect effect,
+      boolean awaitsAll,
       List<ClaimKey> hosts,
       String last,
       int steps,
@@ -91,10 +98,10 @@ public record EqualCalls(ChosenKeys keys) {
           }
           String next = claimed.first();
           if (claimed.standing() != Standing.SHARED || List.of(NOBODY, last).contains(next)) {
-            objectToGivingUp(effect, hosts.subList(1, hosts.size()), NOBODY, 0, then);
+            askHolders(effect, awaitsAll, hosts.subList(1, hosts.size()), NOBODY, 0, then);
             return;
           } else if (next.equals(effect.id().toString())) {
-            objectToGivingUp(effect, hosts, next, steps + 1, then);
+            askHolders(effect, awaitsAll, hosts, next, steps + 1, then);
             return;
           }
           keys.find(
@@ -105,13 +112,13 @@ public record EqualCalls(ChosenKeys keys) {
                       "the equal call of effect "
                           + next
                           + " may be running; look at the service's records when it has ended, and pause the destination if it never rests");
-                } else if (activity == Activity.WAITING && effect.isUnknown()) {
+                } else if (activity == Activity.WAITING && awaitsAll) {
                   then.accept(
                       "the equal call of effect "
                           + next
                           + " is still to be made; resolve that effect first, or look at the service's records when it has ended");
                 } else {
-                  objectToGivingUp(effect, hosts, next, steps + 1, then);
+                  askHolders(effect, awaitsAll, hosts, next, steps + 1, then);
                 }
               });
         });
@@ -120,14 +127,14 @@ public record EqualCalls(ChosenKeys keys) {
   /**
    * The operator's word holds as of now, so the key's lifetime starts again here and at no attempt.
    * If the provider ignores the key, each repeat would act. Holders then take turns in the order of
-   * their claims, and a repeat claims before it is accepted, so at most one may be sent.
+   * their claims, and a repeat claims before it is accepted, so at most one may be sent. Otherwise
+   * the claim may take the key to another address or account, so no holder may be calling.
    */
   private void claimForRepeat(OpenEffect effect, Consumer<@Nullable String> then) {
     if (!keys.knowsPurposes()) {
       then.accept(null);
       return;
     }
-    List<ClaimKey> hosts = hostsWithTurns(effect);
     Consumer<@Nullable Claimed> onClaimed =
         claimed -> {
           if (claimed == null) {
@@ -135,13 +142,11 @@ public record EqualCalls(ChosenKeys keys) {
           } else if (claimed.standing() == Standing.TAKEN) {
             then.accept(TAKEN);
           } else {
-            awaitTurn(effect, hosts, NOBODY, then);
+            awaitOthers(effect, then);
           }
         };
-    awaitTurn(
+    awaitOthers(
         effect,
-        hosts,
-        NOBODY,
         why -> {
           if (why == null) {
             keys.ask(effect, Purpose.REPEAT, onClaimed);
@@ -151,9 +156,18 @@ public record EqualCalls(ChosenKeys keys) {
         });
   }
 
+  private void awaitOthers(OpenEffect effect, Consumer<@Nullable String> then) {
+    if (keys.actsAtEachCall(effect)) {
+      awaitTurn(effect, ENDED, hostsOf(effect), NOBODY, then);
+    } else {
+      askHolders(effect, false, hostsOf(effect), NOBODY, 0, then);
+    }
+  }
+
   /**
    * See {@link ChosenKeys#beforeCall}. A repeat must still have its turn at each attempt, because a
-   * host may have been added since, at which an equal call came first.
+   * host may have been added since, at which an equal call came first. It passes none that has
+   * ended there, since the operator's word is older than that call.
    */
   public void beforeCall(OpenEffect effect, Runnable send, Consumer<Result.Unsent> instead) {
     keys.beforeCall(
@@ -166,7 +180,8 @@ public record EqualCalls(ChosenKeys keys) {
     effect.key().setClaiming(true);
     awaitTurn(
         effect,
-        effect.sharesKey() ? hostsWithTurns(effect) : List.of(),
+        Set.of(),
+        effect.sharesKey() && keys.actsAtEachCall(effect) ? hostsOf(effect) : List.of(),
         NOBODY,
         why -> {
           effect.key().setClaiming(false);
@@ -178,15 +193,19 @@ public record EqualCalls(ChosenKeys keys) {
         });
   }
 
-  private List<ClaimKey> hostsWithTurns(OpenEffect effect) {
-    return keys.level() >= FeatureLevel.ASKED_HOLDERS && keys.actsAtEachCall(effect)
+  private List<ClaimKey> hostsOf(OpenEffect effect) {
+    return keys.level() >= FeatureLevel.ASKED_HOLDERS
         ? keys.claimsAs(NOBODY, effect, Purpose.READ)
         : List.of();
   }
 
-  /** A first holder that has its answer can act no more, and is made to leave. */
+  /** A first holder whose activity is among {@code passed} is made to leave. */
   private void awaitTurn(
-      OpenEffect effect, List<ClaimKey> hosts, String left, Consumer<@Nullable String> then) {
+      OpenEffect effect,
+      Set<Activity> passed,
+      List<ClaimKey> hosts,
+      String left,
+      Consumer<@Nullable String> then) {
     if (hosts.isEmpty()) {
       then.accept(null);
       return;
@@ -201,15 +220,15 @@ public record EqualCalls(ChosenKeys keys) {
           } else if (claimed.standing() != Standing.SHARED
               || claimed.fate() == Fate.UNTOLD
               || List.of(effect.id().toString(), left).contains(claimed.first())) {
-            awaitTurn(effect, hosts.subList(1, hosts.size()), NOBODY, then);
+            awaitTurn(effect, passed, hosts.subList(1, hosts.size()), NOBODY, then);
           } else {
             keys.leaveIf(
-                Set.of(Activity.CLOSED, Activity.ANSWERED),
+                passed,
                 effect,
                 claimed.first(),
                 hasLeft -> {
                   if (hasLeft) {
-                    awaitTurn(effect, hosts, claimed.first(), then);
+                    awaitTurn(effect, passed, hosts, claimed.first(), then);
                   } else {
                     then.accept(NOT_ITS_TURN);
                   }

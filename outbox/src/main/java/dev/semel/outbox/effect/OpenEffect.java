@@ -124,6 +124,9 @@ public final class OpenEffect {
     expect(Stage.NEW);
     detail = why;
     reloaded = true;
+    if (!isInDoubt() && row.progress() instanceof EffectProgress.Marked) {
+      unprovenRefusals = 1; // Nothing else keeps the mark of an effect that is in no doubt.
+    }
   }
 
   public void queue() {
@@ -267,7 +270,7 @@ public final class OpenEffect {
    * that is finally known only once it has been released.
    */
   public boolean isCertainlyUndone() {
-    return !mayBeDecided()
+    return !isInDoubt()
         && !answered
         && answer == null
         && row.repeats() == 0
@@ -283,9 +286,13 @@ public final class OpenEffect {
     return row.repeats() > 0 && !isInDoubt() && !answered && answer == null;
   }
 
-  /** Whether such a repeat has been cancelled. The effect is then unknown, as it was before. */
+  /**
+   * Whether it was cancelled during such a repeat, or after a refusal that was no verdict. It can
+   * then be neither sent nor withdrawn, and becomes unknown.
+   */
   public boolean isRecalled() {
-    return hasTerms && isBeingRepeated() && row.isCancelledSinceItsRepeat();
+    return (hasTerms && isBeingRepeated() && row.isCancelledSinceItsRepeat())
+        || (unprovenRefusals > 0 && awaitsWithdrawal());
   }
 
   /** Notes that an operator has been shown that it has not acted. */

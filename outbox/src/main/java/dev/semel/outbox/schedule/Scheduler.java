@@ -293,7 +293,10 @@ public final class Scheduler {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
         if (effect.isRecalled()) {
           makeUnknown(
-              effect, "it was cancelled before its repeat was sent, and may have acted earlier");
+              effect,
+              effect.isBeingRepeated()
+                  ? "it was cancelled before its repeat was sent, and may have acted earlier"
+                  : "it was refused after a restart that may have lost an attempt, and then cancelled");
         } else if (withdrawals.mustReleaseKey(effect)) {
           releaseKey(effect);
         } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {

@@ -271,13 +271,12 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
     if (effect.choosesKey
-        && !effect.isActionInDoubt()
+        && (!effect.sharesKey() || effect.key().isUnsettled())
         && effect.row().repeats() == 0
         && destinationState.mayKeysBeUnclaimed(clock.seconds())
         && ReplyRules.isSureReplay(response)) {
       return new Unknown(
-          response
-              + " repeats the answer to a call from before the upgrade, which may have been another");
+          response + " repeats an earlier answer, perhaps to another call from before the upgrade");
     }
     Reading reading = destination.replies().read(effect.path, effect.shape, response);
 
