@@ -1,6 +1,6 @@
-# A group answered with old values although its archive proved a loss
+# A forked group answers with old values unless its archive proves the loss
 
-Status: fixed.
+Status: open.
 
 **Found by.** A model that tested from outside.
 
@@ -8,14 +8,18 @@ Status: fixed.
 
 **Cause.** The archive's gate held only effects, events and an operator's changes.
 
-**Fix.** Once a group's log says that it is forked, its clients' commands and queries get 503, which names both ways on. The cluster map and operators' requests are still served, so nodes can start, and `semel backup detach` ends it. Timers and messages go on, and their effects wait.
+**Fixed in part.** Once a group's log says that the archive has proved a loss, its clients' commands, queries and exports get 503, which names both ways on. The cluster map and operators' requests are still served, so nodes can start, and `semel backup detach` ends it. Timers and messages go on, and their effects wait.
 
 - The log recorded some forks only once commands had made it as long as the archive's, and until then the status guessed. Now a primary logs the fork as soon as the archive names an op beyond its log, also during a detachment, and the guess is deleted. An accepted fork is attached again only once the log has passed that op.
 - A deposed primary sees its successor's entries in the archive too. But it cannot commit the entry, and both the refusal and the status wait for that.
 - A forwarding node replaced the reason of every 503 with "no majority was reached". It now passes the primary's reason on. Only real processes showed that.
 
-**Cost.** A forked group is down until an operator decides.
+**What failed.** At first every forked group refused. A model that tested from outside showed that two false verdicts, [after another host name](endpoint-put-back-forks.md) and [after an accepted fork](accepted-fork-forks-again.md), were then outages. It also got old values from `semel export`, with exit 0. So the feed is refused too, and a refusal takes proof: the archive names an op beyond the log, or it has other entries and reaches the op of the attachment. The log's byte for "not compared" keeps which kind a fork is.
+
+**What is left.** If the archive is away until the log has outgrown its end and been trimmed, no hash can be compared. The group forks and holds its effects, but answers, because it looks as it does after another host name. The fix is to remove that false verdict first.
+
+**Cost.** A group with a proved loss is down until an operator decides. Its nodes stay ready, and `semel status` counts it among those that serve, beside its warning.
 
 **Before the group knows.** It answers until its nodes have read the archive, because a start must not wait for an archive that may be away. That belongs to [holders that stay away](../replication/holders-that-stay-away.md). In two runs on real processes with a sound archive, a client that asked without pause got no old answer. With `effects-wait = false`, no group compares its log with the archive.
 
-**Tests.** `ForkedGroupTest`, `ForwardedRefusalTest`, `ArchiveGateScriptsTest.aGroupThatKnowsOfAForkGivesNoOldAnswer` and `BackupTest.disksThatWereAllPutBackUnmarkedServeNothingUntilAnOperatorAcceptsTheLoss`.
+**Tests.** `ForkedGroupTest`, `ForwardedRefusalTest`, `ArchiveGateScriptsTest.aGroupThatKnowsOfAForkGivesNoOldAnswer` and `BackupTest.disksThatWereAllPutBackUnmarkedServeNothingUntilAnOperatorAcceptsTheLoss`. `ArchiveGateScriptsTest.aForkThatIsFoundAfterTheLogHasBeenTrimmedRefusesClients` is expected to fail.

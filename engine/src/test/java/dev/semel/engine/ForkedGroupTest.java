@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.format.Attachment.Mode;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
 import dev.semel.primary.request.GroupReply;
@@ -14,12 +15,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A primary whose archive names an op that its log has never had. */
 class ForkedGroupTest {
   private final TestGroup group = new TestGroup(1);
   private Use use = Use.EFFECTS_WAIT;
+  private List<Long> origins = List.of(1L);
   private long unmatchedOp;
+  private boolean differs;
   private boolean isAway;
 
   @BeforeEach
@@ -27,7 +32,7 @@ class ForkedGroupTest {
     group.archive =
         () ->
             new ArchiveProgress(
-                use, 1, List.of(1L), true, isAway ? -1 : group.commit, false, unmatchedOp, isAway);
+                use, 1, origins, true, isAway ? -1 : group.commit, differs, unmatchedOp, isAway);
     group.newView();
     assertThat(group.order("first")).isInstanceOf(GroupReply.Done.class);
   }
@@ -45,6 +50,55 @@ class ForkedGroupTest {
   }
 
   @Test
+  void aForkThatIsOnlyInferredHoldsEffectsAndRefusesNobodyUntilItIsProved() {
+    beginWithoutTheArchive();
+    group.order("uploaded to a supposed copy");
+    unmatchedOp = group.commit;
+    origins = List.of(1L);
+    group.runSeconds(1);
+    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.FORKED);
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+
+    unmatchedOp = 0;
+    group.newView();
+    group.runSeconds(1);
+    assertThat(group.order("third")).isInstanceOf(GroupReply.Done.class);
+
+    showALongerLog();
+    assertThat(group.order("fourth")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void aProofOutlastsPrimariesThatBeginWithoutTheArchive() {
+    beginWithoutTheArchive();
+    origins = List.of(1L);
+    showALongerLog();
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+
+    beginWithoutTheArchive();
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherEntriesProveALossOnlyIfTheyOutlastTheAttachment(boolean isAccepted) {
+    unmatchedOp = group.commit;
+    if (isAccepted) {
+      long abandonedOp = unmatchedOp;
+      group.ask(new SetDetached(true, true, "accepted"));
+      unmatchedOp = 0;
+      group.ask(new SetDetached(false, false, "accepted"));
+      group.runSeconds(1);
+      unmatchedOp = abandonedOp;
+    }
+    differs = true;
+    group.runSeconds(1);
+
+    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.FORKED);
+    assertThat(group.order("second") instanceof GroupReply.Done).isEqualTo(isAccepted);
+  }
+
+  @Test
   void itRefusesThemWhileItLeavesTheArchive() {
     isAway = true;
     use = Use.EFFECTS_GO_ON;
@@ -52,6 +106,22 @@ class ForkedGroupTest {
     showALongerLog();
 
     assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void aDetachedGroupDoesNotFork() {
+    group.ask(new SetDetached(true, false, ""));
+    group.runSeconds(1);
+    showALongerLog();
+
+    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.DETACHED);
+  }
+
+  @Test
+  void itGivesNoExport() {
+    showALongerLog();
+
+    assertThat(group.ask(new GroupRequest.ReadChanges("", ""))).isEqualTo(ArchiveGate.FORKED);
   }
 
   @Test
@@ -86,6 +156,11 @@ class ForkedGroupTest {
     group.newView();
     assertThat(reply).isCompletedWithValue(ViewFailures.NOT_PRIMARY);
     assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private void beginWithoutTheArchive() {
+    origins = List.of();
+    group.newView();
   }
 
   private void showALongerLog() {

@@ -43,7 +43,7 @@ public record Attachment(
    *     archivedOp} current, since a primary otherwise raises it in memory alone.
    * @param uncompared whether a primary has begun without the archive, and none has compared it
    *     with the log since. Nothing from {@code op} on has then been uploaded, so an archive that
-   *     reaches so far holds another log.
+   *     reaches so far holds another log. In a forked group it says that no loss has been proved.
    * @param op the entry that last changed {@code uncompared}
    */
   public record Sighting(long archivedOp, boolean held, boolean uncompared, long op) {

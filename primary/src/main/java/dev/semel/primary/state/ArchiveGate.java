@@ -85,6 +85,7 @@ public final class ArchiveGate {
     if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {
       change(Mode.ATTACHED, 0);
     } else if (attachment.holdsEffects()
+        && attachment.mode() != Mode.FORKED
         && attachment.archive() != 0
         && !attachment.sighting().uncompared()
         && !isNamed(ports.archive())
@@ -139,12 +140,21 @@ public final class ArchiveGate {
         && attachment.names(progress.archive(), progress.origins());
   }
 
-  /** It may also hold at a deposed primary, but that cannot commit the entry which says so. */
   private boolean isForked(ArchiveProgress progress) {
     Sighting sighting = attachment.sighting();
     return progress.forked()
-        || progress.unmatchedOp() > log.tipOp()
+        || provesLoss(progress)
         || (sighting.uncompared() && progress.unmatchedOp() >= sighting.op());
+  }
+
+  /**
+   * Not every fork does: what went to a supposed copy may be this very log, and a log that ends
+   * before the attachment may be a loss that was accepted. It may also hold at a deposed primary,
+   * but that cannot commit the entry which says so.
+   */
+  private boolean provesLoss(ArchiveProgress progress) {
+    return progress.unmatchedOp() > log.tipOp()
+        || (progress.forked() && progress.unmatchedOp() >= attachment.op());
   }
 
   private void advance(ArchiveProgress progress) {
@@ -160,8 +170,12 @@ public final class ArchiveGate {
         change(Mode.ATTACHED, progress.archive());
       }
     } else if (same && isForked(progress)) {
-      if (attachment.holdsEffects() && attachment.mode() != Mode.FORKED) {
+      boolean isProved = provesLoss(progress);
+      boolean isNews =
+          attachment.mode() != Mode.FORKED || (isProved && attachment.sighting().uncompared());
+      if (attachment.holdsEffects() && isNews) {
         change(Mode.FORKED, progress.archive());
+        setUncompared(!isProved);
       }
     } else if (attachment.mode() == Mode.ATTACHED) {
       if (progress.use() == Use.EFFECTS_GO_ON && (same || attachment.archive() == 0)) {
@@ -189,7 +203,7 @@ public final class ArchiveGate {
     if (attachment.origin() == 0) {
       write(attachment.withOrigin(progress.origins().getFirst()));
     }
-    if (attachment.sighting().uncompared()) {
+    if (attachment.sighting().uncompared() && attachment.mode() != Mode.FORKED) {
       setUncompared(false);
     }
   }
@@ -269,14 +283,16 @@ public final class ArchiveGate {
   }
 
   /**
-   * Whether a request must get {@link #FORKED}. Nodes still need the cluster map, and an operator
-   * needs to look at the state and to detach.
+   * Whether a request must get {@link #FORKED}, which takes a proved loss. Nodes still need the
+   * cluster map, and an operator needs to look at the state and to detach.
    */
   public boolean refusesAsForked(GroupRequest request) {
     return attachment.mode() == Mode.FORKED
+        && !attachment.sighting().uncompared()
         && switch (request) {
           case GroupRequest.Command command -> !command.app().equals(GroupRequest.MAP_APP);
           case GroupRequest.Query query -> !query.app().equals(GroupRequest.MAP_APP);
+          case GroupRequest.ReadChanges _ -> true;
           case GroupRequest.Operation _, GroupRequest.Claim _ -> false;
         };
   }

@@ -363,6 +363,38 @@ class FolderRestoreTest {
   @CsvSource({"15, true", "25, false"})
   void onlyARestoreThatUndoesADeploymentDoubtsTheSettingsDefaults(int second, boolean doubts)
       throws IOException {
+    deployAt10And20();
+
+    restore(planner(true, millis(second), Trust.AS_FOUND));
+
+    assertThat(Files.exists(folder.resolve("new-0/jars/settings"))).isEqualTo(doubts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: second-restore-runs-the-old-jar-with-a-default",
+      withExceptions = AssertionError.class)
+  void aSecondRestoreKeepsTheDoubtOfTheFirst() throws Exception {
+    deployAt10And20();
+    ArchivedHistory next =
+        archive.history(restore(planner(true, millis(15), Trust.AS_FOUND)).history());
+    next.publish(new Description(archive.placeAt("here"), 2, Map.of(), Map.of(), Map.of()), 0);
+    try (DataFolder data = DataFolder.open(folder.resolve("new-0"));
+        StoreFolder built = StoreFolder.open(data.store(), BlockStore.Settings.DEFAULT, false)) {
+      for (int group = 0; group < 2; group++) {
+        try (StateStore.Snapshot snapshot =
+            built.store().openSnapshot(group, StateStore.noInventory(), false)) {
+          next.checkpoints(group).upload(snapshot, millis(40), 1);
+        }
+      }
+    }
+
+    restore(planner(true, null, Trust.AS_FOUND));
+
+    assertThat(folder.resolve("new-1/jars/settings")).exists();
+  }
+
+  private void deployAt10And20() throws IOException {
     Deployment deployment = Deployment.NONE;
     for (int at : List.of(10, 20)) {
       deployment = deployment.next(List.of(new Deployment.Jar("app.jar", "0".repeat(62) + at, 1)));
@@ -373,10 +405,6 @@ class FolderRestoreTest {
       archive(1, decide(1, at, entry -> entry.groupField(GroupField.DEPLOYMENT, field)));
     }
     archive(1, decide(1, 30));
-
-    restore(planner(true, millis(second), Trust.AS_FOUND));
-
-    assertThat(Files.exists(folder.resolve("new-0/jars/settings"))).isEqualTo(doubts);
   }
 
   @Test
