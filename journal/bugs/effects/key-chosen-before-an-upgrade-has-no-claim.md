@@ -30,4 +30,6 @@ Semel's data and the reply's status and headers are equal, and it cannot judge a
 | Every such success is unknown for `key-lifetime` | Every run B, which is each ordinary call with a chosen key, then needs an operator. |
 | Every such call waits for `key-lifetime` | Payments stop for a day or more. And the provider may keep a key for longer, so run A can still happen. |
 
+**Left to try.** A second model that tested from outside judged that these runs do not rule out every fix. They look alike only after a checkpoint: until then the old key is still in the log, where the upgrade could find it. A hold on chosen keys that ends by time or by an operator's `release` has not been tried either. Neither helps a cluster that is already past level 4.
+
 **Test.** `SharedKeyUpgradeTest.aReplayIsNoVerdictWhileItsKeyMayDateFromBeforeClaims`. Expected to fail: `norIsOneThatTheProviderDoesNotMark`.

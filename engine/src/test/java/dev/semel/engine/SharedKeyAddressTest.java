@@ -109,7 +109,7 @@ class SharedKeyAddressTest extends SharedKeyFixture {
 
     assertThat(group.ask(new GroupRequest.RepeatEffect(second, 0)))
         .asString()
-        .contains("belongs to a different call");
+        .contains("belongs to a different call", "may have acted at another address");
   }
 
   @Test

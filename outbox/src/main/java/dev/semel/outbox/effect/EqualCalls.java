@@ -46,7 +46,7 @@ public record EqualCalls(ChosenKeys keys) {
 
   /** Why an effect whose key is another call's cannot be repeated. */
   public static final String TAKEN =
-      "its key belongs to a different call, whose answer the provider could give it; make the call yourself under another key if it is wanted, and resolve this effect";
+      "its key belongs to a different call, or to an equal one that may have acted at another address or account; look at the service's records there too, make the call yourself under another key if it is still wanted, and resolve this effect";
 
   private static final String UNANSWERED =
       "the group that keeps its chosen key must be asked about equal calls, and cannot answer; try again when that group is up and upgraded";
