@@ -4,7 +4,7 @@ Status: open.
 
 **Found by.** A model that tested from outside.
 
-**How it showed.** After a true fork, an operator detached, and attached while one node was down. Groups went from `attached` to `forked` within half a second. Nothing more was lost.
+**How it showed.** After a true fork, an operator detached, and attached while one node was down. Groups went from `attached` to `forked` within half a second. Nothing more was lost. With all nodes up it did not show in seven tries.
 
 **Cause.** `attach` writes a note, which makes each node forget what it knew of the archive. A group may attach on its bridging checkpoint before its node sees the note. The node then reads only the streams' marks, which still name the abandoned log. The group has kept that op for the absent node, and finds another hash.
 

@@ -118,6 +118,21 @@ class ForkedGroupTest {
   }
 
   @Test
+  void effectsThatAForkHasHeldLeaveOnceTheLossIsAccepted() {
+    group.runSeconds(5);
+    isAway = true;
+    group.order("held");
+    showALongerLog();
+    isAway = false;
+    group.runSeconds(5);
+    assertThat(group.openEffects()).isPositive();
+
+    group.ask(new SetDetached(true, true, "accepted"));
+    group.runSeconds(5);
+    assertThat(group.openEffects()).isZero();
+  }
+
+  @Test
   void itGivesNoExport() {
     showALongerLog();
 
