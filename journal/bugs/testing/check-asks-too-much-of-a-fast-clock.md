@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** It also excuses a repeat by a later view, if a clock had been fast by between a tenth of the lifetime and 5 s before the first action. A clock that is slow, or faster than that, excuses nothing by itself.
 
 **Test.** `EffectCheckersTest.oneClockExcusesAKeyedRepeatOnlyIfItPassedForRightAndPostdatedAnEarlierViewsCall`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.
+
+**Checked by** a model that had not written it. The double action is real but outside P3, so the old check was wrong. The excuse lasted for ever, and now ends one lifetime plus the clock's lead after the first action: `aFastClockExcusesNoRepeatThatIsLaterThanItsLeadExplains`.

@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** The rule has its own class, `KeyUses`. A chosen key that the provider may still know can pass to another action only if the provider never does or declines the former action, that action is never sent again, and its handler hears of a withdrawal. That last may come after the key has passed, because an effect gives its key back before its outcome is logged. Only an operator's `discard` excuses it. A generated key never passes.
 
 **Test.** `KeyUsesTest`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.
+
+**Checked by** a model that had not written it. The old check contradicted the manual. The new one goes by what the provider did, so a false withdrawal excuses nothing.

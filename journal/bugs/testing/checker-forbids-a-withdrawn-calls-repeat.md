@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** Such an action needs an operator's earlier `repeat` of that very ID. It must also come from a later history than the one that the restore began, or from that one if the finding is `withdrawn-later` and the destination is not fenced. The finder's own mend took any repeat under the same path, and an action of any history.
 
 **Test.** The planted errors `BR7 a restore's findings` and `BR7 a restore's findings are`.
+
+**Checked by** a model that had not written it. The old rule forbade what `restore.md` advises. The new one needs the operator's recorded `repeat`, so Semel's finding alone excuses nothing.

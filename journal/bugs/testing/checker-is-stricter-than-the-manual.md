@@ -19,3 +19,5 @@ The declared rate was only a note. It is now a rule, except in a stretch in whic
 It also showed 22 cancelled calls that became unknown, each with a key that was first tried before the last node had come back upgraded. `idempotency-keys.md` says so of a key that "was tried below feature level 8".
 
 **Tests.** The planted errors `P8/P12 a call`, `ED9`, `OP1 an open`, `P10 a timer has fired`, `E26`, `ED29`, `MZ3` and `OP10`.
+
+**Checked by** a model that had not written it. The present rules for P10 and E26 are stricter than those of 79ad4966, and take their excuses from the record.

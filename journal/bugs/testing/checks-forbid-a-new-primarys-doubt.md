@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** `ArchivedFirst` still demands that the archive has what leaves. It lets the archive be incomplete only if a later view than the sender's has committed an entry, and the archive has none of that view. `RestoreRun` excuses the verdict only if the storage lacks an entry from before a group's latest view, and has nothing beyond a member's checkpoint.
 
 **Test.** `ArchivedFirstTest`, `RestoreScriptsTest.anArchiveThatANewPrimaryCannotJoinMayCountAsIncomplete`, and the seeds in `SimulationTest.seedsThatOnceFailedAreClean`.
+
+**Checked by** a model that had not written it. Both excuses rest on the logs and the storage, and neither allows an unarchived call or a double action. But `RestoreRun` had matched the manual of 79ad4966, which names no such cause of an incomplete archive, and the reason that the restore prints for it is untrue.

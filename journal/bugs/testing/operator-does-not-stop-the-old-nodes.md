@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** `GapWatch` lists the entries that a checkpoint covers and no stream has, before and after each trial. If each look finds a new one, the operator stops the old nodes and restores again. Otherwise the refusal still fails the run.
 
 **Test.** `RestoreScriptsTest.onlyNewGapsExcuseATakeOverThatGivesUpOnItsTrials`, and the seeds in `SimulationTest.seedsThatOnceFailedAreClean`.
+
+**Checked by** a model that had not written it. `restore.md` lists this refusal and this remedy, so the old check was wrong. The excuse rests on the storage's objects, and the second restore is judged in full.

@@ -100,6 +100,7 @@ public final class Simulation {
   private final History history;
   private final List<Counters> counters = new ArrayList<>();
   private final Cluster cluster;
+  private final CommittedLogs logs;
   private final Clients clients;
   private final FakeOperator operator;
   private final StatusWatcher watcher;
@@ -123,7 +124,7 @@ public final class Simulation {
                 : List.of(new MapAuthority());
     cluster =
         new Cluster(world, history, shape, () -> newEngine(services, shape, builtIn), services);
-    CommittedLogs logs = new CommittedLogs(world, history, catalogues, cluster.founders());
+    logs = new CommittedLogs(world, history, catalogues, cluster.founders());
     FakeClient client =
         new FakeClient(world, history, catalogues, cluster.machines(), shape.groups());
     cluster.loadJarsWith(
@@ -154,7 +155,7 @@ public final class Simulation {
             new ImportedLogs(world, cluster, logs),
             new Linearizability(),
             new PromptRefusal(world),
-            new ExactlyOnce(shape.groupSize(), hasPassed),
+            new ExactlyOnce(shape.groupSize(), hasPassed, world::now),
             new NothingSentAgain(),
             new OldViewsRejected(world, logs),
             new NothingInvented(),
@@ -184,11 +185,11 @@ public final class Simulation {
       world.after(POLL_NANOS, new FeedReader(world, client)::start);
     }
     if (archives) {
-      addArchive(logs, client);
+      addArchive(client);
     }
   }
 
-  private void addArchive(CommittedLogs logs, FakeClient client) {
+  private void addArchive(FakeClient client) {
     Prng prng = world.prng();
     FakeArchive archive =
         new FakeArchive(world, prng.chance(0.85), Duration.ofSeconds(prng.oneOf(1, 4, 3600)));
@@ -281,7 +282,9 @@ public final class Simulation {
     if (world.prng().nextBoolean()) {
       nemesis.beginPermanentFaults();
       DueByMostClocks clocks = new DueByMostClocks(cluster);
-      operator.onNodesGone(deadline -> clocks.isUndecidable(deadline, world.now()));
+      operator.onNodesGone(
+          (group, deadline) ->
+              clocks.isUndecidable(deadline, world.now(), logs.of(group).getLast().members()));
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     }

@@ -9,6 +9,7 @@ import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Members;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -63,13 +64,13 @@ public final class DueByMostClocks implements Checker {
         && LongStream.of(clocks).anyMatch(it -> it <= wallMillis);
   }
 
-  /** The same, by the machines' clocks at this true time. */
-  public boolean isUndecidable(long wallMillis, long nanos) {
+  /** The same, by these members' clocks at this true time. */
+  public boolean isUndecidable(long wallMillis, long nanos, Members members) {
     return isUndecidable(
         wallMillis,
         Machine.WALL_ORIGIN_MILLIS + nanos / World.MILLI,
-        cluster.machines().stream().mapToLong(Machine::wallMillis).toArray(),
-        cluster.founders().getFirst().size());
+        members.slots().stream().mapToLong(it -> cluster.machine(it.node()).wallMillis()).toArray(),
+        members.size());
   }
 
   private void check(Decision decision, long dueMillis) {

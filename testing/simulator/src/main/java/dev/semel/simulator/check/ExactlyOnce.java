@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +34,17 @@ public final class ExactlyOnce implements Checker {
   private final Set<Integer> rejected = new HashSet<>();
   private final CancelledIntents cancelled;
   private final int members;
+  private final LongSupplier now;
 
   private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
   private final Set<Integer> wrongClocks = new HashSet<>();
-  private boolean hadFastClock;
+  private long greatestLeadMillis;
 
-  /** The intents whose first attempts such a clock may have dated. */
-  private final Set<Integer> postdated = new HashSet<>();
+  /** For each intent that such a clock may have dated, until when its key can pass for young. */
+  private final Map<Integer, Long> youngUntilNanos = new HashMap<>();
 
-  public ExactlyOnce(int members, LongPredicate hasPassed) {
+  public ExactlyOnce(int members, LongPredicate hasPassed, LongSupplier now) {
+    this.now = now;
     this.members = members;
     cancelled = new CancelledIntents(hasPassed);
   }
@@ -64,7 +67,9 @@ public final class ExactlyOnce implements Checker {
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
       case Event.ClockJumped(int node, long errorMillis) -> {
         wrongClocks.add(node);
-        hadFastClock |= errorMillis > MARGIN_MILLIS && errorMillis <= TOLERANCE_MILLIS;
+        if (errorMillis > MARGIN_MILLIS && errorMillis <= TOLERANCE_MILLIS) {
+          greatestLeadMillis = Math.max(greatestLeadMillis, errorMillis);
+        }
       }
       default -> {}
     }
@@ -89,8 +94,9 @@ public final class ExactlyOnce implements Checker {
   private void onActed(ObservedCall call) {
     owed.remove(call.intent());
     ObservedCall first = acted.putIfAbsent(call.intent(), call);
-    if (first == null && hadFastClock) {
-      postdated.add(call.intent());
+    if (first == null && greatestLeadMillis > 0) {
+      long youngNanos = FakeServices.KEY_LIFETIME.plusMillis(greatestLeadMillis).toNanos();
+      youngUntilNanos.put(call.intent(), now.getAsLong() + youngNanos);
     } else if (first != null && !mayHaveMisjudgedKey(first, call)) {
       throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
     }
@@ -103,6 +109,7 @@ public final class ExactlyOnce implements Checker {
   private boolean mayHaveMisjudgedKey(ObservedCall first, ObservedCall repeat) {
     return repeat.provider() == Provider.CARDS
         && (2 * wrongClocks.size() >= members
-            || (postdated.contains(repeat.intent()) && repeat.view() > first.view()));
+            || (now.getAsLong() < youngUntilNanos.getOrDefault(repeat.intent(), 0L)
+                && repeat.view() > first.view()));
   }
 }

@@ -17,7 +17,7 @@ import dev.semel.simulator.world.World;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -68,14 +68,16 @@ public final class FakeOperator {
 
   /**
    * Some nodes will never answer again. It cannot remove them, so what they may yet send stays
-   * open. So does a call whose deadline only their clocks could decide.
+   * open. So does a call that has not acted, and whose deadline its group's clocks cannot decide.
    */
-  public void onNodesGone(LongPredicate isUndecidable) {
+  public void onNodesGone(BiPredicate<Integer, Long> isUndecidable) {
     mayStayOpen =
         effect ->
             awaitsASilentNode(effect)
-                || (!effect.notAfter().isEmpty()
-                    && isUndecidable.test(Instant.parse(effect.notAfter()).toEpochMilli()));
+                || (!effect.mayHaveActed()
+                    && !effect.notAfter().isEmpty()
+                    && isUndecidable.test(
+                        effect.id().group(), Instant.parse(effect.notAfter()).toEpochMilli()));
   }
 
   /** Why the groups are not known to have had no open effect since then; empty if they are. */

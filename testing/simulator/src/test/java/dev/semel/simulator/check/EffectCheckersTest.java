@@ -19,11 +19,13 @@ import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.history.Resolution;
+import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** As {@link CheckersTest}, for false outcomes, operators, leases and restored receivers. */
@@ -78,7 +80,8 @@ class EffectCheckersTest {
   void oneClockExcusesAKeyedRepeatOnlyIfItPassedForRightAndPostdatedAnEarlierViewsCall() {
     Event slightlyFast = new Event.ClockJumped(1, 2_000);
     Event repeat = new Event.Acted(new ObservedCall(2, Provider.CARDS, ID, 6, 1), 201, true);
-    List.of(slightlyFast, CHARGED, repeat).forEach(new ExactlyOnce(5, _ -> false)::observe);
+    List.of(slightlyFast, CHARGED, repeat)
+        .forEach(new ExactlyOnce(5, _ -> false, () -> 0)::observe);
 
     for (Event[] history :
         new Event[][] {
@@ -87,8 +90,19 @@ class EffectCheckersTest {
           {new Event.ClockJumped(1, 6_000), CHARGED, repeat},
           {new Event.ClockJumped(1, -2_000), CHARGED, repeat}
         }) {
-      rejects(new ExactlyOnce(5, _ -> false), "at most once", history);
+      rejects(new ExactlyOnce(5, _ -> false, () -> 0), "at most once", history);
     }
+  }
+
+  @Test
+  void aFastClockExcusesNoRepeatThatIsLaterThanItsLeadExplains() {
+    AtomicLong now = new AtomicLong();
+    Checker checker = new ExactlyOnce(5, _ -> false, now::get);
+    List.of(new Event.ClockJumped(1, 2_000), CHARGED).forEach(checker::observe);
+    now.set(FakeServices.KEY_LIFETIME.plusSeconds(2).toNanos());
+
+    Event repeat = new Event.Acted(new ObservedCall(2, Provider.CARDS, ID, 6, 1), 201, true);
+    rejects(checker, "at most once", repeat);
   }
 
   @Test
@@ -123,7 +137,7 @@ class EffectCheckersTest {
   @Test
   void aResolveThatWasRefusedDoesNotExcuseAnEffectThatNeverHappened() {
     assertExcusedOnlyWhileItMayApply(
-        new ExactlyOnce(3, _ -> false),
+        new ExactlyOnce(3, _ -> false, () -> 0),
         new GroupRequest.ResolveEffect(ID, Resolution.GIVEN_UP.answer(), null, 0));
   }
 
