@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This node's wall clock, and its peers' as their heartbeats show them. It gives each group the
@@ -141,27 +140,23 @@ public final class MemberClocks {
     noteOffset(self, ownOffset, now);
     Samples beat = new Samples(sentMillis, now, offset, offset, ownOffset, NO_DOUBT);
     long clock = requireNonNull(peers.merge(node, beat, Samples::then)).clockAt(now);
-    Steady before = noteOffset(node, clock - now, now);
-    if (before != null) {
+    if (noteOffset(node, clock - now, now)) {
       // This machine may have stood still, and with it the clocks of peers that have left since.
-      // Those that this very jump leaves behind must be heard again, after any queued heartbeats.
+      // Those that are left behind must be heard again, after any heartbeats that have queued up.
       peers.replaceAll(
-          (_, it) -> {
-            long farAhead = it.clockAt(now) + TOLERANCE_MILLIS;
-            boolean isLeftBehind = now + before.offset <= farAhead && clock > farAhead;
-            return isLeftBehind ? it.doubtedUntil(now + SPAN_MILLIS) : it;
-          });
+          (_, it) ->
+              clock - it.clockAt(now) > TOLERANCE_MILLIS ? it.doubtedUntil(now + SPAN_MILLIS) : it);
     }
   }
 
-  /** Returns what the clock has jumped from, or null if it has not. */
-  private @Nullable Steady noteOffset(int node, long offset, long now) {
+  /** Returns whether the clock has jumped. */
+  private boolean noteOffset(int node, long offset, long now) {
     Steady old = steady.get(node);
     boolean hasJumped = old != null && Math.abs(offset - old.offset) > TOLERANCE_MILLIS;
     if (old == null || hasJumped) {
       steady.put(node, new Steady(offset, now));
     }
-    return hasJumped ? old : null;
+    return hasJumped;
   }
 
   public AgreedTime agreedAmong(Members members) {
