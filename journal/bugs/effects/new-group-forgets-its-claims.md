@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The row is cut short only while the primary also hears a node of such a release.
 
-**Cost.** Such a node may be down during an upgrade, and then return as primary without being upgraded. A key that was claimed meanwhile can then stay taken for up to 21 days, so a new action with it becomes unknown.
+**Cost.** Such a node may be down during an upgrade, and then return as primary without being upgraded. A key that was claimed meanwhile can then stay taken for up to 21 days, so [a new action with it becomes unknown](old-node-keeps-a-lapsed-key.md).
 
 **Test.** `SharedKeyAgeTest.norIsOneInANewGroupThatHasYetToHearAllItsMembers`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.

@@ -13,12 +13,14 @@ import dev.semel.backup.read.HistoryReader;
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.MemoryStore;
 import dev.semel.backup.store.Vault;
+import dev.semel.backup.verify.Verification;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +77,14 @@ class ForkedArchiveTest {
   void aCheckpointIsFollowedOnlyByTheEntriesOfItsOwnBranch() throws IOException {
     assertThat(reachedFrom(1, shared.hash())).isEqualTo(3);
     assertThat(reachedFrom(2, abandoned.hash())).isEqualTo(2);
+  }
+
+  @Test
+  void aVerificationFindsThatTheEndCannotBeReached() throws IOException {
+    List<String> faults = new ArrayList<>();
+    new Verification(history, faults::add).run(true);
+
+    assertThat(faults).singleElement().asString().contains("lacks entry 3 of group 0");
   }
 
   @Test

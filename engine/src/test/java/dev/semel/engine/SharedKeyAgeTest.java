@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.FeatureLevel;
+import dev.semel.format.SystemTable;
 import dev.semel.format.effect.EffectId;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For how long a shared key may be sent, and a claim to it binds other effects. */
 class SharedKeyAgeTest extends SharedKeyFixture {
@@ -176,6 +178,20 @@ class SharedKeyAgeTest extends SharedKeyFixture {
     outwaitTheClaim();
     assertThat(pay.actions).hasSize(1);
     assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  /** That release takes a key for claimed for as long as it has a row. */
+  @Test
+  @ExpectedToFail("Known issue: old-node-keeps-a-lapsed-key")
+  void aKeysRowEndsWithItsClaimsWhileAMemberOfAnEarlierReleaseIsDown() {
+    group.featureLevel = FeatureLevel.RECORDED_DOUBTS - 1;
+    start();
+    group.lacksAMember = true;
+    group.featureLevel = FeatureLevel.HIGHEST;
+    emit("first");
+    outwaitTheClaim();
+    SystemTable keys = SystemTable.CHOSEN_KEYS;
+    assertThat(group.rows.rows.subMap(keys.key().toArray(), keys.endKey())).isEmpty();
   }
 
   @Test

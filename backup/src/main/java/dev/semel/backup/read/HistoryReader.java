@@ -135,14 +135,13 @@ public final class HistoryReader {
    * over the streams. It throws {@link BadArchive} if any of them is not there.
    */
   public void replay(long[] afterOps, long[] throughOps, Sink sink) throws IOException {
-    replay(afterOps, throughOps, Runnable::run, sink);
+    replay(afterOps, new long[afterOps.length], throughOps, sink);
   }
 
-  /** The same, with readers that fetch segments ahead. */
-  public void replay(long[] afterOps, long[] throughOps, Executor readers, Sink sink)
+  /** The same, for entries that must follow those with these hashes. */
+  public void replay(long[] afterOps, long[] afterHashes, long[] throughOps, Sink sink)
       throws IOException {
-    long[] reached =
-        replayAvailable(afterOps, new long[afterOps.length], throughOps, readers, sink);
+    long[] reached = replayAvailable(afterOps, afterHashes, throughOps, Runnable::run, sink);
     for (int group = 0; group < reached.length; group++) {
       if (reached[group] < throughOps[group]) {
         throw new BadArchive(

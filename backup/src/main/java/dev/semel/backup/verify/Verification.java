@@ -92,6 +92,7 @@ public final class Verification {
           .values()
           .forEach(digest -> checks.add(new Check(() -> history.jar(digest), _ -> true)));
       long[] afterOps = new long[manifest.description().groups()];
+      long[] afterHashes = new long[afterOps.length];
       long[] throughOps = new long[afterOps.length];
       for (int each = 0; each < afterOps.length; each++) {
         int group = each;
@@ -102,6 +103,7 @@ public final class Verification {
               }
               GroupEnd end = reader.end(group);
               afterOps[group] = end.latest().op();
+              afterHashes[group] = end.latest().checkpoint().hash();
               throughOps[group] = end.op();
               long last = end.latest().number();
               long first = onlyLatest ? last : manifest.checkpoints().get(group).first();
@@ -109,7 +111,8 @@ public final class Verification {
             };
         faultOf(new Check(ends, _ -> true)).ifPresent(faults);
       }
-      checks.addFirst(new Check(() -> reader.replay(afterOps, throughOps, _ -> {}), _ -> true));
+      checks.addFirst(
+          new Check(() -> reader.replay(afterOps, afterHashes, throughOps, _ -> {}), _ -> true));
       Stream<Check> all = checks.stream();
       long count = checks.size();
       for (int node : onlyLatest ? Set.<Integer>of() : reader.streamEnds().keySet()) {
