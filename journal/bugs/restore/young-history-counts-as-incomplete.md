@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The bound is the entry before the view's first.
 
-**What a new primary still doubts.** If it no longer has the entries that follow the archive's end, the archive counts as incomplete until a checkpoint has arrived. That is meant. In one run the last primary never uploaded them. In the other it did, made their calls, and the storage lost them. The log and the archive are the same in both.
+**What a new primary still doubts.** If it no longer has the entries that follow the archive's end, the archive counts as incomplete until a checkpoint has arrived. That is meant. In one run the last primary never uploaded them. In the other it did, made their calls, and the storage lost them. The log and the archive are the same in both. A model that had not written this agreed, and the restore names that cause too.
 
 **Test.** `RestoreWitnessesTest.aNewPrimaryMissesOnlyEntriesThatAnEarlierOneCouldHaveActedOn`, and the seed in `RestoreScriptsTest`.

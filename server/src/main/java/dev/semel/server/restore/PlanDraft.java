@@ -310,7 +310,9 @@ public final class PlanDraft {
     boolean waited =
         end != null ? end.complete() : step.plan() != null && step.plan().request().effectsWait();
     return trusts(request.trust() != Trust.INCOMPLETE, "--incomplete says so")
-        && trusts(waited, "it was imported or detached, or effects did not wait for it")
+        && trusts(
+            waited,
+            "it was imported or detached, effects did not wait for it, or a new primary could not yet vouch for its end")
         && trusts(
             request.trust() == Trust.MOVED || isHere(written),
             "unless it was only moved, it is a copy of " + written + ", and may be a stale copy");
