@@ -66,6 +66,7 @@
 | [A setting's old name kept every node from loading its jars](applications/kept-old-name-stops-every-node.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
+| [A standstill went unnoticed if the member that died was a little slow](applications/skewed-absence-pays-twice.md) | fixed |
 | [A static initialiser that read a record broke its class](applications/restarted-in-initialiser.md) | fixed |
 | [A stuck handler halted every node on which it had begun](applications/stuck-handler-halts-nodes.md) | fixed |
 | [A timer that waited for a slow clock lost its records](applications/slow-clock-expires-a-timers-records.md) | fixed |
@@ -91,7 +92,6 @@
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
-| [One clock that kept jumping ahead stopped all timers](applications/one-racing-clock-stops-all-timers.md) | fixed |
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
 | [One slow message shut its command's other runs out of its key](applications/slow-message-locks-out-its-key.md) | fixed |
@@ -198,9 +198,11 @@
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
+| [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | open |
 | [A repeat is taken after an equal call's unreported success](effects/repeat-follows-an-unreported-success.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | open |
+| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
@@ -222,6 +224,7 @@
 | [A cancelled call acted after its twin had been refused](effects/cancelled-call-acts-after-its-twin-was-refused.md) | fixed |
 | [A cancelled call waited for nobody](effects/cancelled-call-waits-for-nobody.md) | fixed |
 | [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | fixed |
+| [A cancelled call was charged after a full restart](effects/cancelled-call-is-charged-after-a-restart.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
 | [A change to a subscription's item succeeded with its invoice unpaid](effects/items-unpaid-invoice-reads-as-paid.md) | fixed |
 | [A change to a subscription's item was judged by a later invoice](effects/item-is-judged-by-a-later-invoice.md) | fixed |
@@ -249,6 +252,7 @@
 | [A late claim took a key that had been given back](effects/late-claim-takes-a-freed-key.md) | fixed |
 | [A late repeat read a pending debit as paid](effects/late-repeat-reads-a-pending-debit-as-paid.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
+| [A marked replay under a key from before an upgrade read as a success](effects/marked-replay-of-an-old-key-reads-as-done.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
 | [A new group forgot its claims early, and a waiting call acted again](effects/new-group-forgets-its-claims.md) | fixed |
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
@@ -271,6 +275,7 @@
 | [A refusal freed a key that was claimed in the old form](effects/refusal-frees-an-old-claim.md) | fixed |
 | [A refused repeat took a turn](effects/refused-repeat-takes-a-turn.md) | fixed |
 | [A release with nothing to release stopped the calls](effects/repeated-release-stops-calls.md) | fixed |
+| [A repeat at a new host overtook a running equal call](effects/moved-repeat-overtakes-a-running-call.md) | fixed |
 | [A repeat that waited paid again](effects/waiting-repeat-pays-again.md) | fixed |
 | [A repeat that waited through a move acted after an equal call](effects/waiting-repeat-acts-twice-after-a-move.md) | fixed |
 | [A repeat that was cancelled before it was sent still acted](effects/cancelled-repeat-is-sent.md) | fixed |
@@ -299,6 +304,7 @@
 | [A subscription whose debit had failed read as paid](effects/void-invoice-reads-as-paid.md) | fixed |
 | [A trial with a pending set-up fee read as paid](effects/trial-with-a-pending-fee-reads-as-paid.md) | fixed |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | fixed |
+| [A waiting repeat ignored a success that an operator had resolved](effects/waiting-repeat-ignores-a-resolved-success.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
 | [After a change of host, an effect could be given up while an equal call ran](effects/resolve-after-a-move-asks-one-host.md) | fixed |
 | [After a power cut, a declined card waited for an operator](effects/decline-after-a-power-cut-needs-an-operator.md) | fixed |
@@ -332,7 +338,6 @@
 | [At-most-once calls went on with a refused OAuth token](effects/refused-token-leaves-more-calls-unknown.md) | fixed |
 | [Behind a gateway that strips the replay header, a pending debit read as paid](effects/stripped-replay-hides-a-pending-debit.md) | fixed |
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
-| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | fixed |
 | [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
 | [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | fixed |
@@ -519,10 +524,14 @@
 |---|---|
 | [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
 | [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | open |
+| [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | open |
+| [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | open |
 | [A handler hears a withdrawal before the receivers have confirmed the archive](restore/refusal-is-heard-before-the-receivers-confirm.md) | open |
+| [A second restore runs the old jar with a renamed setting's default](restore/second-restore-runs-the-old-jar-with-a-default.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
+| [Groups fork although no disk was put back, after their archive had another name](restore/endpoint-put-back-forks.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
@@ -552,7 +561,6 @@
 | [A drill's folders were imported, and could never be released](restore/imported-drill-is-never-released.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
 | [A gap hid an operator's repeat from the findings](restore/gap-hides-a-repeat.md) | fixed |
-| [A group answered with old values although its archive proved a loss](restore/forked-group-answers.md) | fixed |
 | [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
 | [A handler heard of a withdrawal after another history had made the call](restore/pending-withdrawal-outlives-a-repeat.md) | fixed |
@@ -603,6 +611,7 @@
 | [A take-over with only the node token lost acknowledged commands](restore/take-over-on-the-nodes-does-not-drain.md) | fixed |
 | [A timer fired before the operator had resumed the timers](restore/timer-fires-before-the-resume.md) | fixed |
 | [A timer's call acted twice after a restore](restore/restored-timer-acted-twice.md) | fixed |
+| [A verification passed an archive that a restore refused](restore/verify-passes-a-branch-that-restore-refuses.md) | fixed |
 | [A withdrawn call could not be repeated after a restore of too early a time](restore/withdrawn-later-cannot-be-repeated-after-a-wrong-time.md) | fixed |
 | [A young, sound history counted as incomplete](restore/young-history-counts-as-incomplete.md) | fixed |
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
