@@ -620,6 +620,7 @@
 | [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | fixed |
 | [An archive with a known hole showed as complete](restore/known-hole-shows-as-complete.md) | fixed |
 | [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | fixed |
+| [An upgrade made a false fork refuse its clients](restore/upgrade-turns-a-false-fork-into-503.md) | fixed |
 | [Backups on machines with new addresses never served](restore/restore-at-new-addresses.md) | fixed |
 | [Backups that were started elsewhere disrupted the live cluster](restore/restore-drill-stops-the-live-cluster.md) | fixed |
 | [Commands after a gap ran again after a restore to an earlier time](restore/ledger-ends-at-a-gap.md) | fixed |

@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
@@ -66,6 +67,17 @@ class ForkedGroupTest {
 
     showALongerLog();
     assertThat(group.order("fourth")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void aForkAsLevel10LogsItIsNoProof() {
+    Attachment attached = group.primary.attachment();
+    Attachment logged = attached.changed(Mode.FORKED, attached.cluster(), 1, group.commit + 1);
+    assertThat(logged.sighting().uncompared()).isFalse();
+    assertThat(logged.isProvedFork()).isFalse();
+
+    showALongerLog();
+    assertThat(group.primary.attachment().isProvedFork()).isTrue();
   }
 
   @Test

@@ -113,6 +113,14 @@ public record Attachment(
         endedNames);
   }
 
+  /**
+   * Whether the archive has proved a loss. The entry that says so also ends the comparison. Feature
+   * level 10 logs forks with no proof, and ends comparisons in other entries.
+   */
+  public boolean isProvedFork() {
+    return mode == Mode.FORKED && !sighting.uncompared() && sighting.op() == op;
+  }
+
   public Attachment withOrigin(long next) {
     return new Attachment(mode, cluster, archive, op, next, sighting, endedNames);
   }

@@ -171,8 +171,7 @@ public final class ArchiveGate {
       }
     } else if (same && isForked(progress)) {
       boolean isProved = provesLoss(progress);
-      boolean isNews =
-          attachment.mode() != Mode.FORKED || (isProved && attachment.sighting().uncompared());
+      boolean isNews = attachment.mode() != Mode.FORKED || (isProved && !attachment.isProvedFork());
       if (attachment.holdsEffects() && isNews) {
         change(Mode.FORKED, progress.archive());
         setUncompared(!isProved);
@@ -287,8 +286,7 @@ public final class ArchiveGate {
    * cluster map, and an operator needs to look at the state and to detach.
    */
   public boolean refusesAsForked(GroupRequest request) {
-    return attachment.mode() == Mode.FORKED
-        && !attachment.sighting().uncompared()
+    return attachment.isProvedFork()
         && switch (request) {
           case GroupRequest.Command command -> !command.app().equals(GroupRequest.MAP_APP);
           case GroupRequest.Query query -> !query.app().equals(GroupRequest.MAP_APP);

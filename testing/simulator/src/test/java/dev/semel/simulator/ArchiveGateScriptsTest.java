@@ -269,7 +269,7 @@ class ArchiveGateScriptsTest {
     restartAll();
     serve(3);
     mend.run();
-    semel.run(15 * SECOND);
+    serve(15);
   }
 
   @ParameterizedTest
