@@ -12,7 +12,7 @@
 | [Checking flows and restores from outside](checks/checking-flows-and-restores.md) | latest |
 | [Checking level 6 from outside](checks/checking-level-6.md) | latest |
 | [Checking restores and deploys from outside](checks/checking-restores-and-deploys.md) | latest |
-| [Checking the fixes of level 10 from outside](checks/checking-the-fixes-of-level-10.md) | latest |
+| [Checking the fixes of level 11 from outside](checks/checking-the-fixes-of-level-11.md) | latest |
 | [Checking the new data path and store under faults](checks/checking-the-rewrite.md) | latest |
 | [Checking the second rewrite](checks/checking-the-second-rewrite.md) | latest |
 | [Checking the tests that changed after `cfa75d3`](checks/checking-changed-tests.md) | latest |
@@ -28,6 +28,7 @@
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |
 | [A check from outside](checks/outside-check.md) | superseded |
 | [A second check from outside](checks/second-outside-check.md) | superseded |
+| [Checking the fixes of level 10 from outside](checks/checking-the-fixes-of-level-10.md) | superseded |
 | [Checking the fixes of level 8 from outside](checks/checking-the-fixes-of-level-8.md) | superseded |
 | [Checking the fixes of level 9 from outside](checks/checking-the-fixes-of-level-9.md) | superseded |
 
@@ -56,7 +57,7 @@
 | [What a sync costs the log writer](speed/log-writer-cost.md) | latest |
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
-| [What the fixes up to level 10 cost the headline](speed/the-price-of-level-10.md) | latest |
+| [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
 | [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |
@@ -67,6 +68,7 @@
 | [The figures of release 1.0.0](speed/figures-of-1.0.0.md) | superseded |
 | [What a nearly idle cluster costs](speed/idle-cost.md) | superseded |
 | [What the fixes of level 8 cost the headline](speed/the-price-of-level-8.md) | superseded |
+| [What the fixes up to level 10 cost the headline](speed/the-price-of-level-10.md) | superseded |
 | [What the fixes up to level 9 cost the headline](speed/the-price-of-level-9.md) | superseded |
 | [What the peak costs after the rebuilt outbox, store and warm-up](speed/the-peak-at-level-6.md) | superseded |
 | [Why the plain jar still refused orders at the peak](speed/regaining-the-peak.md) | superseded |

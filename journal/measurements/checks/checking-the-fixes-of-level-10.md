@@ -1,6 +1,6 @@
 # Checking the fixes of level 10 from outside
 
-Status: latest.
+Status: superseded by [the check of level 11](checking-the-fixes-of-level-11.md).
 
 Models that had not written the code tested real processes. Three tested 66d08ff9, and seven then tried to break the fixes.
 

@@ -1,6 +1,6 @@
 # What the fixes up to level 10 cost the headline
 
-Status: latest.
+Status: superseded by [the price of level 11](the-price-of-level-11.md).
 
 **Method.** As [for level 9](the-price-of-level-9.md): three runs in turn with e93facdb. Every audit was clean.
 
