@@ -197,13 +197,17 @@
 | Page | Status |
 |---|---|
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
+| [A dead or older node bars repeats of equal keyed calls](effects/absent-node-bars-keyed-repeats.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
 | [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | open |
 | [A repeat is taken after an equal call's unreported success](effects/repeat-follows-an-unreported-success.md) | open |
+| [A repeat pays again at a new account](effects/repeat-pays-again-at-a-new-account.md) | open |
+| [A repeat reads an old key's replay as a success](effects/repeated-replay-of-an-old-key-reads-as-done.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | open |
 | [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
+| [Refused calls that are cancelled after a release become unknown](effects/released-refusals-need-an-operator-each.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
 | [A Stripe object with no ID was unknown](effects/stripe-object-without-an-id-is-unknown.md) | fixed |
@@ -258,6 +262,7 @@
 | [A new primary forgot Retry-After](effects/restart-forgets-retry-after.md) | fixed |
 | [A new primary took effects that always fail for an outage](effects/failing-effects-throttle-a-new-primary.md) | fixed |
 | [A node that did not declare a destination passed for one that reached it](effects/undeclared-passes-for-reachable.md) | fixed |
+| [A node's restart let two equal repeats pass](effects/restart-lets-equal-repeats-pass.md) | fixed |
 | [A page that began with a comment counted as a success](effects/page-with-a-prolog-succeeds.md) | fixed |
 | [A paid call read as refused after all disks were put back](effects/paid-call-is-refused-after-snapshots.md) | fixed |
 | [A paid key is withdrawn after a rename](effects/paid-key-is-withdrawn-after-a-rename.md) | fixed |

@@ -14,6 +14,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shared key means something only at the address and account where it was first sent. */
 class SharedKeyAddressTest extends SharedKeyFixture {
@@ -129,6 +130,40 @@ class SharedKeyAddressTest extends SharedKeyFixture {
     group.ask(new GroupRequest.RepeatEffect(ids.getLast(), 0));
     group.runSeconds(10);
     assertThat(pay.calls).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: repeat-pays-again-at-a-new-account")
+  void orIfOneWasAnsweredAtTheFormerAccount() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    List<EffectId> ids = List.of(emit("first"), emit("second"));
+    group.runSeconds(200);
+    pay.instead = _ -> null;
+    group.ask(new GroupRequest.RepeatEffect(ids.getFirst(), 0));
+    group.runSeconds(10);
+    assertThat(heard).containsEntry("first", "done");
+    pay.calls.clear();
+    account = 2;
+
+    group.ask(new GroupRequest.RepeatEffect(ids.getLast(), 0));
+    group.runSeconds(10);
+    assertThat(pay.calls).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: absent-node-bars-keyed-repeats")
+  void aRepeatAtAnUnchangedAddressDoesNotWaitForASilentNode() {
+    start();
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    emit("first");
+    group.silentViews.add(group.view);
+    group.newView();
+    EffectId second = emit("second");
+    group.runSeconds(200);
+
+    assertThat(group.ask(new GroupRequest.RepeatEffect(second, 0)))
+        .isInstanceOf(GroupReply.Effects.class);
   }
 
   @Test

@@ -3,8 +3,10 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.FeatureLevel;
+import dev.semel.format.effect.EffectId;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.RowHash;
 import dev.semel.vsr.log.Entry;
 import java.util.Map;
@@ -77,6 +79,17 @@ class SharedKeyUpgradeTest extends SharedKeyFixture {
     emit("second");
     assertThat(heard).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: repeated-replay-of-an-old-key-reads-as-done")
+  void norAfterAnOperatorsRepeat() {
+    startAfterLevel4();
+    pay.instead = _ -> FakeServices.response(200, "{}", "idempotent-replayed", "true");
+    EffectId refund = emit("refund");
+    group.ask(new GroupRequest.RepeatEffect(refund, 0));
+    group.runSeconds(10);
+    assertThat(heard).isEmpty();
   }
 
   @Test

@@ -67,6 +67,25 @@ class SharedKeyWithdrawalTest extends SharedKeyFixture {
     assertThat(heard.values()).hasSize(names.size()).containsOnly("withdrawn");
   }
 
+  @Test
+  @ExpectedToFail("Known issue: released-refusals-need-an-operator-each")
+  void aRefusedCallThatIsCancelledAfterTheReleaseIsWithdrawn() {
+    start();
+    pause(true);
+    emit("first");
+    group.restartAll(group.commit);
+    pay.instead = _ -> FakeServices.response(400, "{}");
+    pause(false);
+    group.runSeconds(20);
+    pay.instead = _ -> FakeServices.response(429, "{}");
+    group.release();
+    group.runSeconds(10);
+
+    cancel("first");
+    group.runSeconds(60);
+    assertThat(heard).as("with %s", group.report("pay")).containsEntry("first", "withdrawn");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 12})
   void aCallThatIsCancelledAfterAnUnprovenRefusalIsUnknownAndLeavesItsKeySpent(int calls) {

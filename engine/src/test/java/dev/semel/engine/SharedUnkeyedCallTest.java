@@ -97,6 +97,15 @@ class SharedUnkeyedCallTest {
   }
 
   @Test
+  void repeatsTakeTurnsWhileNoNodeHasNamedItsLevel() {
+    group.newView();
+    List<EffectId> ids = threeUnknown();
+    group.otherGroupsLevel = 0;
+    ids.reversed().forEach(this::repeat);
+    assertThat(pay.calls).hasSize(2);
+  }
+
+  @Test
   void callsThatAllHoldTheKeySinceLevel8AreRepeatedInTurn() {
     group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
     group.newView();

@@ -301,12 +301,7 @@ public final class FailureDetector {
         (node, peer) ->
             unheard.put(node, NANOSECONDS.toMillis(clock.nanos() - peer.link.heardNanos())));
     return new Hearing(
-        NANOSECONDS.toMillis(clock.nanos()),
-        unheard,
-        cluster.health().up().values().stream()
-            .mapToInt(it -> it.nodeHealth().featureLevel())
-            .min()
-            .orElseThrow());
+        NANOSECONDS.toMillis(clock.nanos()), unheard, cluster.health().lowestFeatureLevel());
   }
 
   /** Whether most peers have just said that they took this node for dead. */

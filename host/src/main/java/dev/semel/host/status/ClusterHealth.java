@@ -140,6 +140,15 @@ public record ClusterHealth(
     return node == null ? 0 : node.nodeHealth().featureLevel();
   }
 
+  /** The lowest that a node which is up has named, or 0. A node that is starting names none. */
+  public int lowestFeatureLevel() {
+    return up.values().stream()
+        .mapToInt(it -> it.nodeHealth().featureLevel())
+        .filter(level -> level > 0)
+        .min()
+        .orElse(0);
+  }
+
   /** Null if the member's node is down, or is back with another disk. */
   public @Nullable Node of(Member member) {
     Node node = up.get(member.node());

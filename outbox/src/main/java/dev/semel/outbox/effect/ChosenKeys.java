@@ -266,8 +266,10 @@ public record ChosenKeys(PrimaryPorts ports, DecisionLog log, DestinationState d
     return level() >= FeatureLevel.RECORDED_DOUBTS;
   }
 
+  /** A node that has just started knows no peer's level, which must not switch any check off. */
   int level() {
-    return Math.min(log.featureLevel(), ports.peersLevel());
+    int heard = ports.peersLevel();
+    return heard == 0 ? log.featureLevel() : Math.min(log.featureLevel(), heard);
   }
 
   void ask(OpenEffect effect, Purpose purpose, Consumer<@Nullable Claimed> then) {

@@ -36,7 +36,7 @@ public interface PrimaryPorts {
     return false;
   }
 
-  /** The lowest feature level among this node and the peers that it hears. */
+  /** The lowest feature level among this node and the peers that it hears; 0 at its start. */
   default int peersLevel() {
     return Integer.MAX_VALUE;
   }
