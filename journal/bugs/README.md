@@ -201,7 +201,6 @@
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
 | [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | open |
 | [A repeat is taken after an equal call's unreported success](effects/repeat-follows-an-unreported-success.md) | open |
-| [A repeat pays again at a new account](effects/repeat-pays-again-at-a-new-account.md) | open |
 | [A repeat reads an old key's replay as a success](effects/repeated-replay-of-an-old-key-reads-as-done.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
 | [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | open |
@@ -281,6 +280,7 @@
 | [A refused repeat took a turn](effects/refused-repeat-takes-a-turn.md) | fixed |
 | [A release with nothing to release stopped the calls](effects/repeated-release-stops-calls.md) | fixed |
 | [A repeat at a new host overtook a running equal call](effects/moved-repeat-overtakes-a-running-call.md) | fixed |
+| [A repeat paid again at a new account](effects/repeat-pays-again-at-a-new-account.md) | fixed |
 | [A repeat that waited paid again](effects/waiting-repeat-pays-again.md) | fixed |
 | [A repeat that waited through a move acted after an equal call](effects/waiting-repeat-acts-twice-after-a-move.md) | fixed |
 | [A repeat that was cancelled before it was sent still acted](effects/cancelled-repeat-is-sent.md) | fixed |

@@ -1,11 +1,15 @@
-# A repeat pays again at a new account
+# A repeat paid again at a new account
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
-**How it shows.** A destination's account changes. An equal call succeeds at the former account between the operator's look at the records and the `repeat`. The repeat is accepted, and the new account pays too. At a changed host it is refused.
+**How it showed.** A destination's account changed. An equal call succeeded at the former account between the operator's look at the records and the `repeat`. The repeat was accepted, and the new account paid too.
 
-**Cause.** `KeyClaims.isSameCall` excuses another account for a repeat, even if the key has been answered. [Waiting for a running call](moved-repeat-overtakes-a-running-call.md) does not cover one that has just ended. No fix has been tried.
+**Cause.** `KeyClaims.isSameCall` excused another account for a repeat, even if the key had been answered. [Waiting for a running call](moved-repeat-overtakes-a-running-call.md) does not cover one that has just ended.
 
-**Test.** `SharedKeyAddressTest.orIfOneWasAnsweredAtTheFormerAccount`, expected to fail.
+**Fix.** An answered key follows no repeat to another account, just as it follows none to another host.
+
+**Cost.** If only a token was replaced and `account` is not set, such an effect must be resolved, where a repeat could have fetched the answer.
+
+**Test.** `SharedKeyAddressTest.orIfOneWasAnsweredAtTheFormerAccount`.

@@ -14,7 +14,7 @@ Models that had not written the code tested real processes. Three tested 79ad496
 
 **What it taught.** Almost two thirds of the finds against fixes were those fixes' own doing, and three of them were wrongful charges. Six changes were undone. Fixes to values and settings failed for the fourth time. The last testers still found bugs, so there are more.
 
-**What held.** Ten records of 79ad4966 broke no promise. They covered restores, quotas, TLS and tokens, regions, healing, jumping clocks, timers, messages, and the Java and TypeScript clients. Two more passed on 6aeebc5d. They left out time limits, full disks, presets, OAuth and buckets. Rolling upgrades under load from e93facdb and 79ad4966 held, as did restores of archives from each build since e93facdb.
+**What held.** Ten records of 79ad4966 broke no promise. They covered restores, quotas, TLS and tokens, regions, healing, jumping clocks, timers, messages, and the Java and TypeScript clients. Two more passed on 6aeebc5d, and three of the record checker on 45b37244: all faults, restores, and an upgrade from 79ad4966. They left out time limits, full disks, presets, OAuth and buckets. Rolling upgrades under load from e93facdb and 79ad4966 held, as did restores of archives from each build since e93facdb.
 
 ## Seeds
 
@@ -22,8 +22,9 @@ Models that had not written the code tested real processes. Three tested 79ad496
 |---|---|---|---|
 | 79ad4966 | 6000000 | 50,000 | 51 |
 | 463b28ed | 7000000 | 8,000 | 0 |
+| 6aeebc5d | 8000000 | 10,000 | 2 |
 
-Every fourth seed has restores. The failures showed ten bugs of the product, among them [a double action in a new cluster](../../bugs/effects/new-group-forgets-its-claims.md) and [a restore that joined two branches](../../bugs/restore/restore-joins-two-branches.md), and several wrong checks. Many were sorted only by their messages, or by passing after a fix. A model that had not changed the checks read each change, and narrowed two excuses.
+By their messages, the last two are [starved claims](../../bugs/effects/slow-commits-starve-chosen-keys.md) and [a gap during each trial](../../bugs/restore/drain-adds-a-gap-after-the-trial.md), which are open. Every fourth seed has restores. The first 51 showed ten bugs of the product, among them [a double action in a new cluster](../../bugs/effects/new-group-forgets-its-claims.md) and [a restore that joined two branches](../../bugs/restore/restore-joins-two-branches.md), and several wrong checks. Many were sorted only by their messages, or by passing after a fix. A model that had not changed the checks read each change, and narrowed two excuses.
 
 ## Bugs whose pages claimed that no fix exists
 
@@ -41,11 +42,11 @@ It also agreed that two statements of the guarantees hide no bug. A provider tha
 - `Releases` excuses every "restore again" after a fork. `RestoreNoticed` accepts a withdrawal of an unreserved action. `Disasters` plays no purge or clock shift.
 - The record checker's E26 counts a call's own emission towards its key's age, and lets a different call hold a key for any time. Its rule on holders is off in runs with a restore.
 - The record checker fails an upgrade from e93facdb, whose own primaries withdraw calls falsely.
-- On a machine with a load of 200, two cases of `BenchTest` failed, and the restore from a bucket in `ChaosTest` did not close its effects within two minutes.
+- On a machine with a load of 200, two cases of `BenchTest` failed, and the restore from a bucket in `ChaosTest` did not close its effects within two minutes. All three passed at a load of 45.
 
 ## Leads
 
-- Three of six loads on clusters that were mixed with 79ad4966 had one double action each, after an operator's `repeat`. They fit that build's own bugs, or one that is fixed since. None was traced.
+- Three of six loads on clusters that were mixed with 79ad4966 had one double action each, after an operator's `repeat`. They fit that build's own bugs, or [one that is fixed](../../bugs/effects/restart-lets-equal-repeats-pass.md). None was traced.
 - If a restore bridges a gap with a checkpoint of an abandoned log, it may skip the later entries, and not list their calls.
 - A primary's bridging checkpoint could lie inside a damaged segment, so that the archive counts as complete for a moment.
 - Marks beyond a gap, after an accepted fork, could pass for the proof of a loss.

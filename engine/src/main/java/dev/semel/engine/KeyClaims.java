@@ -194,7 +194,7 @@ record KeyClaims(
         && (account == 0
             || use.account() == 0
             || account == use.account()
-            || use.purpose() == Purpose.REPEAT);
+            || (use.purpose() == Purpose.REPEAT && fate != Fate.ANSWERED));
   }
 
   boolean isHeldBeside(String effect) {

@@ -133,7 +133,6 @@ class SharedKeyAddressTest extends SharedKeyFixture {
   }
 
   @Test
-  @ExpectedToFail("Known issue: repeat-pays-again-at-a-new-account")
   void orIfOneWasAnsweredAtTheFormerAccount() {
     start();
     pay.instead = _ -> FakeServices.TIMED_OUT;
