@@ -22,9 +22,12 @@ Models that had not written the code tested real processes. Three tested 79ad496
 |---|---|---|---|
 | 79ad4966 | 6000000 | 50,000 | 51 |
 | 463b28ed | 7000000 | 8,000 | 0 |
-| 6aeebc5d | 8000000 | 10,000 | 2 |
+| 6aeebc5d | 8000000 and 8100000 | 16,000 | 4 |
+| 518ce20c | 9000000 | 4,000 | 0 |
 
-By their messages, the last two are [starved claims](../../bugs/effects/slow-commits-starve-chosen-keys.md) and [a gap during each trial](../../bugs/restore/drain-adds-a-gap-after-the-trial.md), which are open. Every fourth seed has restores. The first 51 showed ten bugs of the product, among them [a double action in a new cluster](../../bugs/effects/new-group-forgets-its-claims.md) and [a restore that joined two branches](../../bugs/restore/restore-joins-two-branches.md), and several wrong checks. Many were sorted only by their messages, or by passing after a fix. A model that had not changed the checks read each change, and narrowed two excuses.
+By their messages, two of the last four are [starved claims](../../bugs/effects/slow-commits-starve-chosen-keys.md) and [a gap during each trial](../../bugs/restore/drain-adds-a-gap-after-the-trial.md), which are open. The others are among the leads. Every fourth seed has restores. The first 51 showed ten bugs of the product, among them [a double action in a new cluster](../../bugs/effects/new-group-forgets-its-claims.md) and [a restore that joined two branches](../../bugs/restore/restore-joins-two-branches.md), and several wrong checks. Many were sorted only by their messages, or by passing after a fix. A model that had not changed the checks read each change, and narrowed two excuses.
+
+On 6aeebc5d, all 149 older scripts of fixed bugs passed, and 111 of the 113 that began this search for bugs. One shows the open `key-chosen-before-an-upgrade-has-no-claim`. The other sends a command to a forked group, and passes without that step. Of 154 planted mistakes, 153 were caught within 1,500 seeds, and `24d` was not.
 
 ## Bugs whose pages claimed that no fix exists
 
@@ -46,6 +49,8 @@ It also agreed that two statements of the guarantees hide no bug. A provider tha
 
 ## Leads
 
+- Seed 8011441 at 6aeebc5d: an operator's list of a key's records had two that expired in the very entry whose op it named. The list seems to be taken before that entry is sealed with its expiry. It is not settled whether the list or the check is wrong.
+- Seed 8013000 at 6aeebc5d: a receiver was told of closed effects while the archive called itself incomplete. It may be a new primary's doubt, and was not traced.
 - Three of six loads on clusters that were mixed with 79ad4966 had one double action each, after an operator's `repeat`. They fit that build's own bugs, or [one that is fixed](../../bugs/effects/restart-lets-equal-repeats-pass.md). None was traced.
 - If a restore bridges a gap with a checkpoint of an abandoned log, it may skip the later entries, and not list their calls.
 - A primary's bridging checkpoint could lie inside a damaged segment, so that the archive counts as complete for a moment.
