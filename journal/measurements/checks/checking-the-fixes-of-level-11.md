@@ -23,9 +23,9 @@ Models that had not written the code tested real processes. Three tested 79ad496
 | 79ad4966 | 6000000 | 50,000 | 51 |
 | 463b28ed | 7000000 | 8,000 | 0 |
 | 6aeebc5d | 8000000 and 8100000 | 16,000 | 4 |
-| 518ce20c | 9000000 | 4,000 | 0 |
+| 518ce20c | 9000000 | 8,000 | 3 |
 
-By their messages, two of the last four are [starved claims](../../bugs/effects/slow-commits-starve-chosen-keys.md) and [a gap during each trial](../../bugs/restore/drain-adds-a-gap-after-the-trial.md), which are open. The others are among the leads. Every fourth seed has restores. The first 51 showed ten bugs of the product, among them [a double action in a new cluster](../../bugs/effects/new-group-forgets-its-claims.md) and [a restore that joined two branches](../../bugs/restore/restore-joins-two-branches.md), and several wrong checks. Many were sorted only by their messages, or by passing after a fix. A model that had not changed the checks read each change, and narrowed two excuses.
+By their messages, three of the last seven are [starved claims](../../bugs/effects/slow-commits-starve-chosen-keys.md) and [a gap during each trial](../../bugs/restore/drain-adds-a-gap-after-the-trial.md), which are open. The others are among the leads. Every fourth seed has restores. The first 51 showed ten bugs of the product, among them [a double action in a new cluster](../../bugs/effects/new-group-forgets-its-claims.md) and [a restore that joined two branches](../../bugs/restore/restore-joins-two-branches.md), and several wrong checks. Many were sorted only by their messages, or by passing after a fix. A model that had not changed the checks read each change, and narrowed two excuses.
 
 On 6aeebc5d, all 149 older scripts of fixed bugs passed, and 111 of the 113 that began this search for bugs. One shows the open `key-chosen-before-an-upgrade-has-no-claim`. The other sends a command to a forked group, and passes without that step. Of 154 planted mistakes, 153 were caught within 1,500 seeds, and `24d` was not.
 
@@ -45,11 +45,13 @@ It also agreed that two statements of the guarantees hide no bug. A provider tha
 - `Releases` excuses every "restore again" after a fork. `RestoreNoticed` accepts a withdrawal of an unreserved action. `Disasters` plays no purge or clock shift.
 - The record checker's E26 counts a call's own emission towards its key's age, and lets a different call hold a key for any time. Its rule on holders is off in runs with a restore.
 - The record checker fails an upgrade from e93facdb, whose own primaries withdraw calls falsely.
-- On a machine with a load of 200, two cases of `BenchTest` failed, and the restore from a bucket in `ChaosTest` did not close its effects within two minutes. All three passed at a load of 45.
+- On a machine with a load of 200, two cases of `BenchTest` failed, and the restore from a bucket in `ChaosTest` did not close its effects within two minutes. All three passed at a load of 45. At a load of 100, `timesTheMessagesOfOrders` failed again: `MessageBench` subtracts the warm-up's round trips of all nodes from those of the nodes that it hears at the end, and probably missed one that led no group. That is not mended.
 
 ## Leads
 
 - Seed 8011441 at 6aeebc5d: an operator's list of a key's records had two that expired in the very entry whose op it named. The list seems to be taken before that entry is sealed with its expiry. It is not settled whether the list or the check is wrong.
+- Seed 9006422 at 518ce20c: the feed gave a record that the check's image did not have at that op. It may be the same expiry, and was not traced.
+- Seed 9004489 at 518ce20c: "a restore lists a success once, and only if it acted" failed, after several restores and an operator's `repeat`. The action was listed under an ID that a later history gave to another. It was not traced further, so [the new listing of repeats](../../bugs/restore/findings-miss-a-repeat-under-the-same-id.md) may be its cause.
 - Seed 8013000 at 6aeebc5d: a receiver was told of closed effects while the archive called itself incomplete. It may be a new primary's doubt, and was not traced.
 - Three of six loads on clusters that were mixed with 79ad4966 had one double action each, after an operator's `repeat`. They fit that build's own bugs, or [one that is fixed](../../bugs/effects/restart-lets-equal-repeats-pass.md). None was traced.
 - If a restore bridges a gap with a checkpoint of an abandoned log, it may skip the later entries, and not list their calls.
