@@ -345,7 +345,6 @@
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
 | [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
-| [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | fixed |
 | [Effects in progress blocked the backlog after a restart](effects/in-progress-effects-block-the-backlog.md) | fixed |
 | [Effects on disk were never tried again while others kept failing](effects/failing-effects-starve-those-on-disk.md) | fixed |
 | [Effects that kept failing passed for an outage, and starved those that no longer failed](effects/failing-retries-pass-for-an-outage.md) | fixed |
@@ -395,6 +394,7 @@
 | [A short outage starved a provider with steady errors](effects/short-outage-slows-calls-for-a-minute.md) | obsolete |
 | [A third party's answers that suddenly grew passed the memory budget](effects/answers-suddenly-grow.md) | obsolete |
 | [An interrupted `recover keep` could not be run again](effects/interrupted-keep-cannot-be-rerun.md) | obsolete |
+| [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | obsolete |
 | [One effect that always failed switched off the slow-down at a rate limit](effects/one-bad-effect-floods-a-rate-limit.md) | obsolete |
 | [Retries that needed a new mark took more than half of `concurrency`](effects/retries-take-over-half-the-concurrency.md) | obsolete |
 

@@ -1,6 +1,6 @@
 # During an upgrade, a call with its own method got 500
 
-Status: fixed.
+Status: obsolete.
 
 **Found by** a model, in a real cluster of levels 6 and 7. A command that needs level 7 should get 429, which clients repeat. It got "the handler failed", and counted as a failure.
 
@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The run records the refusal as it does a broken limit, so nothing that the handler throws or catches matters.
 
-**Test.** `CallShapesTest.theRefusalDuringAnUpgradeNeedsNoExceptionToLeaveTheHandler`.
+Nodes below feature level 11 no longer share a cluster with later ones, so the refusal and its test are gone.

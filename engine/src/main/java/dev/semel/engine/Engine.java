@@ -284,6 +284,9 @@ public final class Engine {
             purges,
             new KeyRecords(log, clock, pending, purges),
             new Feed(group, primaryLog, rows, ports, counters, log, clock));
+    if (log.inheritedLevel() < FeatureLevel.CALL_SHAPES) {
+      runner.timers().onRootsChange(limits);
+    }
     outbox.tick();
     return new GroupEngine.Parts(
         log,

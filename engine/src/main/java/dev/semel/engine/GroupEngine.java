@@ -424,11 +424,7 @@ public final class GroupEngine {
     if (parts == null) {
       return Integer.MAX_VALUE;
     }
-    int before = parts.log.featureLevel();
     parts.log.raiseFeatureLevel(supported);
-    if (before < FeatureLevel.CALL_SHAPES && parts.log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
-      parts.runner.timers().onRootsChange(limits);
-    }
     return parts.log.featureLevel();
   }
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A drawn key is the same for one action in every history, and differs between two actions. */
 class ActionKeysTest {
@@ -258,17 +258,15 @@ class ActionKeysTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"7, 7, true", "6, 7, false", "6, 6, false"})
-  void theTimersOfALostCommandsRetryDrawTheSameKeys(int lost, int restored, boolean namesDiffer) {
-    startAt(lost);
-    GroupRequest order = command(tx -> scheduleFees(tx, namesDiffer ? "at " + tx.now() : "fee"));
+  @Test
+  void theTimersOfALostCommandsRetryDrawTheSameKeys() {
+    group.runSeconds(1);
+    GroupRequest order = command(tx -> scheduleFees(tx, "at " + tx.now()));
     int archived = group.commit;
     group.ask(order);
     group.runSeconds(2);
     Map<String, String> first = takeCalls();
 
-    group.featureLevel = restored;
     group.restore(archived);
     group.ask(order);
     group.ask(new GroupRequest.SetTimersPaused(false));
@@ -278,7 +276,7 @@ class ActionKeysTest {
 
   @Test
   void timersKeepTheirKeysInWhateverOrderTheyAreScheduled() {
-    startAt(7);
+    group.runSeconds(1);
     List<String> fees = Arrays.asList("1", "2");
     GroupRequest order = command(tx -> scheduleFees(tx, "fee", fees));
     int archived = group.commit;
@@ -294,13 +292,12 @@ class ActionKeysTest {
     assertThat(takeCalls()).hasSize(2).isEqualTo(first);
   }
 
-  /** Calls are repeated under their keys where those surely recur, and are held otherwise. */
   @ParameterizedTest
-  @CsvSource({"7, 7, false, 0", "6, 7, false, 2", "6, 6, false, 2", "6, 7, true, 0"})
-  void aRestoredHistoryRepeatsNoCallOfATimerWithATimeInItsName(
-      int lost, int restored, boolean areTimersArchived, int held) {
+  @ValueSource(booleans = {false, true})
+  void aRestoredHistoryRepeatsNoCallOfATimerWithATimeInItsName(boolean areTimersArchived) {
     group.limits = group.limits.withStableNames(true);
-    startAt(lost);
+    goBackTo(0);
+    group.runSeconds(1);
     app.onOutcome = (tx, _) -> scheduleFees(tx, "at " + tx.now());
     pay.delayMillis = _ -> 100;
     app.run(tx -> tx.emit(call("/start", "0").then(Scripted.OUTCOME, "")));
@@ -310,21 +307,12 @@ class ActionKeysTest {
     group.runSeconds(3);
     assertThat(pay.actions).containsExactlyInAnyOrder("0", "1", "2");
 
-    group.featureLevel = restored;
     group.restore(archived);
     group.ask(new GroupRequest.SetTimersPaused(false));
     group.runSeconds(10);
     assertThat(pay.actions).containsExactlyInAnyOrder("0", "1", "2");
     assertThat(group.primary.report().timers().pending()).isZero();
-    assertThat(group.primary.report().destinations().stream().mapToLong(it -> it.unknown()).sum())
-        .isEqualTo(held);
-  }
-
-  /** Begins again with an empty log, whose members support this feature level. */
-  private void startAt(int level) {
-    group.featureLevel = level;
-    goBackTo(0);
-    group.runSeconds(1);
+    assertThat(group.unknownEffects()).isZero();
   }
 
   @Test

@@ -185,15 +185,6 @@ class ApplierTest {
   }
 
   @Test
-  void slowCallsThatShareALargeBodyGetPagesAtOnceWhileANodeOfLevel6MayReadThem() {
-    byte[] body = noise(16_000);
-    TestGroup group = storeTwoRoundsOfSlowCalls(6, 50, () -> body);
-
-    assertThat(group.rows.get(RowKey.ofRecentEffects())).isNull();
-    assertThat(group.report("pay").open()).isEqualTo(2_500);
-  }
-
-  @Test
   void slowCallsThatShareALargeBodyGetPagesInSmallWritesThatEachLeaveAWholeState() {
     byte[] body = noise(16_000);
     TestGroup group = storeTwoRoundsOfSlowCalls(50, () -> body);
@@ -229,13 +220,7 @@ class ApplierTest {
   }
 
   private static TestGroup storeTwoRoundsOfSlowCalls(int commands, Supplier<byte[]> body) {
-    return storeTwoRoundsOfSlowCalls(Engine.FEATURE_LEVEL, commands, body);
-  }
-
-  private static TestGroup storeTwoRoundsOfSlowCalls(
-      int level, int commands, Supplier<byte[]> body) {
     TestGroup group = new TestGroup(1);
-    group.featureLevel = level;
     Scripted app = new Scripted(group);
     group.newView().services.get("pay").delayMillis = _ -> 2_000;
     for (int round = 0; round < 2; round++) {

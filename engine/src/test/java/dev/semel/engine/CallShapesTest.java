@@ -1,10 +1,8 @@
 package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Effect;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Shape;
 import dev.semel.primary.port.AllowedShapes;
@@ -52,34 +50,14 @@ class CallShapesTest {
   }
 
   @Test
-  void aCommandIsRefusedUntilTheUpgradeAndForWhatItsDestinationDoesNotAllow() {
-    group.featureLevel = FeatureLevel.DUE_INDEX;
+  void aCommandIsRefusedForWhatItsDestinationDoesNotAllow() {
     group.newView();
-    assertRefused(CALL.method("PUT"), Problem.OVERLOADED, "upgraded");
-    group.featureLevel = FeatureLevel.CALL_SHAPES;
-    group.runSeconds(1);
-
     assertRefused(CALL.method("GET"), Problem.MALFORMED, "pay.allow.methods");
     assertRefused(CALL.header("host", "a"), Problem.MALFORMED, "pay.allow.headers");
     assertRefused(CALL.header("traceparent", "a"), Problem.MALFORMED, "pay.allow.headers");
     assertRefused(CALL.header("shop", "a\r\nhost: b"), Problem.MALFORMED, "one line");
     assertRefused(CALL.header("shop", "a".repeat(5000)), Problem.MALFORMED, "at most 4096");
     assertThat(pay.sent).isEmpty();
-  }
-
-  /** A node's guard replaces whatever a handler throws, and a handler may catch it too. */
-  @Test
-  void theRefusalDuringAnUpgradeNeedsNoExceptionToLeaveTheHandler() {
-    group.featureLevel = FeatureLevel.DUE_INDEX;
-    group.newView();
-    GroupReply reply =
-        app.run(
-            tx ->
-                assertThatThrownBy(() -> tx.emit(CALL.method("PUT")))
-                    .hasMessageContaining("upgraded"));
-    assertThat(reply)
-        .isInstanceOfSatisfying(
-            GroupReply.Failure.class, it -> assertThat(it.problem()).isEqualTo(Problem.OVERLOADED));
   }
 
   @Test

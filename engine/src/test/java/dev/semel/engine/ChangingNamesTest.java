@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
@@ -78,25 +77,6 @@ class ChangingNamesTest {
   void aLaterRunOfARetrysChainActsOnce() {
     command(calls("/bookings/81", "/bookings/35"));
     retry(tx -> tx.schedule("book", Duration.ofSeconds(1), "run", 0), () -> {});
-    assertThat(pay.actions).containsExactly("1");
-    assertThat(group.unknownEffects()).isEqualTo(1);
-  }
-
-  @Test
-  void aRetrysTimerActsOnceThoughTheUpgradeFromLevel6WasLost() {
-    group.featureLevel = FeatureLevel.DUE_INDEX;
-    group.found(List.of());
-    declareStableNames();
-    command(tx -> tx.emit(Effect.call("pay", "/fees", 1)));
-    GroupRequest order = command(tx -> tx.schedule("fee", Duration.ofSeconds(1), "run", 0));
-    TestRestore restore = new TestRestore(group, group.log).incomplete();
-    group.featureLevel = FeatureLevel.CALL_SHAPES;
-    group.runSeconds(1);
-    group.ask(order);
-    group.runSeconds(3);
-    restore.run();
-    group.ask(order);
-    releaseAndRun();
     assertThat(pay.actions).containsExactly("1");
     assertThat(group.unknownEffects()).isEqualTo(1);
   }

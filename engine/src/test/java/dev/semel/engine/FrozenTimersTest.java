@@ -70,6 +70,7 @@ class FrozenTimersTest {
       group.commit = (int) group.append(entry.kind(), entry.body());
     }
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY).restore(frozen.log().size());
+    pay.sent.clear();
     group.ask(new GroupRequest.SetTimersPaused(false));
     return frozen;
   }

@@ -544,26 +544,4 @@ class OrphansTest {
     assertThat(lone.messages().refused()).isOne();
     assertThat(stored()).noneMatch(it -> it.contains(MARKER));
   }
-
-  @Test
-  void aPurgesRowStaysUntilEveryMemberKnowsOrphansByTheirMarks() {
-    group.featureLevel = FeatureLevel.CALL_SHAPES;
-    group.newView();
-    lone.hearsItself = false;
-    Effect message = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "old");
-    lone.run("ann", tx -> tx.emit(message));
-    lone.run("ann", Transaction::purge);
-    lone.runSeconds(2);
-    Effect later = lone.message("bob", _ -> {}).then(Scripted.OUTCOME, "new");
-    lone.run("ann", tx -> tx.emit(later));
-    assertThat(rowsOf(SystemTable.PURGES)).isOne();
-
-    group.featureLevel = FeatureLevel.RECORDED_DOUBTS;
-    group.newView();
-    lone.runSeconds(2);
-    assertThat(rowsOf(SystemTable.PURGES)).isZero();
-    lone.hearsItself = true;
-    lone.runSeconds(2);
-    assertThat(heard).containsOnly("new");
-  }
 }

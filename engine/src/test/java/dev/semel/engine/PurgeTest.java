@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.SystemTable;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
@@ -246,12 +245,5 @@ class PurgeTest {
     sweep();
 
     assertThat(Erasure.oldestIn(group.rows, 100)).hasSize(before + 1);
-  }
-
-  @Test
-  void itWaitsForTheUpgrade() {
-    group.featureLevel = FeatureLevel.DUE_INDEX;
-    group.newView();
-    assertThat(problem(app.run(Transaction::purge))).isEqualTo(Problem.OVERLOADED);
   }
 }

@@ -42,13 +42,24 @@ public final class FeatureLevel {
   /** A restore may choose a later first view, so it cannot finish one that level 10 began. */
   public static final int SPACED_RESTORES = 11;
 
+  /**
+   * Actions that are emitted once, clocks in confirmation rounds, one log for a history, and
+   * settings in deployments.
+   */
+  public static final int FEWER_CHOICES = 12;
+
   /** The lowest that this release writes. A primary's first entry raises its group to it. */
-  public static final int LOWEST_WRITTEN = DUE_INDEX;
+  public static final int LOWEST_WRITTEN = SPACED_RESTORES;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = SPACED_RESTORES;
+  public static final int HIGHEST = FEWER_CHOICES;
 
   private FeatureLevel() {}
+
+  /** Whether a node that names this level is too old to share a cluster. A starting one names 0. */
+  public static boolean isOutdated(int nodeLevel) {
+    return nodeLevel > 0 && nodeLevel < LOWEST_WRITTEN;
+  }
 
   /** Reads the byte that starts an entry or the metadata row. Release 1.0.0 wrote 1 there. */
   public static int read(ByteReader in, String what) {

@@ -53,7 +53,8 @@ final class HistoryStart {
     this.store = store;
     op = restored.op();
     writer = new EntryWriter(restored, restored.rowHash());
-    writer.featureLevel(Math.max(restored.featureLevel(), FeatureLevel.LOWEST_WRITTEN));
+    // Only the first primary raises it further, because that changes how timers draw their keys.
+    writer.featureLevel(Math.max(restored.featureLevel(), FeatureLevel.DUE_INDEX));
   }
 
   /** The metadata before these entries. */

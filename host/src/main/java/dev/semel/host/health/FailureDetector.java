@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.NodeLog;
@@ -143,7 +144,8 @@ public final class FailureDetector {
   }
 
   public void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
-    if (!sharesHistory(envelope.fromNode(), heartbeat)) {
+    if (isOutdated(envelope.fromNode(), heartbeat)
+        || !sharesHistory(envelope.fromNode(), heartbeat)) {
       return;
     }
     DurablePosition remembered = heartbeat.remembered();
@@ -333,6 +335,19 @@ public final class FailureDetector {
       first = isUp(peer) ? Math.min(first, peer.silentAfterNanos) : first;
     }
     return first;
+  }
+
+  /** This release's first entry as a primary would halt such a node, so it joins none of them. */
+  private boolean isOutdated(int node, Heartbeat heartbeat) {
+    int level = heartbeat.nodeHealth().featureLevel();
+    if (FeatureLevel.isOutdated(level) && strangers.add(node)) {
+      LOG.error(
+          "ignoring node {}: its release, of feature level {}, cannot share a cluster with this one;"
+              + " stop every node of that release, and start it with this one",
+          node,
+          level);
+    }
+    return FeatureLevel.isOutdated(level);
   }
 
   /** A node of another history is a stranger, since every disk would look rolled back to it. */

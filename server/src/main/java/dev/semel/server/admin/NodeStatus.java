@@ -202,9 +202,7 @@ public record NodeStatus(
    * feature level nor transfer targets, and a node that is starting names level 0.
    */
   public boolean runsOlderBuild() {
-    int level = condition.featureLevel();
-    return condition.transferTargets() == null
-        || (level > 0 && level < FeatureLevel.LOWEST_WRITTEN);
+    return condition.transferTargets() == null || FeatureLevel.isOutdated(condition.featureLevel());
   }
 
   /** Where a node is in its life. */

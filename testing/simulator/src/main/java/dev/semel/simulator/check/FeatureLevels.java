@@ -36,8 +36,8 @@ public final class FeatureLevels implements Checker {
       throw new Violation(
           "a group uses only what all its members support",
           "node %d has op %d of group %d, at level %d".formatted(node, op, group, level));
-    } else if (level > FeatureLevel.CALL_SHAPES
-        && levelAt(group, op - 1) == FeatureLevel.CALL_SHAPES) {
+    } else if (level > FeatureLevel.LOWEST_WRITTEN
+        && levelAt(group, op - 1) == FeatureLevel.LOWEST_WRITTEN) {
       world.reached(Rare.FEATURE_LEVEL_RAISED);
     }
   }

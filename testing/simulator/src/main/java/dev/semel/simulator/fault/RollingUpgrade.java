@@ -20,10 +20,7 @@ final class RollingUpgrade {
 
   /** Must run before any machine starts. The upgrade begins by itself, if no fault begins it. */
   void prepare() {
-    int level =
-        context.prng.oneOf(
-            FeatureLevel.CALL_SHAPES, FeatureLevel.CALL_SHAPES, FeatureLevel.HIGHEST - 1);
-    context.cluster.machines().forEach(machine -> machine.startOnEarlierRelease(level));
+    context.cluster.machines().forEach(it -> it.startOnEarlierRelease(FeatureLevel.LOWEST_WRITTEN));
     context.after(context.span(), this::begin);
   }
 
