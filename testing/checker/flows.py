@@ -6,7 +6,6 @@ import hmac
 import itertools
 import json
 import time
-import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -42,16 +41,6 @@ def soon(choices: list[int]) -> int:
 
 def call(name: str) -> Json:
     made = {"tag": name, "destination": rng.choice(plan["destinations"]), "no": chance(0.15), "pad": pad()}
-    if made["destination"] == "keyed" and chance(plan["shared"]):
-        made["key"] = f"chosen-{name}"
-        if chance(plan["shared"]):  # Calls of one second share up to four keys. Most are equal, and a few clash.
-            shared = f"fs{int(now())}x{rng.randrange(1 + int(plan['shared'] * 3))}"
-            made |= {
-                "key": shared,
-                "tag": shared + rng.choice("aaaab"),
-                "no": zlib.crc32(shared.encode()) % 8 == 0,
-                "pad": 0,
-            }
     if chance(0.5):
         made["name"] = rng.choice("xyz")
     if chance(0.25):

@@ -51,8 +51,6 @@ def effects(tag: str, depth: int) -> list[Json]:
         }
         if rng.random() < 0.02:
             call["body"]["pad"] = value(own, 1500)
-        if call["destination"] == "keyed" and rng.random() < 0.2:
-            call["idempotencyKey"] = f"chosen-{own}"
         if rng.random() < 0.8 or wide and call["body"]["no"]:
             call["name"] = own
             for branch in ("then", "otherwise"):

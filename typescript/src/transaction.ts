@@ -23,8 +23,6 @@ export interface Call extends Effect {
   body?: unknown;
   /** Sent as it is, in place of `body`. */
   text?: string;
-  /** Names the action at the provider, so that it acts once even if two commands emit the call. */
-  idempotencyKey?: string;
   /** Lets the key's handlers cancel it. */
   name?: string;
   /** It is cancelled if it is still open after this time. */

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param body the request body: JSON of this value, or the bytes themselves for a {@code byte[]}
  * @param handler the outcome handler, or null if nothing follows from the outcome
  * @param context handed to the outcome handler. It is logged with the effect, so keep it short.
- * @param idempotencyKey see {@link #withIdempotencyKey}; null for one that Semel draws
  * @param targetKey null for a call. A message has its application in {@code destination}, and its
  *     command in {@code path}.
  * @param name see {@link #named}
@@ -30,7 +29,6 @@ public record Effect(
     Object body,
     @Nullable String handler,
     String context,
-    @Nullable String idempotencyKey,
     @Nullable String targetKey,
     @Nullable String name,
     @Nullable Instant deadline,
@@ -44,9 +42,6 @@ public record Effect(
     Objects.requireNonNull(path, "path");
     if (targetKey == null) {
       EffectPaths.check(path);
-    } else if (idempotencyKey != null) {
-      throw new IllegalArgumentException(
-          "a message runs exactly once, and takes no idempotency key");
     } else if (name != null || deadline != null) {
       throw new IllegalArgumentException(
           "a message cannot be cancelled; send another that undoes it, or let its command check the time");
@@ -54,48 +49,11 @@ public record Effect(
       throw new IllegalArgumentException("a message has no method and no headers");
     }
     headers = Map.copyOf(headers);
-    if (idempotencyKey != null) {
-      EffectKeys.encode(idempotencyKey);
-    }
   }
 
   public Effect(
       String destination, String path, Object body, @Nullable String handler, String context) {
-    this(destination, path, body, handler, context, null);
-  }
-
-  public Effect(
-      String destination,
-      String path,
-      Object body,
-      @Nullable String handler,
-      String context,
-      @Nullable String idempotencyKey) {
-    this(destination, path, body, handler, context, idempotencyKey, null, null, null);
-  }
-
-  public Effect(
-      String destination,
-      String path,
-      Object body,
-      @Nullable String handler,
-      String context,
-      @Nullable String idempotencyKey,
-      @Nullable String targetKey,
-      @Nullable String name,
-      @Nullable Instant deadline) {
-    this(
-        destination,
-        path,
-        body,
-        handler,
-        context,
-        idempotencyKey,
-        targetKey,
-        name,
-        deadline,
-        null,
-        Map.of());
+    this(destination, path, body, handler, context, null, null, null, null, Map.of());
   }
 
   /** A call whose outcome nothing depends on. */
@@ -110,7 +68,16 @@ public record Effect(
    */
   public static Effect send(String app, String key, String command, Object input) {
     return new Effect(
-        app, command, input, null, "", null, Objects.requireNonNull(key, "key"), null, null);
+        app,
+        command,
+        input,
+        null,
+        "",
+        Objects.requireNonNull(key, "key"),
+        null,
+        null,
+        null,
+        Map.of());
   }
 
   /** The same call, with its outcome going to the named outcome handler, and an empty context. */
@@ -123,20 +90,6 @@ public record Effect(
     Draft draft = new Draft(this);
     draft.handler = Objects.requireNonNull(handler, "handler");
     draft.context = context;
-    return draft.toEffect();
-  }
-
-  /**
-   * The same call to an {@code idempotency-key} destination, under a key that names its action,
-   * such as {@code "refund-" + order.id()}. Within the destination's {@code key-lifetime}, the
-   * provider then acts once, even if two different commands emit the call.
-   *
-   * <p>Equal calls with one key share their outcome. A different call with that key, to the same
-   * host and from any application key, is not sent, and waits for an operator.
-   */
-  public Effect withIdempotencyKey(String key) {
-    Draft draft = new Draft(this);
-    draft.idempotencyKey = Objects.requireNonNull(key, "key");
     return draft.toEffect();
   }
 
@@ -180,19 +133,12 @@ public record Effect(
     return draft.toEffect();
   }
 
-  /**
-   * The chosen key as its header holds it, percent-encoded where needed; null if none is chosen.
-   */
-  public @Nullable String encodedIdempotencyKey() {
-    return idempotencyKey == null ? null : EffectKeys.encode(idempotencyKey);
-  }
-
   /** A copy of an effect whose optional parts can be changed. */
   private static final class Draft {
     final Effect from;
     @Nullable String handler;
     String context;
-    @Nullable String idempotencyKey;
+
     @Nullable String name;
     @Nullable Instant deadline;
     @Nullable String method;
@@ -202,7 +148,7 @@ public record Effect(
       this.from = from;
       handler = from.handler;
       context = from.context;
-      idempotencyKey = from.idempotencyKey;
+
       name = from.name;
       deadline = from.deadline;
       method = from.method;
@@ -216,7 +162,6 @@ public record Effect(
           from.body,
           handler,
           context,
-          idempotencyKey,
           from.targetKey,
           name,
           deadline,

@@ -2,9 +2,7 @@ package dev.semel.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,18 +51,5 @@ class EffectTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Effect.call("service", path, ""))
         .withMessageStartingWith("an effect's path must");
-  }
-
-  @Test
-  void aChosenKeyIsEncodedSoThatAHeaderHoldsItAndNoTwoBecomeOne() {
-    Effect call = Effect.call("cards", "", 1);
-    assertThat(call.encodedIdempotencyKey()).isNull();
-    assertThat(call.withIdempotencyKey("order:81/a_b").then("paid", "").encodedIdempotencyKey())
-        .isEqualTo("order:81/a_b");
-    assertThat(call.withIdempotencyKey(" \"ü\"%20\r\n").encodedIdempotencyKey())
-        .isEqualTo("%20%22%C3%BC%22%2520%0D%0A");
-    assertThatThrownBy(() -> call.withIdempotencyKey(" ")).hasMessageContaining("blank");
-    assertThatThrownBy(() -> call.withIdempotencyKey("a\ud800")).hasMessageContaining("surrogate");
-    assertThatThrownBy(() -> call.withIdempotencyKey("ü".repeat(43))).hasMessageContaining("258");
   }
 }

@@ -38,14 +38,13 @@ final class EmittedEffects {
     return cancelled;
   }
 
-  void add(Effect effect, byte[] json, @Nullable Shape shape) {
+  void add(Effect effect, byte[] json, @Nullable Shape shape, String key) {
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
     if (emitted.size() == most) {
       throw run.violated(new OverLimit("a handler may emit at most " + most + " effects"));
     }
     String handler = Objects.requireNonNullElse(effect.handler(), "");
     byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
-    String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
     Intent intent =
         new Intent(handler, effect.context(), effect.path(), body, key, termsOf(effect), shape);
     run.spend(

@@ -105,10 +105,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     return !app.equals(Handlers.OUTBOX);
   }
 
-  /** Applies the owner's own rules to an effect for a destination that it has. */
-  protected void admit(String destination, @Nullable String chosenKey) {}
-
-  /** The same for a call's own method and headers. */
+  /** Applies the owner's own rules to a call's method and headers. */
   protected void admitShape(String destination, Shape shape) {}
 
   /** Fails unless the owner can store what {@link FeatureLevel#CALL_SHAPES} brought. */
@@ -223,11 +220,19 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   @Override
   public final void emit(Effect effect) {
+    emit(effect, "");
+  }
+
+  /**
+   * Emits a call that an earlier release accepted, with the key that was chosen for it then. It is
+   * left to an operator, unless {@code chosenKey} is empty.
+   */
+  public final void emit(Effect effect, String chosenKey) {
     HandlerStack.requireSomeRoom();
     byte[] json =
         effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
     Shape shape = checkEffect(effect);
-    effects().add(effect, json, shape);
+    effects().add(effect, json, shape, chosenKey);
   }
 
   private byte[] bodyOf(Effect effect) {
@@ -298,7 +303,6 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
       throw new IllegalArgumentException(
           "the command does not declare the destination " + destination);
     }
-    admit(destination, effect.encodedIdempotencyKey());
   }
 
   @Override

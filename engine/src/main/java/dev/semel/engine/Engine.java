@@ -289,16 +289,7 @@ public final class Engine {
     }
     outbox.tick();
     return new GroupEngine.Parts(
-        log,
-        gate,
-        pending,
-        dueIndex,
-        outbox,
-        messages,
-        runner,
-        operations,
-        new KeyRegistry(log, gate, clock, pending),
-        turn);
+        log, gate, pending, dueIndex, outbox, messages, runner, operations, turn);
   }
 
   /**

@@ -79,7 +79,6 @@ public final class GroupEngine {
       GroupMessages messages,
       HandlerRunner runner,
       Operations operations,
-      KeyRegistry keys,
       Turn turn) {}
 
   private final GroupId group;
@@ -302,16 +301,6 @@ public final class GroupEngine {
             parts.runner.command(command, then);
           }
         }
-        case GroupRequest.ClaimKey claim -> parts.keys.serve(claim, ports, next.then());
-        case GroupRequest.FindHolder(var id) ->
-            parts
-                .outbox
-                .destinations()
-                .findHolder(
-                    id,
-                    activity ->
-                        parts.log.await(
-                            Waiter.ofRead(new GroupReply.HolderFound(activity), next.then())));
         case GroupRequest.ShareRate claim ->
             parts.log.await(
                 Waiter.ofRead(

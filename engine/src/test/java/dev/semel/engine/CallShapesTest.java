@@ -60,17 +60,6 @@ class CallShapesTest {
     assertThat(pay.sent).isEmpty();
   }
 
-  @Test
-  void aCallWithAnotherShapeCannotShareAChosenKey() {
-    group.newView();
-    for (Effect call : List.of(CALL, CALL.method("DELETE"), CALL.header("shop", "b"))) {
-      app.run(tx -> tx.emit(call.withIdempotencyKey("one")));
-      group.runSeconds(1);
-    }
-    assertThat(pay.sent).hasSize(1);
-    assertThat(group.report("pay").unknown()).isEqualTo(2);
-  }
-
   @ParameterizedTest
   @CsvSource({"PUT, 2", "DELETE, 3"})
   void aRestoredHistoryTakesAnOutcomeOnlyFromACallOfTheSameMethod(String method, int actions) {

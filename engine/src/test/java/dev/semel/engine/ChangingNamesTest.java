@@ -51,13 +51,6 @@ class ChangingNamesTest {
   }
 
   @Test
-  void aFollowOnWithAChosenKeyNeedsNoOperator() {
-    handleInTwoHistories(tx -> tx.emit(Effect.call("pay", "/fees", 1).withIdempotencyKey("fee")));
-    assertThat(pay.actions).containsExactly("0", "1");
-    assertThat(group.openEffects()).isZero();
-  }
-
-  @Test
   void timersWhoseNamesSortOtherwiseDoNotSwapKeys() {
     handleInTwoHistories(twoTimers());
     assertThat(pay.actions).containsExactlyInAnyOrder("0", "1", "2");

@@ -9,6 +9,7 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Row;
 import dev.semel.vsr.log.Entry;
@@ -124,7 +125,7 @@ class FrozenGroupsTest {
   @TestFactory
   List<DynamicTest> anOpenEffectKeepsItsKeyAndItsChainGoesOn() throws IOException {
     return inEachGroup(
-        "in-doubt|chosen-key|emitted-after-recover",
+        "in-doubt|emitted-after-recover",
         () -> {
           assertPaidOnce();
           assertThat(group.services.get("ship").actions).containsOnlyOnce("o");
@@ -133,6 +134,21 @@ class FrozenGroupsTest {
                 .map(call -> ((EffectCall.ThirdParty) call).idempotencyKey())
                 .containsOnly(frozen.services().get("pay").lastKey());
           }
+        });
+  }
+
+  @TestFactory
+  List<DynamicTest> anOpenCallWithAChosenKeyKeepsItAndWaitsForAnOperator() throws IOException {
+    return inEachGroup(
+        "chosen-key",
+        () -> {
+          resumeInANewView();
+          assertThat(pay.calls).isEmpty();
+          assertThat(group.report("pay").unknown()).isOne();
+          var listed =
+              (GroupReply.Effects) group.ask(new GroupRequest.ListEffects("pay", true, null, 10));
+          assertThat(listed.effects().getFirst().idempotencyKey())
+              .isEqualTo(frozen.services().get("pay").lastKey());
         });
   }
 

@@ -162,21 +162,6 @@ class RestoreFindingsTest extends RestoreFixture {
   }
 
   @Test
-  void anActionIsListedOnceThoughTwoEffectsWithItsChosenKeyGotItsAnswer() {
-    start(DestinationKind.IDEMPOTENCY_KEY);
-    long before = moment();
-    for (int twice = 0; twice < 2; twice++) {
-      app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge")));
-      group.runSeconds(1);
-    }
-    assertThat(pay.calls).containsExactly("450", "450");
-
-    assertThat(archive().at(before).run())
-        .map(RestoreFixture::describe)
-        .containsExactly("1 DROPPED 450");
-  }
-
-  @Test
   void aTwinWhoseCallAGapHidesIsListedWithoutItsAnswer() {
     start(DestinationKind.AT_MOST_ONCE);
     app.onOutcome =

@@ -2,7 +2,6 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Hold;
@@ -10,75 +9,14 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a restore may send an idempotency key again. */
 class RestoredKeysTest extends RestoreFixture {
-  @Test
-  @ExpectedToFail("Known issue: lost-claim-gives-another-calls-answer")
-  void aCallIsNotSentWithAChosenKeyWhoseClaimTheArchiveHasLost() {
-    List<String> names = List.of("pay", "other");
-    app.destinations = Set.copyOf(names);
-    group.isArchived = true;
-    group.destinations =
-        names.stream()
-            .map(name -> Destination.of(name, DestinationKind.IDEMPOTENCY_KEY, Duration.ofDays(1)))
-            .map(it -> it.withAddresses(List.of("https://provider.test/")))
-            .toList();
-    group.newView();
-    for (String name : names) {
-      group.ask(new GroupRequest.SetPaused(name, true));
-      app.run(tx -> tx.emit(Effect.call(name, "/" + name, 1).withIdempotencyKey("one")));
-    }
-    group.runSeconds(5);
-    TestRestore shorter = archive().incomplete();
-    group.ask(new GroupRequest.SetPaused("pay", false));
-    group.runSeconds(5);
-    assertThat(pay.actions).hasSize(1);
-
-    shorter.run();
-    group.ask(new GroupRequest.SetPaused("other", false));
-    resume();
-
-    assertThat(group.services.get("other").calls).isEmpty();
-  }
-
-  @Test
-  void aCancelledCallDoesNotWaitForADroppedHolderOfItsKey() {
-    start(DestinationKind.IDEMPOTENCY_KEY);
-    long before = moment();
-    pay.losesReply = _ -> true;
-    app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge")));
-    group.runSeconds(1);
-
-    archive().at(before).run();
-    app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge").named("second")));
-    app.run(tx -> tx.cancel("second"));
-    resume();
-
-    assertThat(group.unknownEffects()).isEqualTo(group.openEffects());
-  }
-
-  @Test
-  void aDroppedCallKeepsItsChosenKey() {
-    start(DestinationKind.IDEMPOTENCY_KEY);
-    long before = moment();
-    app.run(tx -> tx.emit(call(450).withIdempotencyKey("charge")));
-    group.runSeconds(1);
-
-    archive().at(before).run();
-    app.run(tx -> tx.emit(call(9000).withIdempotencyKey("charge")));
-    resume();
-
-    assertThat(pay.calls).containsExactly("450");
-    theUnknown();
-  }
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})

@@ -38,18 +38,6 @@ final class Shop implements Application {
           return add(tx, 1);
         });
     registry.command(
-        "order-by-number",
-        String.class,
-        Set.of("pay"),
-        (tx, id) -> {
-          tx.put(id, "placed", ORDER_LIFETIME);
-          tx.emit(
-              Effect.call("pay", "/charge", id.getBytes(UTF_8))
-                  .withIdempotencyKey("order " + id)
-                  .then("paid", id));
-          return id;
-        });
-    registry.command(
         "recharge",
         String.class,
         Set.of("pay"),

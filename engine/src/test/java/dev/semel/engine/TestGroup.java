@@ -97,9 +97,6 @@ final class TestGroup {
   /** What the node reports of its archive otherwise. */
   Supplier<ArchiveProgress> archive = () -> ArchiveProgress.NONE;
 
-  /** Passes on the answer to a claim. */
-  Consumer<Runnable> claimAnswers = Runnable::run;
-
   DiskRoom diskRoom = DiskRoom.AMPLE;
 
   /** The share of each tick for which the loop counts as working. */
@@ -110,11 +107,7 @@ final class TestGroup {
 
   private boolean ticking;
 
-  final List<GroupRequest.ClaimKey> keyClaims = new ArrayList<>();
   boolean claimsFail;
-
-  /** Whether claims reach nobody, and get no answer. */
-  boolean claimsAreLost;
 
   /** What the members support. */
   int featureLevel = Engine.FEATURE_LEVEL;
@@ -562,25 +555,12 @@ final class TestGroup {
     }
 
     @Override
-    public int levelOfGroupFor(GroupRequest.Claim claim) {
-      return featureLevel;
-    }
-
-    @Override
     public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
-      if (claim instanceof GroupRequest.ClaimKey ofKey) {
-        keyClaims.add(ofKey);
-      }
-      if (claimsAreLost) {
-        return;
-      } else if (claimsFail) {
+      if (claimsFail) {
         tasks.add(() -> then.accept(new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN)));
         return;
       }
-      tasks.add(
-          () ->
-              primary.submit(
-                  claim, reply -> claimAnswers.accept(() -> tasks.add(() -> then.accept(reply)))));
+      tasks.add(() -> primary.submit(claim, reply -> tasks.add(() -> then.accept(reply))));
     }
 
     @Override

@@ -173,19 +173,6 @@ class UncertainEffectsTest {
     assertThat(group.read("o")).isEqualTo("\"paid\"");
   }
 
-  @Test
-  void aKeyThatTheHandlerChoseNeedsNoOperator() {
-    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
-    common = group.commit;
-    group.backupsAnswer = false;
-    group.ask(group.command("order-by-number", "\"7\""));
-    copy = List.copyOf(group.log);
-
-    restoreTheCopy();
-
-    assertThat(group.read("7")).isEqualTo("\"paid\"");
-  }
-
   private void repeat(EffectId id) {
     group.runSeconds(40);
     assertThat(group.ask(new GroupRequest.RepeatEffect(id, 0)))

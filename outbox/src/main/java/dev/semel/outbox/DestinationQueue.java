@@ -3,7 +3,6 @@ package dev.semel.outbox;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Sequences;
-import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -11,12 +10,9 @@ import dev.semel.format.effect.Nonce;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
-import dev.semel.outbox.effect.EqualCalls;
-import dev.semel.outbox.effect.EqualCalls.Finding;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
@@ -32,10 +28,7 @@ import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
-import dev.semel.primary.request.GroupReply.HolderFound.Activity;
-import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.state.DecisionLog;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +61,7 @@ public final class DestinationQueue {
   private final StoredEffects stored;
   private final StoredCommands storedCommands;
   private final ProgressLog progress;
-  private final EqualCalls equalCalls;
+
   private final QueueStatus status;
   private final OperatorControls controls;
   private final EffectLoader loader;
@@ -100,7 +93,6 @@ public final class DestinationQueue {
     this.stored = parts.stored;
     this.storedCommands = parts.storedCommands;
     this.progress = parts.progress;
-    this.equalCalls = new EqualCalls(new ChosenKeys(ports, log, destinationState));
     EffectReports reports = new EffectReports(view, parts);
     loader = new EffectLoader(view, parts);
     status = new QueueStatus(view, parts, reports);
@@ -191,7 +183,9 @@ public final class DestinationQueue {
    * Decides an effect. It is sent once the open entry has committed. A row that comes with
    * progress, as after a restore, goes on from that.
    */
-  public OpenEffect emit(EffectRow decided) {
+  public OpenEffect emit(EffectRow emitted) {
+    EffectRow decided =
+        emitted.wouldSendChosenKey() ? emitted.with(EffectProgress.CHOSEN_KEY) : emitted;
     long nowNanos = ports.nanos();
     boolean begun = !(decided.progress() instanceof EffectProgress.Plain);
     EffectRow row = begun ? decided.with(EffectProgress.PLAIN) : decided;
@@ -201,11 +195,6 @@ public final class DestinationQueue {
       mark = !begun && driver.mayMark(nowNanos) ? dispatcher.markAtOnce(decided, nowNanos) : null;
       row = row.withNonce(Nonce.at(destinationState.time().earliestMillis()));
       row = mark == null ? row : row.with(mark);
-      if (row.intent().hasChosenKey()) {
-        row =
-            row.withFields(
-                row.fields().with(EffectField.KEY_ORIGIN, destinationState.channel().origin()));
-      }
     }
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
@@ -270,42 +259,9 @@ public final class DestinationQueue {
     scheduler.backOff(effect, RetryPolicy.HANDLER.nanos(effect.attempts(), ports.random()));
   }
 
-  /**
-   * Runs {@code then} once the effect is in memory, if it is open, and tells it what equal calls
-   * mean for the change.
-   */
-  public void fetch(GroupRequest.EffectChange change, Consumer<Finding> then) {
-    long sequence = change.id().sequence();
-    loader.fetch(
-        sequence,
-        () -> {
-          OpenEffect effect = table.get(sequence);
-          if (effect == null || !effect.choosesKey || effect.isAnswered()) {
-            then.accept(new Finding(false, null));
-            return;
-          }
-          // A repeat claims the key as it asks, which one that is refused anyway must not.
-          String objection =
-              change instanceof GroupRequest.RepeatEffect repeat
-                  ? controls.objectionToRepeating(repeat, effect)
-                  : null;
-          if (objection != null) {
-            then.accept(new Finding(false, objection));
-          } else {
-            equalCalls.ask(
-                effect, change, found -> loader.fetch(sequence, () -> then.accept(found)));
-          }
-        });
-  }
-
-  void findHolder(long sequence, Consumer<Activity> then) {
-    loader.fetch(
-        sequence,
-        () -> {
-          if (!log.isStopped()) {
-            then.accept(controls.activityOf(table.get(sequence)));
-          }
-        });
+  /** Runs {@code then} once the effect is in memory, if it is open. */
+  public void fetch(long sequence, Runnable then) {
+    loader.fetch(sequence, then);
   }
 
   /** Logs that the key of an effect in memory has been purged, unless the effect has closed. */

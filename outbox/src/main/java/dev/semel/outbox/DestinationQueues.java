@@ -13,7 +13,6 @@ import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
-import dev.semel.primary.request.GroupReply.HolderFound.Activity;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Arrays;
 import java.util.Collection;
@@ -23,7 +22,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -296,15 +294,5 @@ public final class DestinationQueues {
         .filter(queue -> queue.effectId(id.sequence()).equals(id))
         .findFirst()
         .orElse(null);
-  }
-
-  /** Tells {@code then} what the effect is doing by the log so far, unless the view ends first. */
-  public void findHolder(EffectId id, Consumer<Activity> then) {
-    DestinationQueue queue = queueOf(id);
-    if (queue == null) {
-      then.accept(Activity.CLOSED);
-    } else {
-      queue.findHolder(id.sequence(), then);
-    }
   }
 }

@@ -253,6 +253,7 @@ final class EffectLoader {
               && (fenced || (plain.dueMillis() == 0 && !row.isCancelled()));
       if (loadsAll
           || !needsOnlyItsTurn
+          || row.wouldSendChosenKey()
           || sequence <= restoredThrough
           || sequences.timesUncertain(sequence) > 0) {
         admit(each, 0, /* isDue= */ true);

@@ -11,7 +11,6 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.effect.Terms;
 import dev.semel.format.entry.RestoreDoubts;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.OpenEffect;
@@ -49,6 +48,11 @@ final class EffectReports {
 
   private static final int SHOWN_BYTES = 8 << 10;
 
+  /** What {@link EffectProgress#CHOSEN_KEY} means, and why such an effect cannot be repeated. */
+  static final String CHOSEN_KEY =
+      "its handler chose its idempotency key, which this release never sends, and another call may have used that key;"
+          + " look the key up in the service's records, make the call yourself if it is still wanted, and resolve this effect";
+
   /** Why an effect cannot be repeated or resolved yet. */
   private static final String MAY_BE_RUNNING =
       "the service may still be working on its last call; look at the service's records only after"
@@ -70,7 +74,7 @@ final class EffectReports {
   private final FormerPrimaries formerPrimaries;
   private final long inheritedThrough;
   private final RestoreDoubts doubts;
-  private final ChosenKeys keys;
+
   private final RestartCheck restartCheck;
 
   EffectReports(ViewParts view, QueueWiring parts) {
@@ -82,23 +86,11 @@ final class EffectReports {
     this.formerPrimaries = parts.formerPrimaries;
     this.inheritedThrough = parts.inheritedThrough;
     this.doubts = view.doubts();
-    this.keys = new ChosenKeys(ports, view.log(), destinationState);
     this.restartCheck = parts.withdrawals.restartCheck();
   }
 
   ListedEffect list(OpenEffect effect, String whyWaiting, boolean withBodies) {
-    return listed(
-        describe(effect, whyWaiting, withBodies), destinationState.channel(), effect.row());
-  }
-
-  private ListedEffect listed(EffectReport report, DestinationChannel channel, EffectRow row) {
-
-    boolean asks = row.intent().hasChosenKey() && report.state().awaitsCall();
-    return new ListedEffect(
-        report,
-        row.isKeptRefusal() ? row : null,
-        asks ? keys.question(channel, report.id().sequence(), row) : null,
-        keys);
+    return ListedEffect.of(describe(effect, whyWaiting, withBodies), effect.row());
   }
 
   /** Picks the effects that a lost part of the log may have sent. Any thread may use the result. */
@@ -183,14 +175,15 @@ final class EffectReports {
     return sequence <= inheritedThrough || doubts.covers(row);
   }
 
-  /** Adds to an unknown effect's reason that its call may be running, if so. */
+  /** Puts an unknown effect's reason in words, and adds that its call may be running, if so. */
   private static EffectRow withCaution(EffectRow row, boolean mayBeRunning, List<Integer> silent) {
-    return (mayBeRunning || !silent.isEmpty())
-            && row.progress() instanceof EffectProgress.Unknown(String why)
-        ? row.with(
-            new EffectProgress.Unknown(
-                why + "; " + (silent.isEmpty() ? MAY_BE_RUNNING : mayWake(silent))))
-        : row;
+    if (!(row.progress() instanceof EffectProgress.Unknown unknown)) {
+      return row;
+    }
+    String why = unknown.equals(EffectProgress.CHOSEN_KEY) ? CHOSEN_KEY : unknown.why();
+    String caution =
+        !silent.isEmpty() ? "; " + mayWake(silent) : mayBeRunning ? "; " + MAY_BE_RUNNING : "";
+    return row.with(new EffectProgress.Unknown(why + caution));
   }
 
   Supplier<List<ListedEffect>> describing(
@@ -225,9 +218,8 @@ final class EffectReports {
                           running.contains(stored.sequence()),
                           silent.apply(stored.sequence()));
                   Bodies bodies = withBodies ? bodiesOf(row, replies.get(stored.sequence())) : null;
-                  return listed(
+                  return ListedEffect.of(
                       report(channel, stored.sequence(), row, status, unlogged, bodies, nowSeconds),
-                      channel,
                       row);
                 })
             .toList();
@@ -261,6 +253,7 @@ final class EffectReports {
         row.repeats(),
         status.mayHaveActed()
             || row.repeats() > 0
+            || row.wouldSendChosenKey()
             || (status.state().awaitsCall() && maybeSentUnlogged.test(row)),
         status.detail(),
         terms.name(),

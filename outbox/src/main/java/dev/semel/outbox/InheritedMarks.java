@@ -23,14 +23,18 @@ record InheritedMarks(
     ProgressLog progress,
     LongToIntFunction timesUncertain) {
   void update(OpenEffect effect) {
+    if (effect.row().wouldSendChosenKey()) {
+      progress.amend(effect, EffectProgress.CHOSEN_KEY);
+      effect.addDoubt(Doubt.UNANSWERED);
+    }
     makeUnknownIfUncertain(effect);
     markIfRestored(effect);
     updateKey(effect);
   }
 
   /**
-   * Neither its ID nor a drawn key protects an uncertain effect. A key that its handler chose does,
-   * and an operator who has had it repeated since has looked at the service's records.
+   * Neither its ID nor a drawn key protects an uncertain effect. An operator who has had it
+   * repeated since has looked at the service's records.
    */
   private void makeUnknownIfUncertain(OpenEffect effect) {
     EffectRow row = effect.row();
@@ -39,8 +43,7 @@ record InheritedMarks(
             || row.progress() instanceof EffectProgress.Marked;
     if (timesUncertain.applyAsInt(effect.sequence) > 0
         && wouldBeSent
-        && !wasRepeatedSinceTheRestore(effect)
-        && row.intent().idempotencyKey().isEmpty()) {
+        && !wasRepeatedSinceTheRestore(effect)) {
       progress.amend(effect, new EffectProgress.Unknown(TakeOver.UNCERTAIN));
       effect.addDoubt(Doubt.UNANSWERED);
     }

@@ -8,11 +8,9 @@ import dev.semel.format.effect.LedgerCall;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
-import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.Stage;
@@ -23,7 +21,6 @@ import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
-import dev.semel.primary.request.GroupReply.HolderFound.Activity;
 import dev.semel.primary.request.GroupRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -105,7 +102,6 @@ public final class OperatorControls {
    */
   public Ruling change(
       GroupRequest.EffectChange change,
-      EqualCalls.Finding equalCalls,
       Consumer<OpenEffect> runOutcome,
       Consumer<OpenEffect> close,
       @Nullable Consumer<EffectRow> successor) {
@@ -115,12 +111,8 @@ public final class OperatorControls {
     if (effect == null) {
       return new Ruling.NotOpen();
     }
-    EffectReport own = reports.describe(effect, status.whyWaiting());
-    EffectReport before = equalCalls.mayHaveActed() ? own.inDoubt() : own;
-    boolean sentByOthers =
-        equalCalls.mayHaveActed() || reports.maybeSentUnlogged().test(effect.row());
-    String ownObjection = objection(change, before, effect, sentByOthers);
-    String objection = ownObjection == null ? equalCalls.objection() : ownObjection;
+    EffectReport before = reports.describe(effect, status.whyWaiting());
+    String objection = objection(change, before, effect);
     if (objection != null) {
       return new Ruling.Objected(before, objection);
     }
@@ -151,10 +143,7 @@ public final class OperatorControls {
 
   /** Why the change must not be made, or null. */
   private @Nullable String objection(
-      GroupRequest.EffectChange change,
-      EffectReport seen,
-      OpenEffect effect,
-      boolean sentByOthers) {
+      GroupRequest.EffectChange change, EffectReport seen, OpenEffect effect) {
     State state = seen.state();
     boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
     if (change instanceof GroupRequest.DiscardEffect discard) {
@@ -170,8 +159,7 @@ public final class OperatorControls {
     }
     return switch (change) {
       case GroupRequest.RepeatEffect repeat -> objectionToRepeating(repeat, effect);
-      case GroupRequest.ResolveEffect resolve ->
-          objectionToResolving(resolve, state, effect, sentByOthers);
+      case GroupRequest.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
       case GroupRequest.RetryEffect _, GroupRequest.DiscardEffect _ ->
           effect.stage() == Stage.PARKED
               ? "sending it again could repeat the action, so it must be resolved or repeated"
@@ -179,37 +167,21 @@ public final class OperatorControls {
     };
   }
 
-  @Nullable String objectionToRepeating(GroupRequest.RepeatEffect repeat, OpenEffect effect) {
+  private @Nullable String objectionToRepeating(
+      GroupRequest.RepeatEffect repeat, OpenEffect effect) {
     if (isMarkingRestored()) {
       // A later primary would take the repeated effect for one of the copy that has no mark yet.
       return "the effects of the restored copy are still being read; try again";
-    } else if (ChosenKeys.isTaken(effect.row())) {
-      return EqualCalls.TAKEN;
+    } else if (effect.row().intent().hasChosenKey()) {
+      return EffectReports.CHOSEN_KEY;
     }
     return effect.stage() == Stage.PARKED
         ? reports.unseenCall(effect, repeat.repeats())
         : "only an unknown effect can be repeated";
   }
 
-  /** An effect counts as calling for as long as an operator could not resolve it. */
-  Activity activityOf(@Nullable OpenEffect effect) {
-    if (effect == null || effect.isKeptRefusal()) {
-      return Activity.CLOSED;
-    } else if (effect.isAnswered()) {
-      return Activity.ANSWERED;
-    } else if (reports.unseenCall(effect, effect.row().repeats()) != null) {
-      return Activity.CALLING;
-    }
-    return switch (effect.stage()) {
-      case MARKING, IN_FLIGHT, HANDLING -> Activity.CALLING;
-      case NEW, CHECKING, QUEUED, BACKING_OFF -> Activity.WAITING;
-      case PARKED -> Activity.UNKNOWN;
-      case CLOSED -> Activity.CLOSED;
-    };
-  }
-
   private @Nullable String objectionToResolving(
-      GroupRequest.ResolveEffect resolve, State state, OpenEffect effect, boolean sentByOthers) {
+      GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
     State expected = resolve.expected();
     if (state == State.IN_FLIGHT && effect.stage() != Stage.PARKED) {
       return "try again when its call has ended, and pause the destination if it never rests";
@@ -217,8 +189,7 @@ public final class OperatorControls {
       return reports.unseenCall(effect, resolve.repeats());
     } else if (expected != null && expected != state) {
       return "it was expected to be " + expected.label();
-    } else if (expected == null
-        && !isImplied(resolve.answer().succeeded(), state, effect, sentByOthers)) {
+    } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {
       return "to resolve it so, name the state that you expect";
     }
     return reports.unseenCall(effect, resolve.repeats());
@@ -228,15 +199,11 @@ public final class OperatorControls {
    * Whether the effect is as a request that names no state implies. A refusal implies that every
    * attempt was turned away. A rejection that is no proof must not have come since the operator
    * looked, because the operator may then believe that nothing was done.
-   *
-   * @param sentByOthers whether another effect or a lost history may have made the call
    */
-  private static boolean isImplied(
-      boolean succeeded, State state, OpenEffect effect, boolean sentByOthers) {
+  private boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
     return succeeded
         ? state == State.UNKNOWN
-        : !sentByOthers
-            && !effect.sharesKey()
+        : !reports.maybeSentUnlogged().test(effect.row())
             && (effect.doubt() == Doubt.NONE
                 || (effect.doubt() == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone()));
   }
@@ -246,9 +213,6 @@ public final class OperatorControls {
       OpenEffect effect,
       Consumer<OpenEffect> runOutcome,
       Consumer<OpenEffect> close) {
-    if (change instanceof GroupRequest.ResolveEffect given && !given.answer().succeeded()) {
-      effect.onRefused();
-    }
     switch (change) {
       case GroupRequest.RetryEffect _ -> retryNow(effect);
       case GroupRequest.RepeatEffect repeat -> repeat(effect, repeat.andFollowOns());
@@ -267,7 +231,7 @@ public final class OperatorControls {
   private void retryNow(OpenEffect effect) {
     destinationState.endControlWaits();
     progress.endWait(effect);
-    if (effect.stage() == Stage.BACKING_OFF && !scheduler.isReleasingKey(effect)) {
+    if (effect.stage() == Stage.BACKING_OFF) {
       scheduler.release(effect);
       scheduler.resume(effect);
     }

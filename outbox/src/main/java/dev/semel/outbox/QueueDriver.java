@@ -277,9 +277,6 @@ final class QueueDriver {
     if (effect.hasTerms) {
       withdrawals.removeRows(effect);
     }
-    if (effect.choosesKey) {
-      withdrawals.keys().onClosing(effect);
-    }
     if (effect.hasHandler || effect.answer().succeeded() || effect.answer().isWithdrawn()) {
       return acknowledgements.close(effect);
     }

@@ -70,11 +70,6 @@ public final class Call {
     return Optional.ofNullable(effect.intent().shape()).map(Shape::headers).orElse(Map.of());
   }
 
-  /** The idempotency key that the handler chose, as its header would hold it. */
-  public Optional<String> idempotencyKey() {
-    return Optional.of(effect.intent().idempotencyKey()).filter(key -> !key.isEmpty());
-  }
-
   /** The name by which handlers can cancel it. */
   public Optional<String> name() {
     return terms().map(Terms::name).filter(name -> !name.isEmpty());

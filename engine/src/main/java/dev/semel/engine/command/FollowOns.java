@@ -87,7 +87,7 @@ record FollowOns(
       return doubts.cleared(plain);
     } else if (!plain.hasRecurringKey()) {
       return plain.with(HELD);
-    } else if (!stableNames && !plain.intent().hasChosenKey()) {
+    } else if (!stableNames) {
       return plain.with(HELD_FOR_ITS_KEY);
     }
     // Its key is the same in every history, so this call is a retry of any other.

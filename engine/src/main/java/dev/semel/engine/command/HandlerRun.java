@@ -18,7 +18,6 @@ import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Fields;
-import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
@@ -471,24 +470,6 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     String whyNot = queue.declared().allowed().whyNot(destination, shape, /* asSent= */ false);
     if (whyNot != null) {
       throw new MalformedInput(whyNot);
-    }
-  }
-
-  @Override
-  protected void admit(String destination, @Nullable String chosenKey) {
-    boolean choosesKey = chosenKey != null;
-    DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(destination));
-    if (choosesKey && queue.kind() != DestinationKind.IDEMPOTENCY_KEY) {
-      throw new MalformedInput(
-          "an effect for "
-              + destination
-              + " has an idempotency key, and only a destination of the kind idempotency-key takes one");
-    }
-    int keyLength = queue.declared().keyLength();
-    if (chosenKey != null && chosenKey.length() > keyLength) {
-      throw new MalformedInput(
-          "an effect's idempotency key has %s characters, and the key-length of %s is %s"
-              .formatted(chosenKey.length(), destination, keyLength));
     }
   }
 

@@ -12,7 +12,6 @@ import dev.semel.outbox.EffectFilter;
 import dev.semel.outbox.ListedEffect;
 import dev.semel.outbox.OperatorControls.Ruling;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
@@ -173,25 +172,22 @@ public final class Operations {
     }
     reading.add(then);
     queue.fetch(
-        change,
-        equalCalls -> {
+        change.id().sequence(),
+        () -> {
           if (reading.remove(then)) {
-            change(queue, change, equalCalls, then);
+            change(queue, change, then);
           }
         });
   }
 
   private void change(
-      DestinationQueue queue,
-      GroupRequest.EffectChange change,
-      EqualCalls.Finding equalCalls,
-      Consumer<GroupReply> then) {
+      DestinationQueue queue, GroupRequest.EffectChange change, Consumer<GroupReply> then) {
+
     DestinationQueue successor = outbox.queue(queue.name());
     switch (queue
         .controls()
         .change(
             change,
-            equalCalls,
             runner::runOutcome,
             outbox::close,
             successor == null ? null : successor::emit)) {
@@ -311,8 +307,8 @@ public final class Operations {
         () -> search.get().stream().map(it -> it.masked(mask)).toList(),
         found -> {
           if (!log.isStopped()) {
-            ListedEffect.complete(
-                found, purges::orphans, reports -> answer.accept(toReply.apply(reports)));
+            answer.accept(
+                toReply.apply(found.stream().map(it -> it.shown(purges::orphans)).toList()));
           }
         });
   }

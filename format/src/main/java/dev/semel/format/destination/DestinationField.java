@@ -21,10 +21,8 @@ public enum DestinationField implements Fields.Field {
   OWES_REPORT(26),
   /** 1 plus the last sequence that had been issued when its latest alarm was raised. */
   ISSUED_AT_ALARM(40),
-  /**
-   * The group time in seconds until which its provider may have chosen keys that have no claims.
-   */
-  UNCLAIMED_KEYS_END(41),
+  // Tag 41 is retired. Levels 8 to 11 stored it, and it is ignored.
+
   /** The highest sequence of a retired destination in all that its restores have read. */
   RECEIVER_BOUND(64),
   ;

@@ -7,7 +7,7 @@ import dev.semel.format.entry.RestoreDoubts;
 public enum EffectField implements Fields.Field {
   /** A {@link Lineage}. */
   LINEAGE(1),
-  // Tag 2 is retired. Level 5 stored it, and it is ignored.
+  // Tags 2, 40 and 41 are retired. Levels 5 to 11 stored them, and they are ignored.
 
   /** The {@link KeptNames}, if it has an outcome handler. */
   KEPT(4),
@@ -17,10 +17,6 @@ public enum EffectField implements Fields.Field {
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */
   DOUBTS_CLEARED(8),
-  /** When its chosen key expires, if another effect held that. Only level 8 wrote it. */
-  SHARED_KEY_END(40),
-  /** If it has a chosen key, its destination's scheme, host and port when it was emitted. */
-  KEY_ORIGIN(41),
   /** The hops of the message whose command began this chain, if one did. */
   HOPS(16),
   /** 1 if a timer's command began this chain. */

@@ -7,6 +7,9 @@ import dev.semel.base.ByteWriter;
 public sealed interface EffectProgress {
   EffectProgress PLAIN = new Plain(0);
 
+  /** The code of a call that is unknown because it {@link EffectRow#wouldSendChosenKey}. */
+  EffectProgress CHOSEN_KEY = new Unknown("chosen-key");
+
   /** The due time of an effect that keeps failing, and whose service has asked for no wait. */
   long DUE_AT_ONCE = 1;
 

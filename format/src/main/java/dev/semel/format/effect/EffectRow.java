@@ -52,6 +52,15 @@ public record EffectRow(
         : lineage.idempotencyKey();
   }
 
+  /**
+   * Whether it awaits a call under a key that its handler chose, as releases below level 12 let it.
+   * Any other call may have used that key, so this one is left to an operator.
+   */
+  public boolean wouldSendChosenKey() {
+    return intent.hasChosenKey()
+        && (progress instanceof EffectProgress.Plain || progress instanceof EffectProgress.Marked);
+  }
+
   /** Its own method and headers, with its trace among those. */
   public @Nullable Shape shapeAsSent() {
     byte[] trace = fields.bytes(EffectField.TRACE);

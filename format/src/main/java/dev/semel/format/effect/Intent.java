@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The part of an effect that never changes.
  *
  * @param handler the outcome handler's name, or empty if there is none
- * @param idempotencyKey the key that the handler chose for a third party, as it is sent; or empty
+ * @param idempotencyKey empty, unless its handler chose the key under a release below level 12
  * @param terms null unless it has a name or a deadline
  * @param shape null unless it has a method or headers of its own
  */

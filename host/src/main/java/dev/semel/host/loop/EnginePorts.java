@@ -76,11 +76,6 @@ record EnginePorts(
   }
 
   @Override
-  public int levelOfGroupFor(GroupRequest.Claim claim) {
-    return cluster.levelsHeardIn(claim.groupAmong(cluster.groupCount())).min().orElse(0);
-  }
-
-  @Override
   public long busyNanos() {
     return executor.loop().busyNanos();
   }
@@ -141,7 +136,7 @@ record EnginePorts(
 
   @Override
   public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
-    claims.claim(claim, archive().use() == ArchiveProgress.Use.EFFECTS_WAIT, then);
+    claims.claim(claim, then);
   }
 
   @Override

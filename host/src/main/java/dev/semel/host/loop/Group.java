@@ -188,6 +188,7 @@ public final class Group
     switch (content) {
       case Parcel.Claim claim -> submit(claim.claim(), reply -> answer(fromGroup, claim, reply));
       case Parcel.ClaimAnswer answer -> claims.onAnswer(answer);
+      case Parcel.Retired _ -> {}
       case Parcel.Mail(byte[] batch) -> ifHeld(replica -> replica.receive(fromGroup, batch));
     }
   }

@@ -2,7 +2,6 @@ package dev.semel.host.relay;
 
 import static dev.semel.primary.request.GroupReply.NotPrimary.UNKNOWN;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Parcel;
@@ -85,22 +84,12 @@ public final class GroupRelay {
         new Parcel(tasks.group(), onlySelf, rest(route), wantsDetour, content));
   }
 
-  /** Has this node hear a group's nodes for a moment, even if it shares no group with them. */
-  void askToSpeak(int group) {
-    cluster.nodesOf(group).forEach(cluster::hears);
-  }
-
-  /** Whether most of a group's nodes are up, and of a release whose claims await the archive. */
-  boolean mayAwaitArchive(int group) {
-    long heard =
-        cluster.levelsHeardIn(group).filter(it -> it >= FeatureLevel.RECORDED_DOUBTS).count();
-    return 2 * heard > cluster.nodesOf(group).size();
-  }
-
   /** Takes a parcel for this group, whether or not its primary is on this node. */
   public void receive(Parcel parcel) {
     int serving = owner.servingNode();
-    if (serving == cluster.self.node()) {
+    if (parcel.content() instanceof Parcel.Retired) {
+      return;
+    } else if (serving == cluster.self.node()) {
       learnWayBack(parcel);
       owner.onParcel(parcel.fromGroup(), parcel.content());
     } else if (parcel.passed().size() <= MOST_HOPS) {

@@ -7,17 +7,15 @@ import dev.semel.host.wire.Parcel;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.NotPrimary;
 import dev.semel.primary.request.GroupRequest.Claim;
-import dev.semel.primary.request.GroupRequest.ClaimKey;
-import dev.semel.primary.state.ArchiveGate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One group's claims to chosen keys and to rates, while they await other groups' answers. */
+/** One group's claims to rates, while they await other groups' answers. */
 public final class OpenClaims {
-  /** Longer than a fail-over takes. After that the effect backs off, and frees its slot. */
+  /** Longer than a fail-over takes. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A claim is safe to repeat, and is sent this often until it has its answer. */
@@ -27,14 +25,13 @@ public final class OpenClaims {
     final Claim claim;
     final Consumer<GroupReply> then;
     final long askedNanos;
-    final boolean isArchived;
+
     long sentNanos;
 
-    Open(Claim claim, Consumer<GroupReply> then, long askedNanos, boolean isArchived) {
+    Open(Claim claim, Consumer<GroupReply> then, long askedNanos) {
       this.claim = claim;
       this.then = then;
       this.askedNanos = askedNanos;
-      this.isArchived = isArchived;
     }
   }
 
@@ -51,10 +48,9 @@ public final class OpenClaims {
     this.relay = relay;
   }
 
-  /** In a cluster that {@code isArchived}, the answer about a key waits for the archive too. */
-  public void claim(Claim claim, boolean isArchived, Consumer<GroupReply> then) {
+  public void claim(Claim claim, Consumer<GroupReply> then) {
     long nonce = tasks.random().nextLong();
-    Open asked = new Open(claim, then, tasks.nanos(), isArchived && claim instanceof ClaimKey);
+    Open asked = new Open(claim, then, tasks.nanos());
     open.put(nonce, asked);
     send(nonce, asked, false);
   }
@@ -74,7 +70,7 @@ public final class OpenClaims {
     // Whoever hears of a lapse may claim again.
     for (long nonce : List.copyOf(open.keySet())) {
       Open asked = requireNonNull(open.get(nonce));
-      if (hasLapsed(asked, nowNanos)) {
+      if (nowNanos - asked.askedNanos > PATIENCE_NANOS) {
         open.remove(nonce);
         asked.then.accept(new NotPrimary(NotPrimary.UNKNOWN));
       } else if (nowNanos - asked.sentNanos > RESEND_NANOS) {
@@ -83,19 +79,9 @@ public final class OpenClaims {
     }
   }
 
-  private boolean hasLapsed(Open asked, long nowNanos) {
-    long overdueNanos = nowNanos - asked.askedNanos - PATIENCE_NANOS;
-    return overdueNanos > ArchiveGate.LONGEST_WAIT_NANOS
-        || (overdueNanos > 0
-            && !(asked.isArchived && relay.mayAwaitArchive(asked.claim.groupAmong(groupCount))));
-  }
-
   private void send(long nonce, Open asked, boolean unanswered) {
     asked.sentNanos = tasks.nanos();
     int group = asked.claim.groupAmong(groupCount);
-    if (unanswered && asked.claim instanceof ClaimKey) {
-      relay.askToSpeak(group); // Their feature level decides the form of the claim.
-    }
     relay.send(group, new Parcel.Claim(nonce, asked.claim), unanswered);
   }
 }

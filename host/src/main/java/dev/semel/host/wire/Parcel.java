@@ -2,18 +2,11 @@ package dev.semel.host.wire;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.format.effect.EffectId;
 import dev.semel.primary.request.GroupReply;
-import dev.semel.primary.request.GroupReply.Claimed;
-import dev.semel.primary.request.GroupReply.HolderFound;
 import dev.semel.primary.request.GroupReply.RateShared;
 import dev.semel.primary.request.GroupRequest;
-import dev.semel.primary.request.GroupRequest.ClaimKey;
-import dev.semel.primary.request.GroupRequest.ClaimKey.Use;
-import dev.semel.primary.request.GroupRequest.FindHolder;
 import dev.semel.primary.request.GroupRequest.ShareRate;
 import java.util.List;
-import java.util.UUID;
 
 /**
  * What one group's primary sends to another's.
@@ -32,11 +25,17 @@ public record Parcel(
   /** What a parcel holds. */
   public sealed interface Content {}
 
-  /** A claim to a chosen key or to a rate. The group that asks draws the nonce. */
+  /** A claim to a rate. The group that asks draws the nonce. */
   public record Claim(long nonce, GroupRequest.Claim claim) implements Content {}
 
   /** The answer to the claim with this nonce. */
   public record ClaimAnswer(long nonce, GroupReply.OfClaim claimed) implements Content {}
+
+  /**
+   * A question or an answer about a chosen key, from a node below level 12. It is dropped. Such a
+   * node makes no call and takes no operator's word until it has an answer.
+   */
+  public record Retired() implements Content {}
 
   /** A batch of messages between keys, which only the engine reads. It is never modified. */
   public record Mail(byte[] batch) implements Content {
@@ -50,34 +49,8 @@ public record Parcel(
     out.varint(fromGroup).list(passed, (node, item) -> item.varint(node));
     out.list(ahead, (node, item) -> item.varint(node)).bool(wantsDetour);
     switch (content) {
-      case Claim(long nonce, ClaimKey claim) -> {
-        Use use = claim.use();
-        out.int8(use == null ? 0 : 5).int64(nonce);
-        out.int64(claim.key().getMostSignificantBits())
-            .int64(claim.key().getLeastSignificantBits());
-        out.int64(claim.call()).text(claim.effect()).varint(claim.seconds());
-        if (use != null) {
-          out.int8(use.purpose().ordinal())
-              .int64(use.request())
-              .int32(use.account())
-              .varint(use.sinceMillis())
-              .varint(use.lifetimeMillis());
-        }
-      }
-      case ClaimAnswer(long nonce, Claimed claimed) -> {
-        out.int8(claimed.expiresMillis() == 0 ? 1 : 6)
-            .int64(nonce)
-            .int8(claimed.standing().ordinal())
-            .text(claimed.first());
-        if (claimed.expiresMillis() != 0) {
-          out.varint(claimed.expiresMillis()).int8(claimed.fate().ordinal());
-        }
-      }
+      case Retired _ -> throw new IllegalStateException("a retired parcel is not passed on");
       case Mail(byte[] batch) -> out.int8(2).bytes(batch);
-      case Claim(long nonce, FindHolder(EffectId id)) ->
-          out.int8(7).int64(nonce).text(id.toString());
-      case ClaimAnswer(long nonce, HolderFound(HolderFound.Activity activity)) ->
-          out.int8(8).int64(nonce).int8(activity.ordinal());
       case Claim(long nonce, ShareRate claim) -> {
         out.int8(3).int64(nonce).text(claim.destination());
         out.varint(claim.node()).varint(claim.address()).varint(claim.serial());
@@ -99,23 +72,7 @@ public record Parcel(
   private static Content readContent(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {
-      case 0, 5 ->
-          new Claim(
-              in.int64(),
-              new ClaimKey(
-                  new UUID(in.int64(), in.int64()),
-                  in.int64(),
-                  in.text(),
-                  in.varint(),
-                  tag == 0 ? null : readUse(in)));
-      case 1, 6 ->
-          new ClaimAnswer(
-              in.int64(),
-              new Claimed(
-                  in.oneOf(Claimed.Standing.values()),
-                  in.text(),
-                  tag == 1 ? 0 : in.varint(),
-                  tag == 1 ? Claimed.Fate.UNTOLD : in.oneOf(Claimed.Fate.values())));
+      case 0, 1, 5, 6, 7, 8 -> skipRetired(tag, in);
       case 2 -> new Mail(in.bytes());
       case 3 ->
           new Claim(
@@ -129,23 +86,26 @@ public record Parcel(
                   in.varint32(),
                   in.varint32()));
       case 4 -> new ClaimAnswer(in.int64(), new RateShared(in.varint32()));
-      case 7 -> new Claim(in.int64(), new FindHolder(readId(in)));
-      case 8 ->
-          new ClaimAnswer(in.int64(), new HolderFound(in.oneOf(HolderFound.Activity.values())));
       default -> throw new ByteReader.Malformed("unknown content of a parcel: " + tag);
     };
   }
 
-  private static EffectId readId(ByteReader in) {
-    try {
-      return EffectId.parse(in.text());
-    } catch (IllegalArgumentException e) {
-      throw new ByteReader.Malformed("a parcel names no effect");
+  private static Retired skipRetired(int tag, ByteReader in) {
+    // A nonce, then a key's and a call's hashes in a claim, or one code in an answer.
+    in.skip(Long.BYTES + (tag == 0 || tag == 5 ? 3 * Long.BYTES : tag == 7 ? 0 : 1));
+    if (tag != 8) {
+      in.skip(in.varint32()); // An effect's ID.
     }
-  }
-
-  private static Use readUse(ByteReader in) {
-    return new Use(
-        in.oneOf(ClaimKey.Purpose.values()), in.int64(), in.int32(), in.varint(), in.varint());
+    if (tag == 0 || tag == 5 || tag == 6) {
+      var _ = in.varint();
+    }
+    if (tag == 5) {
+      in.skip(1 + Long.BYTES + Integer.BYTES);
+      var _ = in.varint();
+      var _ = in.varint();
+    } else if (tag == 6) {
+      in.skip(1);
+    }
+    return new Retired();
   }
 }

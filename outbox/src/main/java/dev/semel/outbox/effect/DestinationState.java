@@ -138,21 +138,6 @@ public final class DestinationState {
         : account == 0 || address.contains(ACCOUNT) ? address : withAccount(address);
   }
 
-  /** Levels 3 and 4 sent chosen keys without claiming them. The entry that leaves them says so. */
-  public void noteUnclaimedKeys(long nowSeconds) {
-    int level = log.inheritedLevel();
-    if (level >= FeatureLevel.EFFECT_PAGES
-        && level < FeatureLevel.TAGGED_FIELDS
-        && record.keyLifetimeMillis() > 0) {
-      long end = nowSeconds + channel.destination().keyMemory().toSeconds();
-      update(record.withFields(record.fields().with(DestinationField.UNCLAIMED_KEYS_END, end)));
-    }
-  }
-
-  public boolean mayKeysBeUnclaimed(long nowSeconds) {
-    return nowSeconds < record.fields().number(DestinationField.UNCLAIMED_KEYS_END);
-  }
-
   /** A last slash stays last. */
   private String withAccount(String address) {
     int hash =

@@ -31,7 +31,7 @@ public final class OpenEffect {
   // These parts of the row never change. It is out of the cache when a call or a scan needs them.
   public final long commandId;
   public final boolean hasHandler;
-  public final boolean choosesKey;
+
   public boolean hasTerms;
   public final String path;
   public final byte[] body;
@@ -64,7 +64,6 @@ public final class OpenEffect {
   private byte unprovenRefusals;
   private int[] rowHashes = NO_HASHES;
   private @Nullable LiveChain chain;
-  private final @Nullable KeyStanding key;
 
   public OpenEffect(DestinationState destinationState, long sequence, EffectRow row, long op) {
     this.destinationState = destinationState;
@@ -75,8 +74,6 @@ public final class OpenEffect {
     unknown = row.progress() instanceof EffectProgress.Unknown;
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
-    choosesKey = row.intent().hasChosenKey();
-    key = choosesKey ? new KeyStanding() : null;
     hasTerms = row.intent().terms() != null;
     path = row.intent().path();
     body = row.intent().body();
@@ -200,13 +197,6 @@ public final class OpenEffect {
     return unprovenRefusals;
   }
 
-  /** Notes that the service or an operator is about to end it as refused. */
-  public void onRefused() {
-    if (choosesKey && !isInDoubt() && row.repeats() == 0) {
-      key().onRefused();
-    }
-  }
-
   public void backOff(long untilNanos) {
     moveTo(Stage.BACKING_OFF);
     dueNanos = untilNanos;
@@ -265,16 +255,9 @@ public final class OpenEffect {
     return recovered;
   }
 
-  /**
-   * Whether no attempt that has ended can have acted, and it has no outcome yet. Of a chosen key
-   * that is finally known only once it has been released.
-   */
+  /** Whether no attempt that has ended can have acted, and it has no outcome yet. */
   public boolean isCertainlyUndone() {
-    return !isInDoubt()
-        && !answered
-        && answer == null
-        && row.repeats() == 0
-        && !(sharesKey() && key().hasReleased());
+    return !isInDoubt() && !answered && answer == null && row.repeats() == 0;
   }
 
   public boolean awaitsWithdrawal() {
@@ -457,20 +440,6 @@ public final class OpenEffect {
 
   public boolean isInDoubt() {
     return doubt != Doubt.NONE;
-  }
-
-  /** Only if it {@link #choosesKey}. */
-  public KeyStanding key() {
-    return requireNonNull(key);
-  }
-
-  public boolean sharesKey() {
-    return key != null && key.isShared();
-  }
-
-  /** Whether its action may have been done, by its own attempts or by another effect's. */
-  public boolean isActionInDoubt() {
-    return isInDoubt() || sharesKey();
   }
 
   public void addDoubt(Doubt more) {

@@ -8,7 +8,6 @@ import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
@@ -20,7 +19,6 @@ import dev.semel.outbox.effect.Stage;
 import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.StoredEffects.Place;
-import dev.semel.outbox.withdraw.CancellableEffects;
 import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Limits;
@@ -35,7 +33,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +81,6 @@ public final class Scheduler {
   private final List<RetryQueue> queues;
 
   private final Set<OpenEffect> parked = new LinkedHashSet<>();
-
-  /** Cancelled effects that wait for the groups of their chosen keys. They stay in memory. */
-  private final Set<OpenEffect> releasing = new LinkedHashSet<>();
 
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
@@ -246,7 +240,7 @@ public final class Scheduler {
   /** Removes an effect that is backing off or parked, because an operator is acting on it. */
   public void release(OpenEffect effect) {
     Invariant.check(
-        parked.remove(effect) || releasing.remove(effect) || queueOf(effect).remove(effect),
+        parked.remove(effect) || queueOf(effect).remove(effect),
         "the scheduler holds each effect that is set aside");
   }
 
@@ -297,8 +291,6 @@ public final class Scheduler {
               effect.isBeingRepeated()
                   ? "it was cancelled before its repeat was sent, and may have acted earlier"
                   : "it was refused after a restart that may have lost an attempt, and then cancelled");
-        } else if (withdrawals.mustReleaseKey(effect)) {
-          releaseKey(effect);
         } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
           resume(effect);
         } else {
@@ -306,34 +298,6 @@ public final class Scheduler {
           queue.add(effect);
         }
       }
-    }
-  }
-
-  public boolean isReleasingKey(OpenEffect effect) {
-    return releasing.contains(effect);
-  }
-
-  private void releaseKey(OpenEffect effect) {
-    if (releasing.size() >= CancellableEffects.AT_ONCE) {
-      waitOn(effect, SECOND_NANOS / 10);
-      return;
-    }
-    Consumer<Boolean> then =
-        released -> {
-          if (!releasing.remove(effect)) {
-            return;
-          } else if (released && effect.key().isUnsettled()) {
-            makeUnknown(effect, ChosenKeys.UNSETTLED);
-          } else if (released && withdrawals.tryWithdraw(effect)) {
-            resume(effect); // At the back of a long queue it would be spilled, and forget this.
-          } else {
-            waitOn(effect, released ? 0 : SECOND_NANOS);
-          }
-        };
-    if (withdrawals.releaseKey(effect, then)) {
-      releasing.add(effect);
-    } else {
-      waitOn(effect, SECOND_NANOS / 100);
     }
   }
 

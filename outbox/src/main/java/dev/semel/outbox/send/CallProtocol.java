@@ -6,7 +6,6 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
-import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for calling one kind of destination, and for judging the results. */
@@ -55,11 +54,6 @@ public interface CallProtocol {
   @Nullable String hazard(OpenEffect effect);
 
   EffectCall call(OpenEffect effect, CallStop stop);
-
-  /** What a chosen key's group must be asked before {@link #judge} gets this result, or null. */
-  default @Nullable Purpose questionBefore(OpenEffect effect, Result.OfSend result) {
-    return null;
-  }
 
   /** Judges a result with the effect's history, to which it adds any new doubt. */
   Verdict judge(OpenEffect effect, Result.OfSend result);

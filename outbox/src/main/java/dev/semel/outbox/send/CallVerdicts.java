@@ -2,7 +2,6 @@ package dev.semel.outbox.send;
 
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
@@ -35,7 +34,6 @@ record CallVerdicts(
     ProgressLog progress,
     Scheduler scheduler,
     Acknowledgements acknowledgements,
-    ChosenKeys chosenKeys,
     Consumer<OpenEffect> awaitMark) {
 
   /**
@@ -51,9 +49,6 @@ record CallVerdicts(
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
         countAnswer(effect, nowNanos);
-        if (effect.choosesKey) {
-          chosenKeys.onVerdict(effect, answer.succeeded());
-        }
         acknowledgements.acknowledge(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {

@@ -6,11 +6,9 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.outbox.close.Acknowledgements;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
-import dev.semel.outbox.effect.EqualCalls;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RestartCheck;
@@ -22,12 +20,10 @@ import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.CallListener;
-import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.report.Counters;
-import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -79,7 +75,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final SpooledAnswers spooled;
   private final EffectCounts counts;
 
-  private final ChosenKeys chosenKeys;
   private final CallVerdicts verdicts;
   private final RowPrefetcher prefetcher = new RowPrefetcher();
 
@@ -129,7 +124,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.table = table;
     this.ended = ended;
     this.restartCheck = restartCheck;
-    this.chosenKeys = new ChosenKeys(ports, log, destinationState);
+
     this.verdicts =
         new CallVerdicts(
             ports,
@@ -141,7 +136,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
             progress,
             scheduler,
             acknowledgements,
-            chosenKeys,
             this::awaitMark);
     this.counts = table.counts();
 
@@ -264,8 +258,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /** An unused mark goes with the cancellation, or the next primary would take it for a call. */
   private void callOff(OpenEffect effect) {
     boolean isMarking = effect.stage() == Stage.MARKING;
-    if ((isMarking || (effect.choosesKey && effect.key().isClaiming()))
-        && effect.row().progress() instanceof EffectProgress.Marked) {
+    if (isMarking && effect.row().progress() instanceof EffectProgress.Marked) {
       progress.amendWithinDecision(effect, effect.row().with(EffectProgress.PLAIN));
     }
     if (isMarking) {
@@ -367,8 +360,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   private void send(OpenEffect effect) {
-    // What is known of a chosen key may be stale, so without doubt of its own it is claimed first.
-    String hazard = effect.choosesKey && !effect.mayBeDecided() ? null : protocol.hazard(effect);
+    String hazard = protocol.hazard(effect);
     if (hazard != null
         || !scheduler.mayStart(effect)
         || (effect.isUnrepeatable && holdsUnrepeatable(ports.nanos()))
@@ -388,33 +380,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     unrepeatableInFlight += effect.isUnrepeatable ? 1 : 0;
     counts.sent++;
     memory.addActive(effect.bytes());
-    if (effect.choosesKey) {
-      new EqualCalls(chosenKeys)
-          .beforeCall(
-              effect, () -> callOnceClaimed(effect), result -> accept(effect.sequence, result));
-    } else {
-      call(effect);
-    }
-  }
-
-  /** Claiming a key takes time, in which the effect may be cancelled or the archive's gate shut. */
-  private void callOnceClaimed(OpenEffect effect) {
-    if (!(effect.row().progress() instanceof EffectProgress.Marked)
-        || !scheduler.mayStart(effect)) {
-      accept(effect.sequence, CallStop.STOPPED);
-      return;
-    }
-    String hazard = protocol.hazard(effect);
-    if (hazard != null) {
-      accept(effect.sequence, new Result.Unsent(hazard, effect.isActionInDoubt()));
-    } else if (!log.mayLeave(effect.op())) {
-      accept(effect.sequence, new Result.Unsent("it waits for the log or the archive", false));
-    } else {
-      call(effect);
-    }
-  }
-
-  private void call(OpenEffect effect) {
     ports
         .sender()
         .send(destinationState.channel(), protocol.call(effect, scheduler.stopOf(effect)), this);
@@ -483,15 +448,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   @Override
   public void judge(OpenEffect effect, Result.OfSend result) {
-    Purpose question = effect.choosesKey ? protocol.questionBefore(effect, result) : null;
-    if (question != null) {
-      chosenKeys.beforeVerdict(effect, question, () -> endCall(effect, result));
-    } else {
-      endCall(effect, result);
-    }
-  }
-
-  private void endCall(OpenEffect effect, Result.OfSend result) {
     inFlight--;
     unrepeatableInFlight -= effect.isUnrepeatable ? 1 : 0;
     long nowNanos = ports.nanos();

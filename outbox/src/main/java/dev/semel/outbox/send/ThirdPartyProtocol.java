@@ -18,10 +18,8 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
-import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
-import dev.semel.primary.request.GroupRequest.ClaimKey.Purpose;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Set;
@@ -97,7 +95,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
     this.destination = channel.destination();
 
     this.formerPrimaries = formerPrimaries;
-    destinationState.noteUnclaimedKeys(clock.seconds());
   }
 
   @Override
@@ -154,24 +151,15 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
-    // Other methods change what their path names, so each live effect may make such a call once.
-    if (effect.isActionInDoubt()
-        && !effect.isBeingRepeated()
-        && !destination.honoursKey(effect.row().intent())
-        && (effect.isInDoubt()
-            || effect.key().hasReleased()
-            || destination.replies().isPost(effect.shape))) {
+    if (effect.isInDoubt() && !destination.honoursKey(effect.row().intent())) {
       return "it may have been sent, and the service takes no idempotency key for this operation";
     } else if (!isInScope(mark)) {
       return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))
           ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
           : "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
     }
-    if (keyMillisLeft(effect) > 0) {
-      return null;
-    }
-    return effect.sharesKey()
-        ? "another effect may have used its key, and the service can no longer be relied on to repeat that answer"
+    return keyMillisLeft(effect) > 0
+        ? null
         : "the service may have forgotten the key before it gave an answer";
   }
 
@@ -208,11 +196,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   /**
-   * A mark does not date the attempts of other effects, or those from before a repeat. Nor does the
-   * key's lifetime, since a provider may remember a key for longer.
+   * A mark does not date the attempts from before a repeat. Nor does the key's lifetime, since a
+   * provider may remember a key for longer.
    */
   private static long keySinceMillis(OpenEffect effect) {
-    return effect.sharesKey() || effect.row().repeats() > 0 ? 0 : markOf(effect).wallMillis();
+    return effect.row().repeats() > 0 ? 0 : markOf(effect).wallMillis();
   }
 
   /**
@@ -229,7 +217,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   /** If so, a repeat waits until a majority's clocks show that its key is young enough. */
   private boolean mayKeyBeOlder(OpenEffect effect) {
-    if (!effect.isActionInDoubt() || destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
+    if (!effect.isInDoubt() || destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
       return false;
     }
     long spreadMillis = steadySpreadMillis(effect);
@@ -240,7 +228,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   /** It is 0 for a key whose age does not count from this mark's making. */
   private long steadySpreadMillis(OpenEffect effect) {
     long millis = spread.millisFor(markOf(effect));
-    return millis == 0 || effect.sharesKey() || restartCheck.covers(effect.row()) ? 0 : millis;
+    return millis == 0 || restartCheck.covers(effect.row()) ? 0 : millis;
   }
 
   @Override
@@ -256,28 +244,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     };
   }
 
-  @Override
-  public @Nullable Purpose questionBefore(OpenEffect effect, Result.OfSend result) {
-    if (!(result instanceof Result.Response response)) {
-      return null;
-    }
-    return switch (destination.replies().read(effect.path, effect.shape, response).meaning()) {
-      case REFUSED -> effect.isInDoubt() ? null : Purpose.READ;
-      case DUPLICATE ->
-          effect.doubt() == Doubt.UNANSWERED && effect.row().repeats() == 0 ? null : Purpose.CLASH;
-      case DONE, RETRY, DOUBT, UNKNOWN -> null;
-    };
-  }
-
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
-    if (effect.choosesKey
-        && (!effect.sharesKey() || effect.key().isUnsettled())
-        && effect.row().repeats() == 0
-        && destinationState.mayKeysBeUnclaimed(clock.seconds())
-        && ReplyRules.isSureReplay(response)) {
-      return new Unknown(
-          response + " repeats an earlier answer, perhaps to another call from before the upgrade");
-    }
     Reading reading = destination.replies().read(effect.path, effect.shape, response);
 
     return switch (reading.meaning()) {
@@ -293,18 +260,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   /**
    * A duplicate is a success only if an attempt under the same key may have acted. An effect that
-   * an operator has repeated may have clashed with another action before, so it never is. Another
-   * holder of the key may have met the same clash, so its report is awaited. A lost answer does not
-   * end that wait.
+   * an operator has repeated may have clashed with another action before, so it never is.
    */
   private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
-    if ((effect.doubt() != Doubt.UNANSWERED || effect.firstRefusalMillis() != 0)
-        && effect.row().repeats() == 0
-        && effect.sharesKey()
-        && effect.key().isUnsettled()) {
-      return beWary(effect, response);
-    }
-    return (effect.doubt() == Doubt.UNANSWERED || effect.sharesKey()) && effect.row().repeats() == 0
+    return effect.doubt() == Doubt.UNANSWERED && effect.row().repeats() == 0
         ? verdict(true, response)
         : unknown(effect, response + " says that it was done before, perhaps by another action");
   }
@@ -314,7 +273,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
    * may have acted, unless the service says that it is replaying its first answer.
    */
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
-    if (effect.isActionInDoubt() && !reading.replay()) {
+    if (effect.isInDoubt() && !reading.replay()) {
       return beWary(effect, response);
     } else if (!reading.replay() && !reading.hasRun() && restartCheck.mayHaveSent(effect)) {
       // A lost history may have made the call, and this refusal be its consequence.
@@ -424,9 +383,6 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long byWall = (mayBeOlder ? time.likelyMillis() : time.earliestMillis()) - mark.wallMillis();
     long byGroup = clock.elapsedSince(mark.clockMillis());
     long left = lifetime - Math.max(byWall, byGroup);
-    if (effect.sharesKey()) {
-      left = Math.min(left, effect.key().expiresMillis() - time.likelyMillis());
-    }
     return byWall > byGroup - lifetime / 10 ? left - lifetime / 10 : 0;
   }
 

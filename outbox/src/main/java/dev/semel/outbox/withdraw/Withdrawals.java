@@ -9,7 +9,6 @@ import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.format.entry.RestoreDoubts;
-import dev.semel.outbox.effect.ChosenKeys;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
@@ -25,7 +24,6 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.rows.Erasure;
 import dev.semel.rows.Row;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -135,9 +133,7 @@ public record Withdrawals(
     }
   }
 
-  /**
-   * Whether a cancelled effect that has no call under way has nothing left to wait for but its key.
-   */
+  /** Whether a cancelled effect that has no call under way has nothing left to wait for. */
   private boolean isDue(OpenEffect effect) {
     return effect.awaitsWithdrawal()
         && log.hasRoom()
@@ -146,37 +142,9 @@ public record Withdrawals(
         && !restartCheck.holdsWithdrawal(effect);
   }
 
-  /**
-   * Whether it must {@link #releaseKey} now. Its cancellation must be final first, or a later
-   * primary could send it while the release is still on its way.
-   */
-  public boolean mustReleaseKey(OpenEffect effect) {
-    if (!effect.choosesKey || effect.key().hasReleased() || !isDue(effect)) {
-      return false;
-    } else if (!keys().knowsPurposes()) {
-      effect.explain(
-          "it is cancelled, and its chosen key can be checked once every node is upgraded");
-      return false;
-    }
-    return true;
-  }
-
-  public ChosenKeys keys() {
-    return new ChosenKeys(ports, log, destinationState);
-  }
-
-  /** See {@link ChosenKeys#release}. Returns false, and does nothing, if that is too early. */
-  public boolean releaseKey(OpenEffect effect, Consumer<Boolean> then) {
-    boolean isFinal = log.mayLeave(effect.op());
-    if (isFinal) {
-      keys().release(effect, then);
-    }
-    return isFinal;
-  }
-
   /** Logs the outcome of a cancelled effect that has no call under way, if it is withdrawn. */
   public boolean tryWithdraw(OpenEffect effect) {
-    if (!isDue(effect) || (effect.choosesKey && !effect.key().hasReleased())) {
+    if (!isDue(effect)) {
       return false;
     }
     onWithdrawn.accept(effect.sequence);

@@ -109,13 +109,6 @@ public record Destination(
     return kind == DestinationKind.IDEMPOTENCY_KEY && replies.allowsRepeat(path, shape);
   }
 
-  /**
-   * The schemes, hosts and ports with which its addresses begin, in the same order on every node.
-   */
-  public List<String> origins() {
-    return addresses.stream().map(it -> it.split(" ", 2)[0]).distinct().sorted().toList();
-  }
-
   /** The wait after a probe. A third party that answers is left alone for longer. */
   public Duration probeGap(boolean served) {
     return Duration.ofSeconds(served && kind != DestinationKind.FENCED ? 5 : 1);

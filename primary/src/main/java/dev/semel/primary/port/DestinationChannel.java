@@ -22,11 +22,6 @@ public record DestinationChannel(
     return new DestinationChannel(destination, cluster, group, number, nextView, nextStore);
   }
 
-  /** The scheme, host and port, with which the address begins. */
-  public String origin() {
-    return address().split(" ", 2)[0];
-  }
-
   public EffectId effectId(long sequence) {
     return new EffectId(cluster, group, number, sequence);
   }

@@ -41,11 +41,6 @@ public interface PrimaryPorts {
     return Integer.MAX_VALUE;
   }
 
-  /** The lowest feature level among the heard nodes of the group that takes a claim, or 0. */
-  default int levelOfGroupFor(GroupRequest.Claim claim) {
-    return Integer.MAX_VALUE;
-  }
-
   /** The number of the node that the primary is on. */
   int node();
 

@@ -58,11 +58,6 @@ public record EffectReport(
     return with(path, state, may, bodies);
   }
 
-  /** This report of an effect whose action another effect may have done. */
-  public EffectReport inDoubt() {
-    return with(path, state.awaitsCall() ? State.IN_DOUBT : state, true, bodies);
-  }
-
   /** Passes both bodies through a function that hides secrets. */
   public EffectReport masked(UnaryOperator<byte[]> mask) {
     return bodies == null

@@ -118,60 +118,6 @@ public sealed interface GroupReply {
   /** The messages that an operation listed or changed, and how many the group has in all. */
   record MessageList(MessageCounts counts, List<MessageReport> messages) implements GroupReply {}
 
-  /**
-   * How a claim to a chosen key stands, now committed.
-   *
-   * @param first the ID of the first other effect that holds the key, or else of the first that
-   *     did. A holder's {@code READ} gets the next holder's instead, and the last holder's gets its
-   *     own.
-   * @param expiresMillis the wall time from which the provider may not repeat its answer for a
-   *     shared key; 0 if the claim named no use
-   */
-  record Claimed(Standing standing, String first, long expiresMillis, Fate fate)
-      implements OfClaim {
-    /** What the key's holders have reported. Each outranks those before it. The order is stored. */
-    public enum Fate {
-      /** Nothing yet. */
-      OPEN,
-      /** One was refused. The provider may repeat that, so no different call gets the key. */
-      REFUSED,
-      /**
-       * No report will help: it was claimed below level 8, answered at another address, or left.
-       */
-      UNTOLD,
-      /** The provider has the key, so an equal call only fetches its answer. */
-      ANSWERED
-    }
-
-    /** Which other effects have claimed the key. */
-    public enum Standing {
-      SOLE,
-      /** Another effect makes the very same call with it. */
-      SHARED,
-      /** It belongs to a different call. */
-      TAKEN
-    }
-  }
-
-  /** The answer to a {@link GroupRequest.FindHolder}. */
-  record HolderFound(Activity activity) implements OfClaim {
-    /**
-     * The order is part of the wire format. An earlier release sends only the first two, and reads
-     * all but the first as open.
-     */
-    public enum Activity {
-      CLOSED,
-      /** A call for it may be running. */
-      CALLING,
-      /** None is running, but one will be made. */
-      WAITING,
-      /** None is running, and only an operator can have one made. */
-      UNKNOWN,
-      /** Its answer is logged, and it only awaits its handler. */
-      ANSWERED
-    }
-  }
-
   /** The answer to a {@link GroupRequest.ShareRate}. */
   record RateShared(int share) implements OfClaim {}
 

@@ -6,9 +6,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
 import dev.semel.primary.report.EffectReport;
-import java.time.Duration;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Something asked of one group's primary. Any of these may end in a {@link GroupReply.Failure}. */
@@ -100,81 +98,6 @@ public sealed interface GroupRequest {
     @Override
     public int groupAmong(int all) {
       return Math.floorMod(destination.hashCode(), all);
-    }
-  }
-
-  /**
-   * Another group asks about a key that a handler chose. Answered by {@link GroupReply.Claimed}.
-   *
-   * @param key a hash of the key and its provider, which picks the group that is asked
-   * @param call a hash of the call's address, path and body
-   * @param effect the ID of the effect that makes the call
-   * @param seconds how far back a use of the key concerns the effect: its own age, plus the time
-   *     for which the provider may remember a key
-   * @param use null in the form that a node below level 8 reads, which is always for a call
-   */
-  record ClaimKey(UUID key, long call, String effect, long seconds, @Nullable Use use)
-      implements Claim {
-    /** An effect may wait this long, and still learn of every other that has used its key. */
-    public static final Duration LONGEST_WAIT = Duration.ofDays(14);
-
-    /**
-     * What the effect means to do with the key.
-     *
-     * @param request a hash of the call without its address
-     * @param account a short hash of the account at which it would use it; never 0
-     * @param sinceMillis the wall time of its mark or of an operator's repeat, or else 0
-     */
-    public record Use(
-        Purpose purpose, long request, int account, long sinceMillis, long lifetimeMillis) {}
-
-    /** Why a key is asked about. The order is part of the wire format. */
-    public enum Purpose {
-      /** The effect is about to be sent, and holds the key from now on. */
-      CALL,
-      /**
-       * An operator says that the provider lacks the key. The effect holds it from now on, and its
-       * age starts again. Each of the effect's attempts is then a {@code CALL}.
-       */
-      REPEAT,
-      /** The provider has given this holder an answer that it will repeat. */
-      ANSWERED,
-      /** This holder has closed as refused, and none of its attempts has acted. */
-      REFUSED,
-      /** Nothing changes. */
-      READ,
-      /** The effect is cancelled, and none of its own attempts has acted. */
-      RELEASE,
-      /** The provider calls it a duplicate. If no other holds the key, that is another action's. */
-      CLASH,
-      /** Another effect has found that this holder has closed with no report. It may have acted. */
-      LEAVE,
-      /**
-       * None of the effect's attempts has acted, and it cannot share the key as it stands. It takes
-       * the key if no other holds it, and else stops holding it. It needs feature level 9.
-       */
-      ALONE
-    }
-
-    public ClaimKey(UUID key, long call, String effect, long seconds) {
-      this(key, call, effect, seconds, null);
-    }
-
-    public ClaimKey inNameOf(String other) {
-      return new ClaimKey(key, call, other, seconds, use);
-    }
-
-    @Override
-    public int groupAmong(int groups) {
-      return Math.floorMod(key.getLeastSignificantBits(), groups);
-    }
-  }
-
-  /** What an effect that holds a chosen key is doing. */
-  record FindHolder(EffectId id) implements Claim {
-    @Override
-    public int groupAmong(int groups) {
-      return id.group();
     }
   }
 

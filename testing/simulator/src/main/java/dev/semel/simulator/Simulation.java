@@ -53,7 +53,6 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
-import dev.semel.simulator.keys.SharedKeysRun;
 import dev.semel.simulator.pacing.PacingRun;
 import dev.semel.simulator.purge.PurgeRun;
 import dev.semel.simulator.restore.Disasters;
@@ -165,7 +164,7 @@ public final class Simulation {
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),
             new TrueOutcomes(world),
-            new KeyUses(world),
+            new KeyUses(),
             new TrueWithdrawals(world, hasPassed),
             new OperatorInformed(),
             new OperatorWaits(world, FakeServices.TIMEOUT.toNanos()),
@@ -203,10 +202,9 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
-   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Every eighth has a
-   * {@link SharedKeysRun}. Another sixteenth has one of the runs of the package {@code scale}.
-   * Three in 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if there is
-   * one, gets a line for each thing that happens.
+   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Another sixteenth has
+   * one of the runs of the package {@code scale}. Three in 32 also have a run whose handlers are in
+   * a {@link FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -235,11 +233,6 @@ public final class Simulation {
         }
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
-      }
-      if (seed % 8 == 4) {
-        World keys = new World(seed, trace);
-        new SharedKeysRun(keys).play();
-        world.absorb(keys.digest());
       }
       if (seed % 16 == 2) {
         World pacing = new World(seed, trace);

@@ -13,7 +13,6 @@ import dev.semel.simulator.world.FakeArchive;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,14 +43,6 @@ class SlowArchiveTest {
     assertThat(answersWithin(500 * MILLI, EVENT))
         .singleElement()
         .isInstanceOf(GroupReply.Done.class);
-  }
-
-  @Test
-  void aClaimIsAnswered() {
-    var claim = new GroupRequest.ClaimKey(new UUID(1, 1), 1, "000000c0ffee-0-1-1", 3600);
-    assertThat(answersWithin(10 * SECOND, claim))
-        .singleElement()
-        .isInstanceOf(GroupReply.Claimed.class);
   }
 
   private List<GroupReply> answersWithin(long nanos, GroupRequest request) {

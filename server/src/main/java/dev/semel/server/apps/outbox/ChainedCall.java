@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
+import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
 import java.time.OffsetDateTime;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param body sent as JSON
  * @param text sent as it is, in place of {@code body}: a form, say
  * @param fill for each place in this call, the field of the answer before it that goes there
- * @param idempotencyKey for the provider, or null for one that Semel draws
+ * @param idempotencyKey null, unless a release below level 12 has accepted the call
  * @param then emitted if this one succeeds
  * @param otherwise emitted if it is refused or withdrawn
  */
@@ -48,6 +49,8 @@ public record ChainedCall(
 
   static final String APP = Handlers.OUTBOX;
   static final String COMMAND = "transact";
+  static final String NO_CHOSEN_KEY =
+      "a call takes no idempotencyKey any more; name its action with once, and emit it from the one key that owns that action";
   private static final int MOST_ENTRIES = 32;
 
   public ChainedCall {
@@ -71,9 +74,9 @@ public record ChainedCall(
     // Earlier releases cannot read these fields, even if they are empty.
     headers = headers == null || headers.isEmpty() ? null : headers;
     fill = fill == null || fill.isEmpty() ? null : fill;
-    // A bad path or key must refuse the command, even in an effect that would be emitted much
+    // A bad path must refuse the command, even in an effect that would be emitted much
     // later.
-    var _ = new Effect("", path == null || fill != null ? "" : path, "", null, "", idempotencyKey);
+    var _ = Effect.call("", path == null || fill != null ? "" : path, "");
   }
 
   boolean isFilled() {
@@ -112,19 +115,30 @@ public record ChainedCall(
     }
   }
 
+  /** Refuses a new call that chooses its key. */
+  public void checkNoKeyIsChosen() {
+    if (idempotencyKey != null) {
+      throw new MalformedInput(NO_CHOSEN_KEY);
+    }
+  }
+
+  /** Its {@code idempotencyKey} as an earlier release would have sent it, or empty. */
+  String chosenKey() {
+    StringBuilder sent = new StringBuilder();
+    for (byte each : Objects.requireNonNullElse(idempotencyKey, "").getBytes(UTF_8)) {
+      boolean isPlain = each > ' ' && each <= '~' && each != '%' && each != '"';
+      sent.append(isPlain ? Character.toString(each) : "%%%02X".formatted(each));
+    }
+    return sent.toString();
+  }
+
   public Effect effect() {
     if (key != null) {
       return Effect.send(APP, key, COMMAND, inputOf(requireNonNull(transact)));
     }
     byte[] bytes = body != null ? body.bytes() : text != null ? text.getBytes(UTF_8) : new byte[0];
     Effect effect =
-        new Effect(
-            requireNonNull(destination),
-            Objects.requireNonNullElse(path, ""),
-            bytes,
-            null,
-            "",
-            idempotencyKey);
+        Effect.call(requireNonNull(destination), Objects.requireNonNullElse(path, ""), bytes);
     effect = method == null ? effect : effect.method(method);
     for (var header : Objects.requireNonNullElse(headers, Map.<String, String>of()).entrySet()) {
       effect = effect.header(header.getKey(), header.getValue());

@@ -1,5 +1,6 @@
 package dev.semel.server.apps.outbox;
 
+import dev.semel.api.Effect;
 import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
@@ -143,12 +144,16 @@ final class Chains {
   }
 
   private static void emit(Transaction tx, String place, ChainedCall call) {
+    Effect effect = call.effect();
     if (call.needsOutcome()) {
       tx.put(
           FOLLOWERS_PREFIX + place, new Followers(call.name(), call.onSuccess(), call.onRefusal()));
-      tx.emit(call.effect().then(HANDLER, place));
+      effect = effect.then(HANDLER, place);
+    }
+    if (call.idempotencyKey() != null && tx instanceof WriteSet<?> run) {
+      run.emit(effect, call.chosenKey());
     } else {
-      tx.emit(call.effect());
+      tx.emit(effect);
     }
   }
 }

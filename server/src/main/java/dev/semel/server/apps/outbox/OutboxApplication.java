@@ -117,6 +117,10 @@ public final class OutboxApplication implements Application {
       if (written.isFilled() && tx instanceof WriteSet<?> run) {
         run.requireCallShapes();
       }
+      // An earlier release may have accepted a timer or a message whose calls choose their keys.
+      if (!(tx instanceof WriteSet<?> run && run.isInputCarried())) {
+        written.checkNoKeyIsChosen();
+      }
       ChainedCall call = Fills.sample(written);
       Verbatim sent = call.transact();
       if (sent == null) {

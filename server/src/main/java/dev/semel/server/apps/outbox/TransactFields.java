@@ -13,14 +13,21 @@ import java.util.stream.Stream;
 
 /** Checks a {@link Transact} that a webhook's route makes, for what binding an event lets pass. */
 public final class TransactFields {
-  private static final Set<String> GUARDS = Set.of("expectedVersion", "notAfter", "idempotencyKey");
+  private static final Set<String> GUARDS = Set.of("expectedVersion", "notAfter");
   private static final Set<String> TIMES = Set.of("at", "notAfter");
 
   private TransactFields() {}
 
   /** Throws an {@link IllegalArgumentException} that names a field which no transact has. */
   public static void check(JsonNode transact) {
-    walk(transact, Transact.class, "", (_, _) -> {});
+    walk(
+        transact,
+        Transact.class,
+        "",
+        (place, value) ->
+            Transact.require(
+                !place.endsWith(".idempotencyKey") || value.isNull(),
+                place + ": " + ChainedCall.NO_CHOSEN_KEY));
   }
 
   /**

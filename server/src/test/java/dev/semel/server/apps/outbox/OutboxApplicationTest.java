@@ -276,17 +276,16 @@ class OutboxApplicationTest {
   }
 
   @Test
-  void anEffectKeepsItsChosenKeyUntilItsTurn() {
-    transact(
-        "{'effects': [{'destination': 'mail', 'path': '/ask', 'then':"
-            + " [{'destination': 'bank', 'path': '/charges', 'idempotencyKey': 'order 7'}]}]}");
-    assertThat(semel.call("mail", "/ask").idempotencyKey()).isEmpty();
-
-    semel.call("mail", "/ask").succeed();
-    assertThat(semel.call("bank", "/charges").idempotencyKey()).hasValue("order%207");
-    assertThatThrownBy(
-            () -> transact("{'effects': [{'destination': 'bank', 'idempotencyKey': ''}]}"))
-        .hasMessageContaining("must not be blank");
+  void aChosenKeyIsRefusedWithItsCureWhereverItIsNested() {
+    String chosen = "{'effects': [{'destination': 'bank', 'idempotencyKey': 'order 7'}]}";
+    for (String input :
+        List.of(
+            chosen,
+            "{'effects': [{'destination': 'mail', 'then': [{'destination': 'bank', 'idempotencyKey': 'a'}]}]}",
+            "{'effects': [{'key': 'other', 'transact': " + chosen + "}]}",
+            "{'schedule': {'later': {'after': '1h', 'transact': " + chosen + "}}}")) {
+      assertThatThrownBy(() -> transact(input)).hasMessageContaining("name its action with once");
+    }
   }
 
   @Test

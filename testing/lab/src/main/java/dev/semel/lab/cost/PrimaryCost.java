@@ -404,7 +404,7 @@ final class PrimaryCost {
 
     @Override
     public void claim(GroupRequest.Claim claim, Consumer<GroupReply> then) {
-      throw new UnsupportedOperationException("Larkfield chooses no keys");
+      throw new UnsupportedOperationException("Larkfield declares no rate");
     }
 
     @Override

@@ -21,14 +21,6 @@ public record EmittedEffect(int number, int root, Provider provider, boolean han
     return Integer.parseInt(path, PATH.length(), path.length(), 10);
   }
 
-  /**
-   * The idempotency key that its handler chooses, or null if it leaves that to Semel. Now and then
-   * two actions get the same by mistake, in any groups.
-   */
-  public static @Nullable String chosenKey(Provider provider, int number) {
-    return provider == Provider.CARDS && number % 4 == 3 ? "action-" + number / 8 : null;
-  }
-
   public boolean isNamed() {
     return handled && number % 5 == 1;
   }

@@ -23,7 +23,7 @@ import java.util.function.ObjIntConsumer;
  * are fixed beforehand, so that an action is the same one in every history. Its record has a letter
  * for each outcome: Y for a success, or N.
  *
- * @param zeros how many come before the number in the path of a call that chooses no key
+ * @param zeros how many come before the number in the path of a call
  */
 record OrderApp(
     Catalogues catalogues,
@@ -118,8 +118,6 @@ record OrderApp(
 
   static Effect effectOf(EmittedEffect call, Catalogues catalogues, int zeros) {
     byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
-    String key = EmittedEffect.chosenKey(call.provider(), call.number());
-    Effect effect = call.call(call.provider().destination(), body, key == null ? zeros : 0);
-    return key == null ? effect : effect.withIdempotencyKey(key + "-" + call.number());
+    return call.call(call.provider().destination(), body, zeros);
   }
 }

@@ -256,10 +256,6 @@ public final class ChainApp implements Application {
               .add(number -> new EmittedEffect(number, root, provider, prng.chance(0.6)));
       String tag = catalogues.intents().tag(intent.number());
       Effect effect = intent.call(destination, json(tag));
-      String key = EmittedEffect.chosenKey(provider, intent.number());
-      if (key != null) {
-        effect = effect.withIdempotencyKey(key);
-      }
       Duration patience = intent.patience();
       effect = intent.isNamed() ? effect.named(EFFECT_NAME) : effect;
       if (patience != null) {
