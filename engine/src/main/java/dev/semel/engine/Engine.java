@@ -248,7 +248,7 @@ public final class Engine {
             pending,
             outbox,
             timers,
-            value -> IdempotencyRecord.asPurged(value, log.featureLevel()),
+            IdempotencyRecord::asPurged,
             new ForgottenPurges(rows, ports, log, IdempotencyRecord::purgedCommand),
             messages,
             applier.table(SystemTable.PURGES));

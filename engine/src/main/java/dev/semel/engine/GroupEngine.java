@@ -7,7 +7,6 @@ import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.operator.Operations;
 import dev.semel.format.Attachment;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.Applier;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.limit.RateBroker;
@@ -365,8 +364,7 @@ public final class GroupEngine {
         && parts.outbox.isIdle()
         && parts.messages.isIdle()
         && requests.size() + begun() == 0
-        && !ports.shortOfRoom()
-        && parts.log.featureLevel() >= FeatureLevel.CALL_SHAPES;
+        && !ports.shortOfRoom();
   }
 
   /** Ends the idle time, as work does. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.CommandId;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.EffectId;
 import dev.semel.rows.Row;
 import java.util.List;
@@ -64,12 +63,8 @@ public record IdempotencyRecord(
   }
 
   /** What is left once its key has been purged. A hash of the body could confirm a guess at it. */
-  public static byte[] asPurged(byte[] value, int featureLevel) {
-    IdempotencyRecord old = decodeAlone(value);
-    // An earlier level would take a dropped command's retry for another command.
-    return old.kind() == Kind.DROPPED && featureLevel < FeatureLevel.RECORDED_DOUBTS
-        ? value
-        : old.purged().encode();
+  public static byte[] asPurged(byte[] value) {
+    return decodeAlone(value).purged().encode();
   }
 
   IdempotencyRecord purged() {

@@ -19,7 +19,7 @@ enum TimerRoots {
 
   static TimerRoots of(DecisionLog log, GroupClock clock) {
     long namesEnd = log.groupFields().number(GroupField.NAMED_ROOTS_END);
-    if (log.featureLevel() < FeatureLevel.CALL_SHAPES || clock.seconds() < namesEnd) {
+    if (clock.seconds() < namesEnd) {
       return BY_NAME;
     }
     return namesEnd == 0 ? BY_COMMAND : BY_COMMAND_UNLIKE_TWINS;

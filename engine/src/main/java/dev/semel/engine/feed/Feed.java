@@ -1,6 +1,5 @@
 package dev.semel.engine.feed;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.GroupId;
@@ -73,13 +72,6 @@ public final class Feed {
    * Calls {@code then} once, perhaps after the primary has stopped. The caller confirms the view.
    */
   public void read(GroupRequest.ReadChanges request, Consumer<GroupReply> then) {
-    if (log.featureLevel() < FeatureLevel.CALL_SHAPES) {
-      then.accept(
-          new GroupReply.Failure(
-              GroupReply.Problem.OVERLOADED,
-              "the feed starts once all of the group's nodes have been upgraded"));
-      return;
-    }
     long endSeconds = clock.seconds() + KEPT_SECONDS;
     if (log.groupFields().number(GroupField.FEED_END) < endSeconds - RENEWAL_SECONDS) {
       log.setGroupFields(log.groupFields().with(GroupField.FEED_END, endSeconds));

@@ -3,7 +3,6 @@ package dev.semel.engine.message;
 import dev.semel.app.json.ValueJson;
 import dev.semel.base.KeyGroups;
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.SystemTable;
 import dev.semel.format.effect.EffectField;
@@ -317,7 +316,7 @@ public final class GroupMessages {
     if (!inUse) {
       inUse = true;
       log.setGroupFields(log.groupFields().with(GroupField.USES_MESSAGES, 1));
-      beginEpoch(log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS);
+      beginEpoch(/* mayDate= */ true);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.semel.engine.purge;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectRow;
@@ -75,12 +74,12 @@ public final class ForgottenPurges {
     return byKey;
   }
 
-  /** The next primary searches again if a mark was skipped, or if one of level 7 may yet lead. */
+  /** The next primary searches again if a mark was skipped. */
   void onPassed(Map<RowKey, Purge> byKey, boolean hasSkipped) {
     if (!byKey.isEmpty()) {
       log.requestErasure(Erasure.noFamily());
     }
-    if (!hasSkipped && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+    if (!hasSkipped) {
       log.setGroupFields(log.groupFields().with(GroupField.OLD_PURGES_CHECKED, 1));
     }
   }

@@ -9,7 +9,6 @@ import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.message.OrphanPass;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectName;
@@ -138,9 +137,6 @@ public final class Purges {
 
   /** Why no key can be purged now, or null. */
   public @Nullable String whyNot() {
-    if (log.featureLevel() < FeatureLevel.CALL_SHAPES) {
-      return "a key can be purged only once every node of its group has been upgraded";
-    }
     return latest.size() >= MOST_PURGES || outbox.cancellations().isFull()
         ? "too many purges of this group wait for the disk"
         : null;
@@ -201,10 +197,7 @@ public final class Purges {
       }
     } while (started.removeIf(Sweep::advance));
     advancePass();
-    // A primary of an earlier level knows an orphan only by its purge's row.
-    while (!passed.isEmpty()
-        && log.hasRoomForFreeing()
-        && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+    while (!passed.isEmpty() && log.hasRoomForFreeing()) {
       Purge purge = passed.pollFirstEntry().getValue();
       latest.remove(new RowKey(purge.appKey().prefix()));
       log.entry().delete(purge.rowKey(), Row.PERMANENT);

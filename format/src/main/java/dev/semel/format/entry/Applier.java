@@ -219,9 +219,7 @@ public final class Applier {
     IntList numbers = new IntArrayList();
     metadata.destinations.forEach(destination -> open.add(destination.openSequences(numbers)));
     long ended = metadata.destinations.stream().mapToLong(it -> it.touchedStored().length).sum();
-    // A node of an earlier level may get this row, and would move it into pages in one write.
     return effects.areWorthKeeping(numbers, ended)
-            && (metadata.featureLevel >= FeatureLevel.CALL_SHAPES || effects.fitOneWrite(numbers))
         ? RecentEffects.encode(open, numbers, effects)
         : null;
   }

@@ -23,11 +23,6 @@ public final class PackedEffects {
   /** Tails are kept packed only if they take no more than this. */
   private static final int MOST_KEPT_BYTES = 16 << 20;
 
-  private static final int MOST_BYTES_IN_ONE_WRITE = 32 << 20;
-
-  /** About what an unpacked row takes beside its body. */
-  private static final int ROW_BYTES = 256;
-
   /** A tail is compressed against its block's rows, so it cannot be kept without them. */
   private record Tail(Block block, int offset, int length) {
     int bytes() {
@@ -103,27 +98,6 @@ public final class PackedEffects {
     BitSet kept = tailsOf(numbers);
     boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.size();
     return !isBacklog && bytesOf(kept) <= MOST_KEPT_BYTES;
-  }
-
-  /** Whether these rows unpack to so little that one write can move them all into pages. */
-  public boolean fitOneWrite(IntList numbers) {
-    long mostBytes =
-        numbers
-            .intStream()
-            .mapToObj(number -> tails.get(tailOf(number)))
-            .mapToLong(tail -> BlockReader.plainBytes(tail.block.bytes(), tail.offset, tail.length))
-            .sum();
-    if (mostBytes <= MOST_BYTES_IN_ONE_WRITE) {
-      return true; // No row is larger than its whole tail, so none need be opened.
-    }
-    long bytes = 0;
-    for (int number : numbers.intStream().sorted().toArray()) {
-      bytes += ROW_BYTES + row(number).intent().body().length;
-      if (bytes > MOST_BYTES_IN_ONE_WRITE) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Returns {@code head} and then the tails that hold these rows, unopened. */

@@ -1,6 +1,5 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
@@ -217,7 +216,7 @@ public final class FencedProtocol implements CallProtocol {
         sequences.open() > 0
             || record.restore().isPending()
             || (record.owesReport() && sequences.issued() > 0 && !reports.isUpToDate());
-    if (owed != record.owesReport() && log.featureLevel() >= FeatureLevel.CALL_SHAPES) {
+    if (owed != record.owesReport()) {
       destinationState.update(record.withReportOwed(owed));
     }
   }

@@ -1,6 +1,5 @@
 package dev.semel.server.map;
 
-import dev.semel.format.FeatureLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -130,10 +129,7 @@ public final class HealingPlan {
       return "heal-after is \"forever\"";
     }
     for (LivenessReport report : reports.values()) {
-      int level = report.hearing().featureLevel();
-      if (level > 0 && level < FeatureLevel.CALL_SHAPES) {
-        return "some nodes run an earlier version";
-      } else if (report.rebuilding() > 0) {
+      if (report.rebuilding() > 0) {
         return "another node's replicas are still being rebuilt";
       }
     }

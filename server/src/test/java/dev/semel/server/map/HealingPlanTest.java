@@ -19,7 +19,7 @@ class HealingPlanTest {
   private long healAfterMillis = HEAL_AFTER;
   private long unheardMillis = HEAL_AFTER;
   private long roomBytes = 1 << 30;
-  private int featureLevel = FeatureLevel.HIGHEST;
+  private final int featureLevel = FeatureLevel.HIGHEST;
   private final Map<Integer, String> reportedZones = new HashMap<>();
   private final Map<Integer, Integer> ownLevels = new HashMap<>();
   private Map<Integer, Long> groupBytes;
@@ -95,13 +95,11 @@ class HealingPlanTest {
   }
 
   @Test
-  void nothingIsDoneEarlyDuringAnUpgradeOrIfItIsTurnedOff() {
+  void nothingIsDoneEarlyOrIfItIsTurnedOff() {
     ClusterMap map = PlacementTest.cluster(6, 0);
     unheardMillis--;
     assertWaits(plan(map, 1), "yet to miss it for 60 s");
     unheardMillis++;
-    featureLevel = FeatureLevel.DUE_INDEX;
-    assertWaits(plan(map, 1), "an earlier version");
     healAfterMillis = LivenessReport.NEVER;
     assertWaits(plan(map, 1), "forever");
   }
