@@ -36,11 +36,15 @@ public final class Applications implements AutoCloseable {
   /**
    * Loads a jar, which must never change, with a class loader of its own.
    *
-   * @throws BadSetting if it has no application that can be constructed
+   * @throws BadSetting if it has no application that can be constructed, or has {@link JarFindings}
    */
   public List<Application> load(String name, Path jar) {
     try {
       JarLoader loader = new JarLoader(name, jar);
+      List<String> findings = JarFindings.of(jar);
+      if (!findings.isEmpty()) {
+        throw new IOException(String.join(". Also, ", findings));
+      }
       List<Application> found = ContextLoader.with(loader, () -> find(loader, all -> all));
       if (found.isEmpty()) {
         throw new IOException("it has no META-INF/services/" + Application.class.getName());
