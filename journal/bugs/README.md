@@ -247,6 +247,7 @@
 | [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
 | [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
 | [A hand-over started unkeyed calls while it waited for others](effects/hand-over-starts-calls-and-drops-them.md) | fixed |
+| [A kept refusal had neither its body nor the provider's answer](effects/refused-call-loses-its-body.md) | fixed |
 | [A key that was claimed in the old form acted twice](effects/old-claim-makes-a-key-young.md) | fixed |
 | [A keyed call's refusal was believed after every member had restarted](effects/refusal-is-believed-after-a-full-restart.md) | fixed |
 | [A keyed destination's unkeyed calls missed three protections of at-most-once calls](effects/unkeyed-calls-miss-three-protections.md) | fixed |

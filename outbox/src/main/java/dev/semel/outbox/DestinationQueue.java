@@ -269,6 +269,7 @@ public final class DestinationQueue {
     OpenEffect effect = table.get(sequence);
     if (effect != null) {
       progress.amend(effect, effect.row().orphaned());
+      table.recount(effect);
     }
   }
 

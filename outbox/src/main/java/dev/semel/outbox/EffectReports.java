@@ -46,8 +46,6 @@ final class EffectReports {
   private record Status(
       State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
 
-  private static final int SHOWN_BYTES = 8 << 10;
-
   /** What {@link EffectProgress#CHOSEN_KEY} means, and why such an effect cannot be repeated. */
   static final String CHOSEN_KEY =
       "its handler chose its idempotency key, which this release never sends, and another call may have used that key;"
@@ -267,17 +265,18 @@ final class EffectReports {
         row.progress() instanceof EffectProgress.Answered(ServiceAnswer logged)
             ? logged
             : lastReply;
-    if (row.isKeptRefusal()) {
-      return new Bodies(row.shapeAsSent(), null, requireNonNull(answer).status(), null);
+    if (row.isKeptRefusal()
+        && row.intent().body().length + requireNonNull(answer).body().length == 0) {
+      return new Bodies(row.shapeAsSent(), null, answer.status(), null); // Neither was kept.
     }
-    Excerpt request = Excerpt.of(row.intent().body(), SHOWN_BYTES, false);
+    Excerpt request = Excerpt.of(row.intent().body(), EffectRow.SHOWN_BYTES, false);
     return answer == null || answer.isWithdrawn()
         ? new Bodies(row.shapeAsSent(), request, null, null)
         : new Bodies(
             row.shapeAsSent(),
             request,
             answer.status(),
-            Excerpt.of(answer.body(), SHOWN_BYTES, answer.truncated()));
+            Excerpt.of(answer.body(), EffectRow.SHOWN_BYTES, answer.truncated()));
   }
 
   private static Status withLogged(EffectRow row, Status known) {

@@ -3,6 +3,7 @@ package dev.semel.format.effect;
 import dev.semel.format.AppKey;
 import dev.semel.format.Fields;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public record EffectRow(
     Fields<EffectField> fields) {
   /** About what the objects of one open effect take, apart from its texts and bodies. */
   private static final int OPEN_OVERHEAD_BYTES = 384;
+
+  /** An operator is shown this much of a body. */
+  public static final int SHOWN_BYTES = 8 << 10;
 
   public EffectRow(long commandId, AppKey appKey, Intent intent, EffectProgress progress) {
     this(commandId, appKey, intent, progress, Nonce.NONE, 0, Fields.none());
@@ -121,22 +125,27 @@ public record EffectRow(
   public EffectRow orphaned() {
     EffectRow marked = withFields(fields.with(EffectField.ORPHAN, 1));
     return isKeptRefusal() && progress instanceof EffectProgress.Answered(ServiceAnswer answer)
-        ? marked.refused(answer.status())
+        ? marked.refused(answer, false)
         : marked;
   }
 
   /**
-   * The row that is kept of a refused effect with no handler. It holds neither body, nor an
-   * orphan's path and headers.
+   * The row that is kept of a refused effect with no handler. With {@code keepsBodies} it holds
+   * what can be shown of both. An orphan's holds neither, nor its path and headers.
    */
-  public EffectRow refused(int status) {
-    byte[] none = new byte[0];
+  public EffectRow refused(ServiceAnswer answer, boolean keepsBodies) {
+    // One more byte shows that the rest was cut.
+    int mostBytes = keepsBodies && !isOrphan() ? SHOWN_BYTES + 1 : 0;
+    byte[] body = Arrays.copyOf(intent.body(), Math.min(intent.body().length, mostBytes));
+    byte[] reply = Arrays.copyOf(answer.body(), Math.min(answer.body().length, mostBytes));
     Intent call =
         isOrphan()
-            ? new Intent("", "", "/", none, intent.idempotencyKey())
+            ? new Intent("", "", "/", body, intent.idempotencyKey())
             : new Intent(
-                "", "", intent.path(), none, intent.idempotencyKey(), null, intent.shape());
-    EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
+                "", "", intent.path(), body, intent.idempotencyKey(), null, intent.shape());
+    EffectProgress refusal =
+        new EffectProgress.Answered(
+            new ServiceAnswer(false, answer.status(), reply, mostBytes > 0 && answer.truncated()));
     return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
   }
 

@@ -3,6 +3,7 @@ package dev.semel.outbox.schedule;
 import dev.semel.base.Invariant;
 import dev.semel.base.LogLimiter;
 import dev.semel.format.DueKind;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
@@ -217,7 +218,8 @@ public final class Scheduler {
   public boolean keepRefusal(OpenEffect effect) {
     int status = effect.answer().status();
     boolean wasLast = table.remove(effect);
-    progress.amendWithinDecision(effect, effect.row().refused(status));
+    boolean keepsBodies = log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
+    progress.amendWithinDecision(effect, effect.row().refused(effect.answer(), keepsBodies));
     effect.close();
     OpenEffect kept = new OpenEffect(destinationState, effect.sequence, effect.row(), effect.op());
     table.add(kept);
