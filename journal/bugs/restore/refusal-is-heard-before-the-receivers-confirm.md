@@ -1,6 +1,6 @@
 # A handler hears a withdrawal before the receivers have confirmed the archive
 
-Status: open.
+Status: fixed.
 
 **Found by** the simulator's `Disasters`, in seed 6000313, one of about 20,000 at 79ad4966. It has not been shown on real processes.
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Rejected.** Making such refusals unknown whenever another history has begun. A restore that is only run again with `--afresh` begins one too, and a restore to the end of a complete archive must need no operator.
 
-**Test.** `RestoredWithdrawalsTest.aHandlerHearsOfNoWithdrawalWhileAReceiverCanStillShowALostRepeat` is expected to fail.
+**Fix.** [A narrower form of that](../../decisions/restore/believing-only-successes.md): a history counts if it has entries, or began by dropping anything.
+
+**Test.** `RestoredWithdrawalsTest.aHandlerHearsOfNoWithdrawalWhileAReceiverCanStillShowALostRepeat`.

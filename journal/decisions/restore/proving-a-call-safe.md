@@ -1,6 +1,6 @@
 # A restore sends a call only if it can prove that safe
 
-Status: in force.
+Status: partly replaced by [Beside another history, a restore believes only successes](believing-only-successes.md).
 
 **The problem.** A restore sent an open call unless it recognised a reason not to. Four seeds, and eight scripts that a model wrote against real processes, each found a reason that it did not recognise, and something acted twice or read as undone.
 

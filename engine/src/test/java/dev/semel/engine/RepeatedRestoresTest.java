@@ -47,6 +47,43 @@ class RepeatedRestoresTest extends RestoreFixture {
     theUnknown();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void besideAHistoryThatHadTheSameCallOnlyItsSuccessIsBelieved(boolean succeeds) {
+    start(DestinationKind.FENCED);
+    app.onOutcome = (tx, outcome) -> tx.put("succeeded", outcome.succeeded());
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1).then(Scripted.OUTCOME, "")));
+    TestRestore first = archive();
+    archive().run();
+    pay.down = false;
+    pay.answer = succeeds ? FakeServices.OK : new ServiceAnswer(false, 402, new byte[0]);
+    resume();
+    assertThat(app.read("succeeded")).isEqualTo("" + succeeds);
+
+    first.followedBy(log()).run();
+    resume();
+
+    assertThat(group.unknownEffects()).isEqualTo(succeeds ? 0 : 1);
+    assertThat(group.openEffects()).isEqualTo(succeeds ? 0 : 1);
+  }
+
+  @Test
+  void aRestoreToTheEndThatIsOnlyRunAgainNeedsNoOperator() {
+    start(DestinationKind.FENCED);
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1)));
+    TestRestore first = archive();
+    archive().run();
+
+    first.withIdleHistory(log()).run();
+    pay.down = false;
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.openEffects()).isZero();
+  }
+
   @Test
   void aRefusalIsNotBelievedIfALaterHistoryMayHaveMadeTheCall() {
     start(DestinationKind.FENCED);

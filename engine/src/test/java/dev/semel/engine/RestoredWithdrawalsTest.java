@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore does with a call that a dropped decision withdrew. */
 class RestoredWithdrawalsTest extends RestoreFixture {
@@ -78,7 +77,6 @@ class RestoredWithdrawalsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail("Known issue: refusal-is-heard-before-the-receivers-confirm")
   void aHandlerHearsOfNoWithdrawalWhileAReceiverCanStillShowALostRepeat() {
     start(DestinationKind.FENCED);
     long open = emitAndCancelUnheard();

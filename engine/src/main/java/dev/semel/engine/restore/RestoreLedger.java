@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
 import dev.semel.format.AppKey;
+import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.effect.EffectField;
@@ -41,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * others on as they end.
  *
  * <p>Nothing pairs a call with its copy in another history, since a run that is made again may have
- * another ID, key or group. So an effect may be sent, or count as not done, only if every other
- * history knew it by this very ID. See journal/decisions/restore/proving-a-call-safe.md.
+ * another ID, key or group. So beside another history only a success is believed, and every other
+ * open call becomes unknown. See journal/decisions/restore/believing-only-successes.md.
  */
 final class RestoreLedger {
   /** Calls beyond this much of one command's row are left out, so an operator gets them. */
@@ -51,7 +52,7 @@ final class RestoreLedger {
   private static final EffectProgress SUCCEEDED =
       new EffectProgress.Answered(new ServiceAnswer(true, 0, new byte[0]));
 
-  private static final EffectProgress NOT_INHERITED =
+  private static final EffectProgress SENT_ELSEWHERE =
       new EffectProgress.Unknown("another history may have sent it under another ID");
 
   private static final EffectRow BLANK =
@@ -67,9 +68,6 @@ final class RestoreLedger {
 
     EffectProgress progress = EffectProgress.PLAIN;
     boolean closed;
-
-    /** Whether the ledger has a step after which it could be sent. */
-    boolean isSent;
 
     /** Whether an operator has had it repeated under a new ID. */
     boolean isMoved;
@@ -97,7 +95,7 @@ final class RestoreLedger {
     /** Its answer, or why it has none though it was closed; null if it is still open. */
     @Nullable EffectProgress end(boolean hasHandler) {
       if (isMoved) {
-        return NOT_INHERITED;
+        return SENT_ELSEWHERE;
       } else if (progress instanceof EffectProgress.Answered) {
         return progress;
       } else if (!closed) {
@@ -120,13 +118,15 @@ final class RestoreLedger {
   private final List<Call> followOns = new ArrayList<>();
   private final LedgerDestinations destinations = new LedgerDestinations();
 
-  /** How each history began that went its own way; null where the archive lacks that. */
-  private final List<@Nullable GroupMetadata> otherStarts = new ArrayList<>();
-
   /** For each gap, the effects that were closed by its end. */
   private final List<Predicate<EffectId>> closedByGaps = new ArrayList<>();
 
   private final LongSet succeededKeys = new LongOpenHashSet();
+  private boolean hasOtherHistory;
+
+  /** Whether the history that is being read began from before the restored time. */
+  private boolean beganEarlier;
+
   private long history;
   private long lastSharedCommandId;
 
@@ -144,19 +144,19 @@ final class RestoreLedger {
     history = cut.history();
     lastKeptCommandId = restored.lastCommandId();
     lastSharedCommandId = lastKeptCommandId;
-    if (cut.parting() != null) {
-      otherStarts.add(cut.parting().start());
-    }
+    hasOtherHistory = cut.parting() != null;
     add(List.of(), restored);
   }
 
   /** The steps that follow are of a history that began with this metadata. */
   void beginLaterHistory(long next, @Nullable GroupMetadata start) {
     history = next;
-    otherStarts.add(start);
+    hasOtherHistory = true;
+    beganEarlier = start == null || start.time().hybrid() < restored.time().hybrid();
     for (Call call : calls.values()) {
       // Even a call that has closed is open again in a history that begins from before that.
-      call.mayBeCopied |= !isSuccess(call.progress) && !inherits(start, call.id);
+      call.mayBeCopied |=
+          !isSuccess(call.progress) && (start == null || !knows(start, next, call.id));
     }
     if (start != null) {
       lastSharedCommandId = Math.min(lastKeptCommandId, start.lastCommandId());
@@ -164,14 +164,21 @@ final class RestoreLedger {
     }
   }
 
-  /** Takes a history that has done nothing, unless the archive has lost it. */
+  /**
+   * Takes a history of which the archive has no entry. If it began by dropping anything, it may
+   * have repeated a call, and a receiver shows that only after handlers have run.
+   */
   void addIdleHistory(long idle, GroupMetadata start) {
     if (destinations.of(idle).isEmpty()) {
-      if (!cut.complete()) {
-        otherStarts.add(start);
-      }
+      boolean hasDropped = start.fields().number(GroupField.TWINS_END) == Long.MAX_VALUE;
+      hasOtherHistory |= hasDropped || !cut.complete();
       destinations.add(idle, start);
     }
+  }
+
+  /** Whether a history other than the restored one may have made any of its calls. */
+  boolean hasOtherHistory() {
+    return hasOtherHistory;
   }
 
   LedgerDestinations destinations() {
@@ -261,8 +268,7 @@ final class RestoreLedger {
         call.mayHaveLeft = true;
       }
     }
-    if (isInherited
-        && requireNonNull(otherStarts.getLast()).time().hybrid() < restored.time().hybrid()) {
+    if (isInherited && beganEarlier) {
       reportUnseen(record, number, 0, 1);
     }
   }
@@ -299,7 +305,6 @@ final class RestoreLedger {
     }
     call.progress = row.progress();
     call.isMoved |= call.progress.equals(LedgerCall.MOVED);
-    call.isSent |= isSendable(call.progress);
     call.mayHaveLeft |= isSendable(call.progress);
     call.mayBeCopied &= !isSendable(call.progress);
     if (step.emits()) {
@@ -335,7 +340,7 @@ final class RestoreLedger {
    */
   private boolean isSettled(EffectRow row) {
     return row.progress() instanceof EffectProgress.Answered
-        && (isSuccess(row.progress()) || !row.intent().hasHandler() || otherStarts.isEmpty());
+        && (isSuccess(row.progress()) || !row.intent().hasHandler() || !hasOtherHistory);
   }
 
   /** Reports the effects that had not ended for good by the end of the last history. */
@@ -349,7 +354,7 @@ final class RestoreLedger {
     }
     EffectProgress fate = call.progress;
     if (!call.mayHaveLeft || (call.mayBeCopied && !isRefusal(fate))) {
-      fate = NOT_INHERITED;
+      fate = SENT_ELSEWHERE;
     } else if (call.closed && !(fate instanceof EffectProgress.Answered)) {
       fate = null;
     }
@@ -392,21 +397,17 @@ final class RestoreLedger {
     }
     Call call = calls.get(id);
     EffectProgress end = call == null ? null : call.end(row.intent().hasHandler());
-    boolean isInherited = otherStarts.stream().allMatch(start -> inherits(start, id));
-    // The lost end of a later history may have had it repeated.
-    boolean isFullyKnown = isInherited && (cut.complete() || otherStarts.isEmpty());
-    if (isRefusal(row.progress())) {
-      if (isFullyKnown && (call == null || !(call.isSent || call.isMoved))) {
-        return row.progress();
-      }
-      return end != null && isSuccess(end) ? end : NOT_INHERITED;
+    if (end != null && isSuccess(end)) {
+      return end;
+    } else if (isRefusal(row.progress())) {
+      return SENT_ELSEWHERE;
     }
     Terms terms = row.intent().terms();
     if (isWithdrawalDropped(row, end) && (terms == null || !terms.isCancelledAtOnce())) {
       findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, end));
-      return isFullyKnown ? LedgerCall.WITHDRAWAL_DROPPED : LedgerCall.WITHDRAWAL_IN_DOUBT;
+      return hasOtherHistory ? LedgerCall.WITHDRAWAL_IN_DOUBT : LedgerCall.WITHDRAWAL_DROPPED;
     } else if (end != null) {
-      return isInherited || isSuccess(end) ? end : NOT_INHERITED;
+      return hasOtherHistory ? SENT_ELSEWHERE : end;
     } else if (closedByGaps.stream().anyMatch(closed -> closed.test(id))) {
       findings.accept(
           new Finding(Finding.Kind.IN_A_GAP, id, destination, row, EffectProgress.PLAIN));
@@ -416,17 +417,12 @@ final class RestoreLedger {
     EffectProgress last = call == null || isLifted ? row.progress() : call.progress;
     if (LedgerCall.isDroppedWithdrawal(last)) {
       // An earlier restore left it to an operator, who may have had it repeated since.
-      return isInherited && cut.complete() && !isLifted ? last : LedgerCall.WITHDRAWAL_IN_DOUBT;
+      return hasOtherHistory || !cut.complete() || isLifted ? LedgerCall.WITHDRAWAL_IN_DOUBT : last;
     }
-    return isInherited ? last : NOT_INHERITED;
+    return hasOtherHistory ? SENT_ELSEWHERE : last;
   }
 
-  /** Whether a history that began so has this effect, open or closed, and so never emits a copy. */
-  private static boolean inherits(@Nullable GroupMetadata start, EffectId id) {
-    // A restore has written its history into every record.
-    return start != null && knows(start, -1, id);
-  }
-
+  /** Whether a state has this effect, open or closed. */
   private static boolean knows(GroupMetadata state, long ownHistory, EffectId id) {
     if (id.destination() > state.destinations().size()) {
       return false;
@@ -470,8 +466,8 @@ final class RestoreLedger {
         fate =
             new EffectProgress.Unknown(
                 "the history that a restore dropped may have sent it as " + call.id);
-      } else if (!isSuccess(fate) && !otherStarts.isEmpty()) {
-        fate = NOT_INHERITED;
+      } else if (!isSuccess(fate) && hasOtherHistory) {
+        fate = SENT_ELSEWHERE;
       } else if (isWithdrawalDropped(row, fate)) {
         fate = LedgerCall.WITHDRAWAL_DROPPED;
       }
