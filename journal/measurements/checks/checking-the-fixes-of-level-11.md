@@ -49,6 +49,8 @@ It also agreed that two statements of the guarantees hide no bug. A provider tha
 
 ## Leads
 
+The four seeds were traced later: [8011441](../../bugs/applications/list-names-an-op-that-expires-its-records.md), [9004489](../../bugs/restore/findings-join-two-branches.md), and [the other two](../../bugs/testing/checks-of-expiry-and-detachment.md).
+
 - Seed 8011441 at 6aeebc5d: an operator's list of a key's records had two that expired in the very entry whose op it named. The list seems to be taken before that entry is sealed with its expiry. It is not settled whether the list or the check is wrong.
 - Seed 9006422 at 518ce20c: the feed gave a record that the check's image did not have at that op. It may be the same expiry, and was not traced.
 - Seed 9004489 at 518ce20c: "a restore lists a success once, and only if it acted" failed, after several restores and an operator's `repeat`. The action was listed under an ID that a later history gave to another. It was not traced further, so [the new listing of repeats](../../bugs/restore/findings-miss-a-repeat-under-the-same-id.md) may be its cause.

@@ -1,5 +1,6 @@
 package dev.semel.engine;
 
+import dev.semel.primary.report.RecordReport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +117,25 @@ class FeedTest {
     assertThat(((GroupReply.RecordList) list.resultNow()).records())
         .singleElement()
         .satisfies(record -> assertThat(record.op()).isLessThan(group.commit));
+  }
+
+  @Test
+  void aListLacksARecordThatExpiresInTheEntryThatItNames() {
+    var request = new GroupRequest.ListRecords(AppKey.of("shop", "ann"), "", null, 5);
+    app.run(
+        tx -> {
+          tx.put("brief", 1, Duration.ofSeconds(1));
+          tx.put("lasting", 1);
+        });
+    List<RecordReport> records;
+    do {
+      group.tick();
+      group.submit(app.command("bob", tx -> put(tx, "other")));
+      records = ((GroupReply.RecordList) group.ask(request)).records();
+      MemoryRows rows = new MemoryRows();
+      rows.apply(group.log.subList(0, (int) records.getFirst().op()));
+      assertThat(records).allMatch(record -> rows.get(record.rowKey()) != null);
+    } while (records.size() == 2);
   }
 
   @Test

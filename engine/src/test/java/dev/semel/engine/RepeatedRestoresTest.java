@@ -1,5 +1,8 @@
 package dev.semel.engine;
 
+import dev.semel.engine.restore.Finding;
+import dev.semel.vsr.log.Entry;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
@@ -161,6 +164,39 @@ class RepeatedRestoresTest extends RestoreFixture {
     resume();
 
     theUnknown();
+  }
+
+  /** An earlier release could archive a checkpoint of one log among the entries of another. */
+  @Test
+  void twoBranchesCallsWithOneIdAreListedApart() {
+    start(DestinationKind.FENCED);
+    app.run(tx -> tx.emit(call(0)));
+    group.runSeconds(5);
+    long before = moment();
+    int sharedOps = group.commit;
+    pay.down = true;
+    app.run(tx -> tx.emit(call(1)));
+    List<Entry> archived = new ArrayList<>(log());
+    int gapAfter = archived.size();
+    group.commit = sharedOps;
+    group.newView().runSeconds(3);
+    app.run(tx -> tx.emit(call(2)));
+    List<Entry> checkpointed = log();
+    pay.down = false;
+    group.runSeconds(40);
+    archived.addAll(log().subList(gapAfter, group.commit));
+
+    List<Finding> findings =
+        new TestRestore(group, archived)
+            .at(before)
+            .withGap(gapAfter, checkpointed.size())
+            .bridgedBy(checkpointed)
+            .run();
+
+    assertThat(pay.actions).containsExactly("0", "2");
+    assertThat(findings)
+        .map(it -> describe(it) + (it.fate() == null ? " closed" : " open"))
+        .containsExactly("2 DROPPED 1 open", "2 DROPPED 2 closed");
   }
 
   @Test

@@ -23,6 +23,7 @@ final class TestRestore {
   private boolean drill;
   private final List<List<Entry>> idle = new ArrayList<>();
   private List<Entry> logWithGap;
+  private List<Entry> otherBranch;
   private int gapAfterOp;
   private int gapThroughOp;
   private Cut.Parting parting;
@@ -62,6 +63,12 @@ final class TestRestore {
     gapAfterOp = afterOp;
     gapThroughOp = throughOp;
     return incomplete();
+  }
+
+  /** Has the gap's checkpoint come from another log, as in an archive that holds two branches. */
+  TestRestore bridgedBy(List<Entry> branch) {
+    otherBranch = branch;
+    return this;
   }
 
   /** Adds a later history of which the archive has only the start. */
@@ -132,7 +139,7 @@ final class TestRestore {
     if (hasGap) {
       restore.add(log.subList(afterOp, gapAfterOp));
       MemoryRows checkpoint = new MemoryRows();
-      checkpoint.apply(log.subList(0, gapThroughOp));
+      checkpoint.apply(otherBranch != null ? otherBranch : log.subList(0, gapThroughOp));
       restore.bridgeGap(checkpoint);
     }
     restore.add(log.subList(hasGap ? gapThroughOp : afterOp, log.size()));

@@ -22,6 +22,8 @@ public record KeyRecords(DecisionLog log, GroupClock clock, PendingState pending
   private static final int PAGE_BYTES = 512 << 10;
 
   void list(GroupRequest.ListRecords request, Consumer<GroupReply> then) {
+    // The seal expires records, and afterwards no decision can change any under the same op.
+    log.seal();
     Runnable again = () -> list(request, then);
     Purge purge = purges.of(request.key());
     RowListings.Listed listed =
@@ -51,7 +53,6 @@ public record KeyRecords(DecisionLog log, GroupClock clock, PendingState pending
           RecordReport.of(
               log.tipOp(), new Change(row.key, pending.read(row), row.bucket()), clockZeroMillis));
     }
-    log.seal(); // Otherwise a later decision could change the records under the same op.
     log.await(
         Waiter.ofRead(
             new GroupReply.RecordList(records, rows.size() < listed.keys().size()), then));

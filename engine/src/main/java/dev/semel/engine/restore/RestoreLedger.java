@@ -234,11 +234,12 @@ final class RestoreLedger {
             reportUnseen(record, number, next, sequence);
             stillOpen.add(sequence);
             next = Math.max(next, sequence + 1);
-            Call call = callOf(record, number, sequence);
             EffectRow row = page.row(i);
-            follow(call, new EffectStep(number, sequence, sequence > known, row, null));
+            boolean isNew = endOtherBranch(idOf(record, number, sequence), row) || sequence > known;
+            Call call = callOf(record, number, sequence);
+            follow(call, new EffectStep(number, sequence, isNew, row, null));
             // The gap hides whether a twin was sent, or began with its answer or its hold.
-            boolean mayBeTwin = sequence > known && doubts.covers(row);
+            boolean mayBeTwin = isNew && doubts.covers(row);
             call.mayBeCopied |= mayBeTwin && !isSendable(row.progress());
             call.mayHaveLeft |= row.repeats() > 0;
           }
@@ -250,6 +251,20 @@ final class RestoreLedger {
         reportUnseenRepeats(record, number, isClosed);
       }
     }
+  }
+
+  /**
+   * Below feature level 12 a history could get a checkpoint of a log that its disks then lost. If
+   * the ledger has another command's call with this ID, it reports that one, and returns true.
+   */
+  private boolean endOtherBranch(EffectId id, EffectRow row) {
+    Call other = calls.get(id);
+    if (other == null || other.emitted == null || other.emitted.commandId() == row.commandId()) {
+      return false;
+    }
+    calls.remove(id);
+    report(other);
+    return true;
   }
 
   /**

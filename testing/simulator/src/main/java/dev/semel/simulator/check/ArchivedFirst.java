@@ -147,6 +147,15 @@ public final class ArchivedFirst implements Checker {
     return log.getLast().entryView() > view && log.get((int) end.op()).entryView() <= view;
   }
 
+  /**
+   * A primary calls the archive incomplete as it begins a detachment, and calls go on waiting until
+   * the archive has that entry.
+   */
+  private boolean isDetaching(int group) {
+    GroupImage image = logs.of(group).getLast().image();
+    return Attachment.of(GroupMetadata.read(image).fields()).mode() == Attachment.Mode.DETACHING;
+  }
+
   /** A detachment frees only what precedes the entry that ends it. */
   private void check(
       int group,
@@ -165,7 +174,7 @@ public final class ArchivedFirst implements Checker {
       boolean excused =
           isDetached && (!end.complete() || (noted.get(group) && end.op() < detachedOps[group]));
       if (!excused
-          && !((end.complete() || awaitsSuccessor(group, view, end))
+          && !((end.complete() || awaitsSuccessor(group, view, end) || isDetaching(group))
               && isCovered.test(logs.of(group).get((int) end.op())))) {
         throw new Violation(
             rule,

@@ -1,5 +1,7 @@
 package dev.semel.simulator.check;
 
+import dev.semel.format.entry.EntryRecords;
+import dev.semel.vsr.log.Entry;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -77,7 +79,8 @@ public final class TrueFeed implements Checker {
       }
       op = record.op();
       Row row = log.get((int) op).image().get(record.rowKey());
-      if (!Arrays.equals(record.value(), row == null ? null : row.value())) {
+      if (!Arrays.equals(record.value(), row == null ? null : row.value())
+          && !(row == null && isWrittenAndExpired(page.group(), record))) {
         throw new Violation(
             "a feed gives a record as it was at its op",
             attempt + " differs from " + GroupImage.describe(row));
@@ -95,6 +98,17 @@ public final class TrueFeed implements Checker {
     if (!page.cursor().isEmpty()) {
       copies.put(page.cursor(), new Copy(rows, op, page.node()));
     }
+  }
+
+  /** A feed reports no expiry, so it gives what an entry wrote into a bucket that it also expires. */
+  private boolean isWrittenAndExpired(int group, RecordReport record) {
+    Entry entry = logs.entriesAfter(group, record.op() - 1).getFirst();
+    long watermarkSeconds = logs.of(group).get((int) record.op()).image().watermarkSeconds();
+    return EntryRecords.of(entry, key -> Arrays.equals(key, record.rowKey())).stream()
+        .anyMatch(
+            written ->
+                Arrays.equals(written.value(), record.value())
+                    && Row.expiresBy(written.bucket(), watermarkSeconds));
   }
 
   private static boolean isWhole(Map<RowKey, Row> copy, GroupImage image) {

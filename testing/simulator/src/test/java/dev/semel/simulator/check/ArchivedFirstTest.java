@@ -1,5 +1,10 @@
 package dev.semel.simulator.check;
 
+import dev.semel.rows.RowHash;
+import dev.semel.format.entry.GroupMetadata;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.GroupField;
+import dev.semel.format.Attachment;
 import static dev.semel.simulator.check.CheckersTest.rejects;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -44,6 +49,21 @@ class ArchivedFirstTest {
     assertThatCode(() -> archivedThrough(1).observe(answerAt(1))).doesNotThrowAnyException();
     rejects(archivedThrough(0), RULE, answerAt(1));
     rejects(archivedThrough(2), RULE, answerAt(1));
+  }
+
+  @Test
+  void aDetachmentThatIsUnderWayExplainsAnIncompleteArchiveButNoMissingEntry() {
+    startView(5);
+    CommittedLogs.Point last = logs.of(0).getLast();
+    GroupMetadata before = GroupMetadata.read(last.image());
+    EntryWriter writer = new EntryWriter(before, new RowHash(1, -1));
+    writer.groupField(
+        GroupField.ATTACHMENT, Attachment.NONE.changed(Attachment.Mode.DETACHING, 1, 1, 2).encode());
+    var entry = new Entry(2, 5, 5, Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
+    logs.observe(new Event.Learnt(1, 0, entry.chainedTo(last.hash())));
+
+    assertThatCode(() -> archivedThrough(1).observe(answerAt(1))).doesNotThrowAnyException();
+    rejects(archivedThrough(0), RULE, answerAt(1));
   }
 
   private void startView(long view) {
