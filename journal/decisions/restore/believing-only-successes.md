@@ -16,9 +16,9 @@ Status: in force.
 **Attacks.**
 
 - *An idle history that dropped nothing may have acted too.* It sent only the open calls of the same state under the same IDs, which is a fail-over. Its new commands are the receivers' to show, and they stop the release.
-- *How does a start show that it dropped something?* Its field 15 says that a lost history may still run. An exact restore inherits that mark until the timers are resumed, so repeating such a restore counts as another history. That only adds unknown effects, to a cluster that needed an operator anyway.
+- *How is it known that a history dropped something?* From its stored plan, so the answer is the same for every group. The first attempt read the mark in its first metadata that a lost history may still run. But an exact restore inherits that mark until the timers are resumed, and 1 of 200 runs of `Disasters` then held a call that it need not have.
 - *A success may be an operator's word.* It was true then, and a success never becomes untrue.
 
 **Cost.** A restore to a time before an earlier restore leaves every call unknown that was open then and never succeeded. So does a restore to the end after one with `--at` was given up.
 
-**Tests.** `RestoredWithdrawalsTest.aHandlerHearsOfNoWithdrawalWhileAReceiverCanStillShowALostRepeat`, two in `RepeatedRestoresTest`, and planted mistake `86a`. The rule broke none of the engine's other 134 tests of restores, so none of them had needed the proof.
+**Tests.** `RestoredWithdrawalsTest.aHandlerHearsOfNoWithdrawalWhileAReceiverCanStillShowALostRepeat`, `PartingTest.aHistoryThatArchivedNothingCountsOnlyIfItBeganByDroppingSomething`, two in `RepeatedRestoresTest`, and planted mistake `86a`. The rule broke none of the engine's other 134 tests of restores, so none of them had needed the proof.

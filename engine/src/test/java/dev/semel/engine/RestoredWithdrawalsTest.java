@@ -82,7 +82,7 @@ class RestoredWithdrawalsTest extends RestoreFixture {
     long open = emitAndCancelUnheard();
     TestRestore first = archive();
     archive().at(open).run();
-    first.withIdleHistory(log());
+    first.followedBy(log()); // A plan lists it so, since it began by dropping something.
     resume();
     repeatTheUnknown();
 

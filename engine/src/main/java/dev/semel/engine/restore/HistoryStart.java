@@ -84,7 +84,7 @@ final class HistoryStart {
    */
   void write(RestoreLedger ledger, @Nullable GroupMetadata proved) {
     boolean complete = cut.complete() && proved == null;
-    boolean exact = cut.exact() && complete && !ledger.hasOtherHistory();
+    boolean exact = cut.exact() && complete;
     Map<String, String> addresses = ledger.destinations().addresses();
     int count = restored.destinations().size();
     for (int number = 1; number <= count; number++) {

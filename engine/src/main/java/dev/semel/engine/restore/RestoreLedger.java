@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
 import dev.semel.format.AppKey;
-import dev.semel.format.GroupField;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.effect.EffectField;
@@ -122,6 +121,7 @@ final class RestoreLedger {
   private final List<Predicate<EffectId>> closedByGaps = new ArrayList<>();
 
   private final LongSet succeededKeys = new LongOpenHashSet();
+  /** Whether a history other than the restored one may have made any of its calls. */
   private boolean hasOtherHistory;
 
   /** Whether the history that is being read began from before the restored time. */
@@ -164,21 +164,12 @@ final class RestoreLedger {
     }
   }
 
-  /**
-   * Takes a history of which the archive has no entry. If it began by dropping anything, it may
-   * have repeated a call, and a receiver shows that only after handlers have run.
-   */
+  /** Takes a history that dropped nothing and has done nothing, unless the archive has lost it. */
   void addIdleHistory(long idle, GroupMetadata start) {
     if (destinations.of(idle).isEmpty()) {
-      boolean hasDropped = start.fields().number(GroupField.TWINS_END) == Long.MAX_VALUE;
-      hasOtherHistory |= hasDropped || !cut.complete();
+      hasOtherHistory |= !cut.complete();
       destinations.add(idle, start);
     }
-  }
-
-  /** Whether a history other than the restored one may have made any of its calls. */
-  boolean hasOtherHistory() {
-    return hasOtherHistory;
   }
 
   LedgerDestinations destinations() {

@@ -210,7 +210,10 @@ public final class PlanDraft {
                 "an earlier restore was given --incomplete")
             && isComplete(step, group, end);
     // A history can have acted through its other groups, or in a part that the archive has lost.
-    boolean mayHaveActed = end != null || hasStreams(step) || (!complete && hasStart(step, group));
+    // If it began by dropping anything, that can be a repeat, which receivers show only after
+    // handlers have run.
+    boolean isDoubted = !complete || !Objects.requireNonNull(step.plan()).allExact();
+    boolean mayHaveActed = end != null || hasStreams(step) || (isDoubted && hasStart(step, group));
     List<Log> later = new ArrayList<>(planned.later());
     if (mayHaveActed) {
       later.add(new Log(step.history(), end == null ? 0 : end.op()));

@@ -1,5 +1,7 @@
 package dev.semel.server.restore;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.backup.layout.Archive;
@@ -118,6 +120,20 @@ class PartingTest {
     run(plan(Trust.INCOMPLETE, null, null).map().cluster());
 
     assertThat(partingOf(plan(Trust.AS_FOUND, null, second))).isEqualTo(second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHistoryThatArchivedNothingCountsOnlyIfItBeganByDroppingSomething(boolean drops)
+      throws IOException {
+    String idle = plan(Trust.AS_FOUND, null, drops ? FIRST : null).map().cluster();
+    archive.vault().put(RestorePlan.startOf(idle, 0), new byte[0]);
+
+    RestorePlan next = plan(Trust.AS_FOUND, null, null);
+
+    assertThat(next.allComplete()).isTrue();
+    assertThat(next.groups().getFirst().later())
+        .isEqualTo(drops ? List.of(new RestorePlan.Log(idle, 0)) : List.of());
   }
 
   @Test
