@@ -35,6 +35,7 @@
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | fixed |
+| [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A mended worker was shut out for half a minute](applications/mended-worker-is-shut-out-for-half-a-minute.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
@@ -532,7 +533,6 @@
 | [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | open |
 | [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | open |
 | [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | open |
-| [A handler hears a withdrawal before the receivers have confirmed the archive](restore/refusal-is-heard-before-the-receivers-confirm.md) | open |
 | [A second restore runs the old jar with a renamed setting's default](restore/second-restore-runs-the-old-jar-with-a-default.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
@@ -570,6 +570,7 @@
 | [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
 | [A handler heard of a withdrawal after another history had made the call](restore/pending-withdrawal-outlives-a-repeat.md) | fixed |
+| [A handler hears a withdrawal before the receivers have confirmed the archive](restore/refusal-is-heard-before-the-receivers-confirm.md) | fixed |
 | [A handler that decided otherwise after a restore got another call's answer](restore/generated-key-stands-for-another-call.md) | fixed |
 | [A history that the archive had lost whole was taken to have done nothing](restore/lost-history-is-not-asked-about.md) | fixed |
 | [A jar that was deployed during an outage of the archive stayed unarchived](restore/jar-deployed-while-detached-is-not-archived.md) | fixed |
@@ -651,6 +652,7 @@
 | [Restoring again with `--incomplete` sent the calls of retried commands](restore/restoring-again-with-incomplete-repeats-retries.md) | fixed |
 | [Status counted unknown effects that a restore had settled](restore/restore-keeps-counting-an-unknown-call.md) | fixed |
 | [The check of a jar's size missed nodes, and struck imports](restore/large-jar-still-halts-a-node.md) | fixed |
+| [The findings joined one branch's calls to another's answers](restore/findings-join-two-branches.md) | fixed |
 | [The findings listed a charge that no service had got](restore/findings-list-a-charge-that-was-never-made.md) | fixed |
 | [The findings missed a call that another history had repeated under the same ID](restore/findings-miss-a-repeat-under-the-same-id.md) | fixed |
 | [The loss of a checkpoint's list of parts went unmended](restore/lost-checkpoint-object-goes-unnoticed.md) | fixed |
@@ -779,6 +781,7 @@
 | [The simulator's workload misused a final command's key](testing/workload-misuses-a-final-key.md) | fixed |
 | [Two checks forbade a new primary's doubt of the archive](testing/checks-forbid-a-new-primarys-doubt.md) | fixed |
 | [Two checks forbade what the manual allows](testing/checks-forbid-what-the-manual-allows.md) | fixed |
+| [Two checks of the simulator accused correct runs](testing/checks-of-expiry-and-detachment.md) | fixed |
 | [Two checks took Semel's word for an excuse](testing/checks-take-semels-word.md) | fixed |
 | [Two of the simulator's checks asked at the wrong moment](testing/checks-ask-at-the-wrong-moment.md) | fixed |
 | [`check-receiver` failed a correct receiver](testing/checker-fails-a-released-effect.md) | fixed |

@@ -158,10 +158,10 @@
 |---|---|
 | [A call leaves only when this log is in the storage that the log names](restore/the-named-storage.md) | in force |
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
-| [A restore sends a call only if it can prove that safe](restore/proving-a-call-safe.md) | in force |
 | [A trial before the seal](restore/trial-before-the-seal.md) | in force |
 | [An archive cannot vouch for its own end](restore/witnesses-of-the-archive.md) | in force |
 | [Any loss in the archive is mended by a note and new checkpoints](restore/mending-the-archive.md) | in force |
+| [Beside another history, a restore believes only successes](restore/believing-only-successes.md) | in force |
 | [Calls during the first upload](restore/the-first-upload.md) | in force |
 | [Deleting `semel recover`, and copies that never go on by themselves](restore/deleting-recover.md) | in force |
 | [Holds, full restarts and silent primaries](restore/holds.md) | in force |
@@ -170,6 +170,7 @@
 | [Restoring into a new history](restore/restoring-into-a-new-history.md) | in force |
 | [Returning to a history that withdrew a call](restore/returning-to-a-withdrawal.md) | in force |
 | [The archive, and why effects wait for it](restore/archive.md) | in force |
+| [A restore sends a call only if it can prove that safe](restore/proving-a-call-safe.md) | partly replaced |
 | [Going on after the cluster is restored](restore/going-on-after-a-restore.md) | replaced |
 
 ## Storage

@@ -1,11 +1,11 @@
 package dev.semel.engine;
 
-import dev.semel.primary.report.RecordReport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Transaction;
 import dev.semel.format.AppKey;
+import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Changes.State;
 import dev.semel.primary.request.GroupReply.Problem;

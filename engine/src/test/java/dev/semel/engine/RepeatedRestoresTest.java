@@ -1,11 +1,9 @@
 package dev.semel.engine;
 
-import dev.semel.engine.restore.Finding;
-import dev.semel.vsr.log.Entry;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
+import dev.semel.engine.restore.Finding;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectId;
@@ -14,6 +12,8 @@ import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;

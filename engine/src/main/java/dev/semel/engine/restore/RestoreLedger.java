@@ -121,6 +121,7 @@ final class RestoreLedger {
   private final List<Predicate<EffectId>> closedByGaps = new ArrayList<>();
 
   private final LongSet succeededKeys = new LongOpenHashSet();
+
   /** Whether a history other than the restored one may have made any of its calls. */
   private boolean hasOtherHistory;
 

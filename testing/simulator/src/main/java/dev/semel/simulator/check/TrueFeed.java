@@ -1,12 +1,11 @@
 package dev.semel.simulator.check;
 
-import dev.semel.format.entry.EntryRecords;
-import dev.semel.vsr.log.Entry;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.semel.format.AppKey;
 import dev.semel.format.RowKey;
+import dev.semel.format.entry.EntryRecords;
 import dev.semel.primary.report.RecordReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -18,6 +17,7 @@ import dev.semel.simulator.world.GroupImage;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Entry;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +100,9 @@ public final class TrueFeed implements Checker {
     }
   }
 
-  /** A feed reports no expiry, so it gives what an entry wrote into a bucket that it also expires. */
+  /**
+   * A feed reports no expiry, so it gives what an entry wrote into a bucket that it also expires.
+   */
   private boolean isWrittenAndExpired(int group, RecordReport record) {
     Entry entry = logs.entriesAfter(group, record.op() - 1).getFirst();
     long watermarkSeconds = logs.of(group).get((int) record.op()).image().watermarkSeconds();

@@ -1,17 +1,17 @@
 package dev.semel.simulator.check;
 
-import dev.semel.rows.RowHash;
-import dev.semel.format.entry.GroupMetadata;
-import dev.semel.format.entry.EntryWriter;
-import dev.semel.format.GroupField;
-import dev.semel.format.Attachment;
 import static dev.semel.simulator.check.CheckersTest.rejects;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.semel.backup.read.GroupEnd;
+import dev.semel.format.Attachment;
+import dev.semel.format.GroupField;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.rows.RowHash;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Checker;
@@ -58,7 +58,8 @@ class ArchivedFirstTest {
     GroupMetadata before = GroupMetadata.read(last.image());
     EntryWriter writer = new EntryWriter(before, new RowHash(1, -1));
     writer.groupField(
-        GroupField.ATTACHMENT, Attachment.NONE.changed(Attachment.Mode.DETACHING, 1, 1, 2).encode());
+        GroupField.ATTACHMENT,
+        Attachment.NONE.changed(Attachment.Mode.DETACHING, 1, 1, 2).encode());
     var entry = new Entry(2, 5, 5, Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
     logs.observe(new Event.Learnt(1, 0, entry.chainedTo(last.hash())));
 
