@@ -44,6 +44,8 @@ public final class JavaProcess implements AutoCloseable {
 
   private static final Duration TIME_TO_STOP = Duration.ofSeconds(15);
 
+  private final Class<?> main;
+  private final List<String> arguments;
   private final ProcessBuilder builder;
   private final Path log;
   private volatile Process process;
@@ -51,6 +53,17 @@ public final class JavaProcess implements AutoCloseable {
   /** Starts it. Whatever it prints is appended to {@code log}. */
   public JavaProcess(List<String> jvmOptions, Class<?> main, List<String> arguments, Path log)
       throws IOException {
+    this.main = main;
+    this.arguments = arguments;
+    this.log = log;
+    builder =
+        new ProcessBuilder(command(jvmOptions))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    process = builder.start();
+  }
+
+  private List<String> command(List<String> jvmOptions) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
@@ -60,12 +73,13 @@ public final class JavaProcess implements AutoCloseable {
     command.addAll(jvmOptions);
     command.add(main.getName());
     command.addAll(arguments);
-    this.log = log;
-    builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-    process = builder.start();
+    return command;
+  }
+
+  /** The same as {@link #restart()}, with these options from now on. */
+  void restart(List<String> jvmOptions) throws IOException {
+    builder.command(command(jvmOptions));
+    restart();
   }
 
   /** Starts it again, killing it first if it still runs. */

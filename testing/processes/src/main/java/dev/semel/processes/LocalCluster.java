@@ -12,12 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Node processes on this machine, in one folder: {@code cluster.toml}, and for each node its data
@@ -31,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Class<?> main;
   private final List<String> jvmOptions;
   private final Map<Integer, JavaProcess> processes = new ConcurrentSkipListMap<>();
+  private final Map<Integer, String> classPaths = new ConcurrentSkipListMap<>();
 
   /** Starts nothing yet. {@code main} takes the arguments of the {@code semel} command. */
   public LocalCluster(Path folder, Class<?> main, List<String> jvmOptions) throws IOException {
@@ -91,16 +94,25 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Has a node run another build from its next start on, or this one again if that is null. */
+  public void setClassPath(int id, @Nullable String classPath) {
+    classPaths.compute(id, (_, _) -> classPath);
+  }
+
   /** Starts a node, or starts it again, killing it first if it runs. */
   public JavaProcess start(int id) throws IOException {
     JavaProcess known = processes.get(id);
+    List<String> options = new ArrayList<>(jvmOptions);
+    if (classPaths.containsKey(id)) {
+      options.addAll(List.of("-cp", classPaths.get(id)));
+    }
     if (known != null) {
-      known.restart();
+      known.restart(options);
       return known;
     }
     List<String> arguments =
         List.of("node", "--config=" + config(), "--id=" + id, "--data=" + data(id));
-    JavaProcess started = new JavaProcess(jvmOptions, main, arguments, log(id));
+    JavaProcess started = new JavaProcess(options, main, arguments, log(id));
     processes.put(id, started);
     return started;
   }

@@ -118,6 +118,7 @@ public final class Chaos {
     Setup setup = options.brief ? Setup.small() : new Setup();
     setup.folder = options.folder;
     setup.thirdParty = options.thirdParty;
+    setup.previousRelease = options.previousRelease;
     setup.archive = options.archive;
     setup.syncDelay = Duration.ofMillis(2);
     if (options.brief) {

@@ -45,6 +45,12 @@ public final class ChaosOptions {
           "Also runs and audits so many whole order flows a second, with timers and shared stock.")
   public int flows;
 
+  @Option(
+      names = "--old",
+      paramLabel = "DIR",
+      description = "For upgrade: the checkout that testing/previous-release builds.")
+  public @Nullable Path previousRelease;
+
   @Mixin public ArchiveOptions archive = new ArchiveOptions();
 
   @Option(

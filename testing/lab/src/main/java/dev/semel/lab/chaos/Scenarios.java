@@ -42,6 +42,7 @@ public final class Scenarios {
     ALL.put("random", RandomMix::new);
     ALL.put("grow", Grow::new);
     ALL.put("rolling-restart", RollingRestart::new);
+    ALL.put("upgrade", Upgrade::new);
     ALL.put("failover", Failover::new);
     ALL.put("zone-loss", ZoneLoss::new);
     ALL.put("restore", TotalLoss::new);

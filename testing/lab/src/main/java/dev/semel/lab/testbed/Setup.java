@@ -88,6 +88,9 @@ public final class Setup {
   /** Semel's nodes, unless another system is measured in their place. */
   public Starter starter = LocalCluster::startAll;
 
+  /** A built checkout of the release from which a scenario may upgrade. */
+  public @Nullable Path previousRelease;
+
   /** Whether the notification service is a third party that takes no key. */
   public boolean notifiesAtMostOnce;
 

@@ -1,5 +1,6 @@
 package dev.semel.lab.chaos;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,8 +8,10 @@ import dev.semel.lab.testbed.ArchiveOptions;
 import dev.semel.processes.BucketServer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -22,9 +25,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ChaosTest {
   private static final int SCENARIOS_A_RUN = 4;
+  private static final String UPGRADE = "upgrade";
 
   private final StringWriter output = new StringWriter();
   private final ArchiveOptions archive = new ArchiveOptions();
+  private Path previousRelease;
 
   /** Starting eleven JVMs is much of a short run, so the scenarios that can share one do. */
   static Stream<List<String>> everyScenario() {
@@ -33,7 +38,7 @@ class ChaosTest {
     for (String name : new Scenarios.Names()) {
       if (Scenarios.named(List.of(name)).get(name).sharesItsRun()) {
         shared.add(name);
-      } else {
+      } else if (!name.equals(UPGRADE)) {
         runs.add(List.of(name));
       }
     }
@@ -57,6 +62,19 @@ class ChaosTest {
       archive.settings = bucket.settings().lines().filter(it -> !it.startsWith("url")).toList();
       assertPasses(List.of("restore"));
     }
+  }
+
+  /** It needs git, and a clone that has the previous release's commit. */
+  @Test
+  @Tag("external")
+  @Execution(ExecutionMode.CONCURRENT)
+  void upgradeFromThePreviousReleaseRollsWithACleanAudit() throws Exception {
+    Process build =
+        new ProcessBuilder("../previous-release").redirectError(Redirect.INHERIT).start();
+    String folder = new String(build.getInputStream().readAllBytes(), UTF_8).strip();
+    assertThat(build.waitFor()).isZero();
+    previousRelease = Path.of(folder);
+    assertPasses(List.of(UPGRADE));
   }
 
   private void assertPasses(List<String> scenarios) throws Exception {
@@ -97,7 +115,8 @@ class ChaosTest {
   private Chaos.Outcome run(List<String> scenarios) throws Exception {
     ChaosOptions options = new ChaosOptions();
     options.scenarios = scenarios;
-    options.flows = scenarios.contains("random") || scenarios.contains("restore") ? 20 : 0;
+    options.flows = Collections.disjoint(scenarios, List.of("random", "restore", UPGRADE)) ? 0 : 20;
+    options.previousRelease = previousRelease;
     options.brief = true;
     options.seed = 1;
     options.archive = archive;
