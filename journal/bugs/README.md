@@ -207,7 +207,6 @@
 | [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | open |
 | [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
-| [Refused calls that are cancelled after a release become unknown](effects/released-refusals-need-an-operator-each.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
 | [A Stripe object with no ID was unknown](effects/stripe-object-without-an-id-is-unknown.md) | fixed |
@@ -246,6 +245,7 @@
 | [A first retry waits behind a batch that has begun to fail](effects/first-retry-waits-behind-a-bad-batch.md) | fixed |
 | [A gateway's own reply passes for the provider's verdict](effects/gateway-passes-for-the-provider.md) | fixed |
 | [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
+| [A hand-over made every refusal that waited for a release unknown](effects/hand-over-makes-held-refusals-unknown.md) | fixed |
 | [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
 | [A hand-over started unkeyed calls while it waited for others](effects/hand-over-starts-calls-and-drops-them.md) | fixed |
 | [A kept refusal had neither its body nor the provider's answer](effects/refused-call-loses-its-body.md) | fixed |
@@ -378,6 +378,7 @@
 | [Reads of invoices exceeded the declared rate](effects/invoice-reads-exceed-the-declared-rate.md) | fixed |
 | [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
 | [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
+| [Refused calls that are cancelled after a release become unknown](effects/released-refusals-need-an-operator-each.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |

@@ -65,6 +65,7 @@
 | [A chosen key is judged as of its effect's emission](effects/keys-as-of-emission.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [A preset knows its operations](effects/presets-know-operations.md) | in force |
+| [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
 | [Claiming chosen keys, and knowing whose they are](effects/claiming-chosen-keys.md) | in force |

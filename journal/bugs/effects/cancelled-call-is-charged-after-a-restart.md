@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Cancellations and deadlines stop such a call again. It becomes unknown, as a cancelled repeat does, and keeps its chosen key. One that has waited on disk is recognised by its mark.
 
-**Limit of the log.** The mark does not say why it stayed. So a primary that takes over before the call is unknown must assume that it may have acted, as for any marked call, and retries it.
+**Limit of the log.** The mark does not say why it stayed. So a primary that takes over before the call is unknown must assume that it may have acted, as for any marked call, and retries it. From level 12 the mark does say so: see [held refusals](../../decisions/effects/held-refusals.md).
 
-**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsUnknownAndLeavesItsKeySpent`.
+**Test.** `HeldRefusalsTest.aCallThatIsCancelledAfterItsFirstRefusalIsNotSentByTheNextPrimary`.

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Cost.** Such a call needs an operator.
 
-**Not chosen.** Keeping the last refusal in memory, and giving it to the handler after the release. A gateway may have written it, and a spill or a fail-over would lose it.
+**Not chosen.** Keeping the last refusal in memory, and giving it to the handler after the release. A gateway may have written it, and a spill or a fail-over would lose it. From level 12 that refusal is logged instead, and no operator is needed for each: see [held refusals](../../decisions/effects/held-refusals.md).
 
-**Test.** `SharedKeyWithdrawalTest.aCallThatIsCancelledAfterAnUnprovenRefusalIsUnknownAndLeavesItsKeySpent`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.
+**Test.** `HeldRefusalsTest.theReleaseMakesTheRefusalTheOutcome`, and the seed in `SimulationTest.seedsThatOnceFailedAreClean`.

@@ -1,6 +1,6 @@
 # Refused calls that are cancelled after a release become unknown
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** [Keeping such calls from being sent again](cancelled-call-is-charged-after-a-restart.md) caused it. `OpenEffect.isRecalled` ignores whether the restart has been released, after which no lost attempt exists.
 
-**Not tried.** Wait for the release, then withdraw the call and keep its key spent.
+**Fix.** The release makes the logged refusal the outcome, whether or not the call was cancelled. Withdrawing it was the first plan, but would be untrue of a decline: see [held refusals](../../decisions/effects/held-refusals.md).
 
-**Test.** `SharedKeyWithdrawalTest.aRefusedCallThatIsCancelledAfterTheReleaseIsWithdrawn`, expected to fail.
+**Test.** `HeldRefusalsTest.theReleaseMakesTheRefusalTheOutcome`.

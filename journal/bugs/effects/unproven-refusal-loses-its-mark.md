@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** A refusal that is [not believed after such a restart](refusal-is-believed-after-a-full-restart.md) counted as an attempt that did nothing. So the mark was lifted, with its address and the key's age.
 
-**Fix.** The mark stays. The effect becomes unknown if its key may mean nothing by the release.
+**Fix.** The mark stays. The effect becomes unknown if its key may mean nothing by the release. From level 12 [no call follows the release](../../decisions/effects/held-refusals.md).
 
 **Test.** `FullRestartTest.aRefusedCallThatAwaitsTheReleaseIsNotSentAgainOnceItsKeyIsForgotten`.

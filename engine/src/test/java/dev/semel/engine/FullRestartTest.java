@@ -184,7 +184,8 @@ class FullRestartTest {
     group.runSeconds(40);
 
     assertThat(pay.sent).hasSize(2);
-    assertThat(group.report("pay").unknown()).isEqualTo(1);
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(group.read("o")).contains("declined");
   }
 
   @Test

@@ -261,10 +261,8 @@ final class EffectReports {
   }
 
   private static Bodies bodiesOf(EffectRow row, @Nullable ServiceAnswer lastReply) {
-    ServiceAnswer answer =
-        row.progress() instanceof EffectProgress.Answered(ServiceAnswer logged)
-            ? logged
-            : lastReply;
+    ServiceAnswer logged = EffectProgress.answerOf(row.progress());
+    ServiceAnswer answer = logged != null ? logged : lastReply;
     if (row.isKeptRefusal()
         && row.intent().body().length + requireNonNull(answer).body().length == 0) {
       return new Bodies(row.shapeAsSent(), null, answer.status(), null); // Neither was kept.

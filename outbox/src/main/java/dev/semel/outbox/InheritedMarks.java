@@ -89,7 +89,8 @@ record InheritedMarks(
       long emittedMillis = Nonce.wallMillis(effect.row().nonce());
       progress.amend(
           effect, new EffectProgress.Marked(emittedMillis, clock.millis(), restore.origin()));
-    } else if (effect.row().progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
+    } else if (effect.row().progress() instanceof EffectProgress.Marked mark
+        && !mark.equals(mark.reopened())) {
       progress.amend(effect, mark.reopened());
     } else if (effect.row().progress() instanceof EffectProgress.Marked mark
         && mark.address().isEmpty()) {

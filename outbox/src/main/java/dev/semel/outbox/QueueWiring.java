@@ -100,7 +100,7 @@ final class QueueWiring {
             applied.record().receiver().store());
     destinationState = new DestinationState(ports, log, channel, address, applied.record());
 
-    RestartCheck restartCheck = new RestartCheck(view.restart(), ports, destinationState);
+    RestartCheck restartCheck = new RestartCheck(view.restart(), ports, log, destinationState);
     MemoryShare share = new MemoryShare(view.memory(), view.queueCount());
     table = new EffectTable(view.commands(), view.named(), share);
 

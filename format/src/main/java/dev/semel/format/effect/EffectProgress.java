@@ -2,6 +2,7 @@ package dev.semel.format.effect;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** What the log knows of an effect beyond its intent. Most effects go from plain to closed. */
 public sealed interface EffectProgress {
@@ -28,6 +29,8 @@ public sealed interface EffectProgress {
    * @param rejected whether every attempt was turned away, and none is under way
    * @param firstRefusalMillis the group time of the first refusal that followed an attempt in
    *     doubt, or 0
+   * @param heldRefusal null unless that is the only reason for the mark, so that no attempt is in
+   *     doubt or under way
    */
   record Marked(
       long wallMillis,
@@ -36,8 +39,28 @@ public sealed interface EffectProgress {
       long keyLifetimeMillis,
       boolean rejected,
       long firstRefusalMillis,
-      long dueMillis)
+      long dueMillis,
+      @Nullable HeldRefusal heldRefusal)
       implements EffectProgress {
+    public Marked(
+        long wallMillis,
+        long clockMillis,
+        String address,
+        long keyLifetimeMillis,
+        boolean rejected,
+        long firstRefusalMillis,
+        long dueMillis) {
+      this(
+          wallMillis,
+          clockMillis,
+          address,
+          keyLifetimeMillis,
+          rejected,
+          firstRefusalMillis,
+          dueMillis,
+          null);
+    }
+
     public Marked(long wallMillis, long clockMillis, String address) {
       this(wallMillis, clockMillis, address, 0, false, 0, 0);
     }
@@ -50,7 +73,8 @@ public sealed interface EffectProgress {
           keyLifetimeMillis,
           rejected,
           firstRefusalMillis,
-          dueMillis);
+          dueMillis,
+          heldRefusal);
     }
 
     public Marked withKey(String validAt, long lifetimeMillis) {
@@ -61,9 +85,17 @@ public sealed interface EffectProgress {
           lifetimeMillis,
           rejected,
           firstRefusalMillis,
-          dueMillis);
+          dueMillis,
+          heldRefusal);
     }
 
+    public Marked dueAt(long nextMillis) {
+      return heldRefusal == null
+          ? withAttempts(rejected, firstRefusalMillis, nextMillis)
+          : holding(heldRefusal, nextMillis);
+    }
+
+    /** This mark after attempts that may have acted. */
     public Marked withAttempts(boolean allRejected, long refusalMillis, long nextMillis) {
       return new Marked(
           wallMillis,
@@ -75,9 +107,27 @@ public sealed interface EffectProgress {
           nextMillis);
     }
 
+    /** This mark after attempts that did nothing but get this refusal. */
+    public Marked holding(HeldRefusal refusal, long nextMillis) {
+      return new Marked(
+          wallMillis, clockMillis, address, keyLifetimeMillis, false, 0, nextMillis, refusal);
+    }
+
     /** This mark once another attempt may have begun. */
     public Marked reopened() {
       return withAttempts(false, firstRefusalMillis, dueMillis);
+    }
+  }
+
+  /**
+   * A refusal that came after a restart of every member. A call of a lost history may have caused
+   * it, so it becomes the outcome only when an operator releases the destination.
+   *
+   * @param mayAskAgain whether one more call may be made, which a provider may answer with a replay
+   */
+  record HeldRefusal(ServiceAnswer answer, boolean mayAskAgain) {
+    public HeldRefusal withNoMoreCalls() {
+      return new HeldRefusal(answer, false);
     }
   }
 
@@ -99,6 +149,15 @@ public sealed interface EffectProgress {
     };
   }
 
+  /** The answer that it stores, whether that is final or held. */
+  static @Nullable ServiceAnswer answerOf(EffectProgress progress) {
+    return switch (progress) {
+      case Answered(ServiceAnswer answer) -> answer;
+      case Marked mark when mark.heldRefusal() != null -> mark.heldRefusal().answer();
+      case Plain _, Marked _, Unknown _ -> null;
+    };
+  }
+
   /** Whether it needs the longer of its two layouts. */
   private static boolean isExtended(EffectProgress progress) {
     return dueMillisOf(progress) != 0
@@ -112,6 +171,13 @@ public sealed interface EffectProgress {
     switch (progress) {
       case Plain plain when isExtended(plain) -> out.int8(6).varint(plain.dueMillis());
       case Plain _ -> out.int8(0);
+      case Marked mark when mark.heldRefusal() != null -> {
+        ServiceAnswer refusal = mark.heldRefusal().answer();
+        out.int8(95).varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
+        out.varint(mark.keyLifetimeMillis()).varint(mark.dueMillis());
+        out.varint(refusal.status()).bytes(refusal.body()).bool(refusal.truncated());
+        out.bool(mark.heldRefusal().mayAskAgain());
+      }
       case Marked mark -> {
         out.int8(isExtended(mark) ? 7 : 4);
         out.varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
@@ -147,6 +213,17 @@ public sealed interface EffectProgress {
               in.bool(),
               in.varint(),
               in.varint());
+      case 95 ->
+          new Marked(
+              in.varint(),
+              in.varint(),
+              in.text(),
+              in.varint(),
+              false,
+              0,
+              in.varint(),
+              new HeldRefusal(
+                  new ServiceAnswer(false, in.varint32(), in.bytes(), in.bool()), in.bool()));
       default -> throw new ByteReader.Malformed("unknown progress of an effect: " + tag);
     };
   }

@@ -167,7 +167,7 @@ public record EffectRow(
         + intent.body().length
         + intent.shapeBytes()
         + fields.encodedBytes()
-        + (progress instanceof EffectProgress.Answered done ? done.answer().body().length : 0);
+        + answerBytes();
   }
 
   /** About how much memory an open effect with this row takes. */
@@ -178,8 +178,11 @@ public record EffectRow(
         + intent.shapeBytes()
         + intent.idempotencyKey().length()
         + intent.context().length()
-        + (progress instanceof EffectProgress.Answered answered
-            ? answered.answer().body().length
-            : 0);
+        + answerBytes();
+  }
+
+  private int answerBytes() {
+    ServiceAnswer answer = EffectProgress.answerOf(progress);
+    return answer == null ? 0 : answer.body().length;
   }
 }

@@ -21,6 +21,7 @@ public enum Doubt {
     return switch (row.progress()) {
       // A fenced effect's row says nothing of its attempts.
       case EffectProgress.Plain _ when kind != DestinationKind.FENCED -> NONE;
+      case EffectProgress.Marked mark when mark.heldRefusal() != null -> NONE;
       case EffectProgress.Marked mark when mark.rejected() -> REJECTED;
       default -> UNANSWERED;
     };

@@ -6,6 +6,7 @@ import dev.semel.base.Invariant;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectProgress.HeldRefusal;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
@@ -61,7 +62,7 @@ public final class OpenEffect {
   private Doubt doubt = Doubt.NONE;
   private boolean mayHaveBeenSeenUndone = true;
   private long firstRefusalMillis;
-  private byte unprovenRefusals;
+  private @Nullable HeldRefusal heldRefusal;
   private int[] rowHashes = NO_HASHES;
   private @Nullable LiveChain chain;
 
@@ -83,6 +84,7 @@ public final class OpenEffect {
         destination.kind() != DestinationKind.FENCED && !destination.honoursKey(row.intent());
     if (row.progress() instanceof EffectProgress.Marked mark) {
       firstRefusalMillis = mark.firstRefusalMillis();
+      heldRefusal = mark.heldRefusal();
     }
   }
 
@@ -121,9 +123,6 @@ public final class OpenEffect {
     expect(Stage.NEW);
     detail = why;
     reloaded = true;
-    if (!isInDoubt() && row.progress() instanceof EffectProgress.Marked) {
-      unprovenRefusals = 1; // Nothing else keeps the mark of an effect that is in no doubt.
-    }
   }
 
   public void queue() {
@@ -182,19 +181,21 @@ public final class OpenEffect {
     firstRefusalMillis = firstRefusalMillis == 0 ? clockMillis : firstRefusalMillis;
   }
 
-  /** Notes a refusal that is no verdict, because a lost history may have had a success. */
-  public void onUnprovenRefusal() {
+  /** Notes a refusal that is no verdict yet, because a lost history may have had a success. */
+  public void holdRefusal(ServiceAnswer refusal) {
     expect(Stage.IN_FLIGHT);
-    unprovenRefusals++;
+    heldRefusal =
+        heldRefusal == null ? new HeldRefusal(refusal, true) : heldRefusal.withNoMoreCalls();
   }
 
-  /** Whether the service may have decided it, so that only the same key may be sent again. */
-  public boolean mayBeDecided() {
-    return isInDoubt() || unprovenRefusals > 0;
+  /** Notes that its key no longer protects a call, so that a held refusal gets no replay. */
+  public void onKeyUnusable() {
+    heldRefusal = heldRefusal == null ? null : heldRefusal.withNoMoreCalls();
   }
 
-  public int unprovenRefusals() {
-    return unprovenRefusals;
+  /** Null unless it has had such a refusal, and no attempt is in doubt. */
+  public @Nullable HeldRefusal heldRefusal() {
+    return heldRefusal;
   }
 
   public void backOff(long untilNanos) {
@@ -234,7 +235,6 @@ public final class OpenEffect {
     expect(Stage.PARKED);
     doubt = Doubt.NONE;
     firstRefusalMillis = 0;
-    unprovenRefusals = 0;
     repeatedInThisView = true;
   }
 
@@ -270,12 +270,11 @@ public final class OpenEffect {
   }
 
   /**
-   * Whether it was cancelled during such a repeat, or after a refusal that was no verdict. It can
-   * then be neither sent nor withdrawn, and becomes unknown.
+   * Whether it was cancelled during such a repeat. It can then be neither sent nor withdrawn, and
+   * becomes unknown.
    */
   public boolean isRecalled() {
-    return (hasTerms && isBeingRepeated() && row.isCancelledSinceItsRepeat())
-        || (unprovenRefusals > 0 && awaitsWithdrawal());
+    return hasTerms && isBeingRepeated() && row.isCancelledSinceItsRepeat();
   }
 
   /** Notes that an operator has been shown that it has not acted. */
@@ -444,6 +443,7 @@ public final class OpenEffect {
 
   public void addDoubt(Doubt more) {
     doubt = more.compareTo(doubt) > 0 ? more : doubt;
+    heldRefusal = isInDoubt() ? null : heldRefusal;
   }
 
   public boolean isAnswered() {

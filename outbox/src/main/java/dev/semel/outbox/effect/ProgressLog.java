@@ -2,6 +2,7 @@ package dev.semel.outbox.effect;
 
 import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectProgress.HeldRefusal;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.state.DecisionLog;
@@ -108,10 +109,20 @@ public final class ProgressLog {
     }
   }
 
-  private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
-    if (effect.mayBeDecided() && effect.row().progress() instanceof EffectProgress.Marked mark) {
-      boolean rejected = effect.doubt() == Doubt.REJECTED;
-      return mark.withAttempts(rejected, effect.firstRefusalMillis(), dueMillis);
+  /** Takes back a mark whose call has not been made, in the entry that is being decided. */
+  public void unmarkWithinDecision(OpenEffect effect) {
+    amendWithinDecision(effect, effect.row().with(afterAttempts(effect, 0)));
+  }
+
+  private static EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
+    if (effect.row().progress() instanceof EffectProgress.Marked mark) {
+      HeldRefusal refusal = effect.heldRefusal();
+      if (refusal != null) {
+        return mark.holding(refusal, dueMillis);
+      } else if (effect.isInDoubt()) {
+        boolean rejected = effect.doubt() == Doubt.REJECTED;
+        return mark.withAttempts(rejected, effect.firstRefusalMillis(), dueMillis);
+      }
     }
     return new EffectProgress.Plain(dueMillis);
   }
@@ -131,7 +142,7 @@ public final class ProgressLog {
       amend(
           effect,
           effect.row().progress() instanceof EffectProgress.Marked mark
-              ? mark.withAttempts(mark.rejected(), mark.firstRefusalMillis(), dueMillis)
+              ? mark.dueAt(dueMillis)
               : new EffectProgress.Plain(dueMillis));
     }
   }

@@ -1,12 +1,15 @@
 package dev.semel.outbox.effect;
 
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectProgress.HeldRefusal;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.FullRestart;
 import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.DecisionLog;
 import java.util.function.Predicate;
 
 /**
@@ -16,7 +19,7 @@ import java.util.function.Predicate;
  * so only the remaining effects wait.
  */
 public record RestartCheck(
-    FullRestart restart, PrimaryPorts ports, DestinationState destinationState) {
+    FullRestart restart, PrimaryPorts ports, DecisionLog log, DestinationState destinationState) {
   private static final String WHY =
       "all of the group's nodes have restarted, so effects of earlier commands wait. If no disk was put back from a snapshot, release them."
           + " Otherwise they may have been sent already: resolve those first";
@@ -53,14 +56,16 @@ public record RestartCheck(
 
   /** Whether an effect that is due for a call must wait. If so, the destination gets its hold. */
   public boolean holds(OpenEffect effect) {
-    if (!mayHaveSent(effect)) {
-      return false;
-    } else if (effect.unprovenRefusals() > 1) { // The second could have been a replay.
-      return holdsWithdrawal(effect);
-    } else if (!(effect.row().progress() instanceof EffectProgress.Plain)) {
+    HeldRefusal refusal = effect.heldRefusal();
+    if (refusal != null) {
+      if (!isUnreleased(effect.row())) {
+        return true; // Its refusal is about to be believed.
+      }
+      return !(refusal.mayAskAgain() && honoursKey(effect)) && holdsWithdrawal(effect);
+    } else if (!mayHaveSent(effect) || !(effect.row().progress() instanceof EffectProgress.Plain)) {
       return false;
     }
-    if (!destinationState.channel().destination().honoursKey(effect.row().intent())) {
+    if (!honoursKey(effect)) {
       return holdsWithdrawal(effect);
     } else if (isKeyRemembered(effect.row())) {
       return false;
@@ -72,7 +77,27 @@ public record RestartCheck(
     return true;
   }
 
-  /** Does the same for a cancelled effect. With no call, neither a key nor a receiver can help. */
+  private boolean honoursKey(OpenEffect effect) {
+    return destinationState.channel().destination().honoursKey(effect.row().intent());
+  }
+
+  /** Whether the log can store a refusal that waits for a release. */
+  public boolean mayHoldRefusals() {
+    return log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
+  }
+
+  /** Whether an operator has said that no lost history can have caused its held refusal. */
+  public boolean believesRefusal(OpenEffect effect) {
+    return effect.heldRefusal() != null
+        && !effect.isAnswered()
+        && !isUnreleased(effect.row())
+        && !destinationState.mayLogBeBehind();
+  }
+
+  /**
+   * Does what {@link #holds} does, for a cancelled effect. With no call, neither a key nor a
+   * receiver can help.
+   */
   public boolean holdsWithdrawal(OpenEffect effect) {
     if (!isUnreleased(effect.row())) {
       return false;

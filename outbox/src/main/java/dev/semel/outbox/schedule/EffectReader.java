@@ -142,10 +142,14 @@ public final class EffectReader {
         new Intent(row.intent().handler(), "", row.intent().path(), none)
             .with(row.intent().terms());
     EffectProgress progress =
-        row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)
-            ? new EffectProgress.Answered(
-                new ServiceAnswer(answer.succeeded(), answer.status(), none))
-            : row.progress();
+        switch (row.progress()) {
+          case EffectProgress.Answered(ServiceAnswer answer) ->
+              new EffectProgress.Answered(
+                  new ServiceAnswer(answer.succeeded(), answer.status(), none));
+          case EffectProgress.Marked mark when mark.heldRefusal() != null ->
+              new EffectProgress.Plain(mark.dueMillis());
+          default -> row.progress();
+        };
     return new EffectRow(
         row.commandId(), row.appKey(), intent, progress, row.nonce(), row.repeats(), row.fields());
   }

@@ -1,5 +1,7 @@
 package dev.semel.outbox.schedule;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.base.Invariant;
 import dev.semel.base.LogLimiter;
 import dev.semel.format.DueKind;
@@ -166,6 +168,7 @@ public final class Scheduler {
   }
 
   public void backOff(OpenEffect effect, long nanos) {
+    table.recount(effect); // Its row may have gained or lost a held refusal.
     effect.backOff(ports.nanos() + (effect.awaitsWithdrawal() ? 0 : nanos));
     queueOf(effect).add(effect);
   }
@@ -287,12 +290,11 @@ public final class Scheduler {
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
-        if (effect.isRecalled()) {
+        if (restartCheck.believesRefusal(effect)) {
+          acknowledgements.acknowledge(effect, requireNonNull(effect.heldRefusal()).answer());
+        } else if (effect.isRecalled()) {
           makeUnknown(
-              effect,
-              effect.isBeingRepeated()
-                  ? "it was cancelled before its repeat was sent, and may have acted earlier"
-                  : "it was refused after a restart that may have lost an attempt, and then cancelled");
+              effect, "it was cancelled before its repeat was sent, and may have acted earlier");
         } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
           resume(effect);
         } else {

@@ -259,7 +259,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private void callOff(OpenEffect effect) {
     boolean isMarking = effect.stage() == Stage.MARKING;
     if (isMarking && effect.row().progress() instanceof EffectProgress.Marked) {
-      progress.amendWithinDecision(effect, effect.row().with(EffectProgress.PLAIN));
+      progress.unmarkWithinDecision(effect);
     }
     if (isMarking) {
       marking.removeLastOccurrence(effect);
@@ -367,9 +367,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         // The trial is taken last, so that a mark which is lifted unused does not spend it.
         || (isCostlyTrial(effect) && !destinationState.address().takeCostlyTrial(ports.nanos()))) {
       permits.release(effect.heldPermit());
-      if (hazard != null && effect.mayBeDecided()) {
+      if (hazard != null && effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);
       } else {
+        if (hazard != null) {
+          effect.onKeyUnusable();
+        }
         progress.betweenAttempts(effect, 0);
         scheduler.backOff(effect, 0);
       }

@@ -275,18 +275,25 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
     if (effect.isInDoubt() && !reading.replay()) {
       return beWary(effect, response);
-    } else if (!reading.replay() && !reading.hasRun() && restartCheck.mayHaveSent(effect)) {
-      // A lost history may have made the call, and this refusal be its consequence.
-      destinationState.onReply();
-      effect.onUnprovenRefusal();
-      return new Again(response + " came after a restart that may have lost an attempt", false, 0);
-    } else if (reading.fromService()) {
-      return verdict(false, response);
-    } else if (destinationState.address().believes(response, ports.nanos())) {
-      destinationState.onReply();
+    }
+    // A call's second refusal is no new case of a run of identical ones.
+    if (reading.fromService()) {
+      destinationState.address().onVerdict();
+    } else if (effect.heldRefusal() == null
+        && !destinationState.address().believes(response, ports.nanos())) {
+      return doubt(effect, response);
+    }
+    destinationState.onReply();
+    if (reading.replay() || reading.hasRun() || !restartCheck.mayHaveSent(effect)) {
       return new Final(answer(false, response));
     }
-    return doubt(effect, response);
+    // A lost history may have made the call, and this refusal be its consequence.
+    String why = response + " came after a restart that may have lost an attempt";
+    if (!restartCheck.mayHoldRefusals()) {
+      return new Unknown(why, true);
+    }
+    effect.holdRefusal(answer(false, response).bounded());
+    return new Again(why, false, 0);
   }
 
   /** Retries for a while after a reply that may only mean that another attempt still runs. */
