@@ -155,7 +155,7 @@ class AmbiguousServiceTest {
   }
 
   private static ReplyRules presetThatCallsItUnknown(int status) {
-    var rule = new ReplyRules.PresetRule(List.of(isOpen(status)), null, Meaning.UNKNOWN);
+    var rule = new Rule(isOpen(status), Meaning.UNKNOWN);
     return new ReplyRules(
         List.of(), List.of(), List.of(rule), List.of(), ReplyRules.NONE.operations(), false);
   }

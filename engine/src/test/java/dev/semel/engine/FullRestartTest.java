@@ -120,8 +120,7 @@ class FullRestartTest {
   @CsvSource({"402, true, 0", "200, true, 0", "402, false, 1", "400, true, 1"})
   void onlyAPresetsDeclineNeedsNoOperator(int status, boolean hasPreset, int open) {
     var refusal =
-        new ReplyRules.PresetRule(
-            List.of(ReplyRules.Match.header("provider")), null, ReplyRules.Meaning.REFUSED);
+        new ReplyRules.Rule(ReplyRules.Match.header("provider"), ReplyRules.Meaning.REFUSED);
     ReplyRules bare = ReplyRules.HTTP_STATUS;
     var preset =
         new ReplyRules(List.of(), List.of(), List.of(refusal), List.of(), bare.operations(), false);

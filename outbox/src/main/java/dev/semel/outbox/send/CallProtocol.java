@@ -32,6 +32,10 @@ public interface CallProtocol {
     Unknown(String why) {
       this(why, false);
     }
+
+    Unknown because(String more) {
+      return more.isEmpty() ? this : new Unknown(why + ": " + more, isPending);
+    }
   }
 
   /**

@@ -245,7 +245,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
-    Reading reading = destination.replies().read(effect.path, effect.shape, response);
+    Reading reading = destination.replies().read(effect.path, effect.shape, effect.body, response);
 
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
@@ -254,7 +254,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
       case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
       case DOUBT -> doubt(effect, response);
       case UNKNOWN ->
-          reading.hasRun() ? pending(effect, response) : unknown(effect, failure(response));
+          (reading.hasRun() ? pending(effect, response) : unknown(effect, failure(response)))
+              .because(reading.why());
     };
   }
 
@@ -328,13 +329,13 @@ public final class ThirdPartyProtocol implements CallProtocol {
         : new Unknown(why);
   }
 
-  private Verdict unknown(OpenEffect effect, String why) {
+  private Unknown unknown(OpenEffect effect, String why) {
     addDoubt(effect, Doubt.UNANSWERED, why);
     return new Unknown(why);
   }
 
   /** A run of pending payments is ordinary, and shows that the service is well. */
-  private Verdict pending(OpenEffect effect, Result.Response response) {
+  private Unknown pending(OpenEffect effect, Result.Response response) {
     destinationState.onReply();
     destinationState.address().onVerdict();
     effect.addDoubt(Doubt.UNANSWERED);

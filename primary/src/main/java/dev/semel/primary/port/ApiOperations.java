@@ -1,41 +1,152 @@
 package dev.semel.primary.port;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.format.effect.Shape;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the operation of a provider's API that a call makes, as in {@code POST
- * /v2/checkout/orders}. A destination's URL may hold any part of that path.
+ * Tells which operation of a provider's API a call makes. A destination's URL may hold any part of
+ * the operation's path.
  *
  * @param method that of a call which sets none
  * @param basePath the path of the destination's URL
- * @param repeatable matches the operations that take an idempotency key, or only read
+ * @param repeatable the operations that take an idempotency key, or only read
  */
-public record ApiOperations(String method, String basePath, Pattern repeatable) {
+public record ApiOperations(String method, String basePath, List<Operation> repeatable) {
+  private static final String METHOD = "(GET|POST|PUT|PATCH|DELETE)";
+  private static final Pattern LISTED =
+      Pattern.compile(METHOD + "(\\|" + METHOD + ")*( (/(\\*|[^/*?{\\s]+))+( [^/\\s]\\S*)*)?");
 
   /** For a service that has no preset, whose operator says that it honours keys. */
-  static final ApiOperations ALL_REPEATABLE = new ApiOperations("POST", "", Pattern.compile(".*"));
+  static final ApiOperations ALL_REPEATABLE =
+      new ApiOperations("POST", "", matching(List.of("GET|POST|PUT|PATCH|DELETE")));
 
   /**
-   * Matches the listed operations. Each is a method, and perhaps the end of a path, in which a star
-   * stands for one segment.
+   * The calls with one of these methods, whose path ends in these segments, and whose parameters
+   * pass these tests. A segment with no names may be any.
    */
-  public static Pattern matching(List<String> listed) {
-    return Pattern.compile(
-        listed.stream()
-            .map(
-                each ->
-                    each.contains(" ")
-                        ? each.replace("*", "[^/]+").replace(" ", " .*") + "/?"
-                        : each + " .*")
-            .collect(Collectors.joining("|")));
+  public record Operation(Set<String> methods, List<Set<String>> segments, List<FieldTest> sent) {}
+
+  /**
+   * Reads operations such as {@code POST|DELETE /prices|products/*}, or {@code POST
+   * /payment_intents !confirm}. Each is its methods, perhaps the end of a path, and then perhaps
+   * {@link FieldTest}s of the request.
+   */
+  public static List<Operation> matching(List<String> listed) {
+    return listed.stream().map(ApiOperations::parse).toList();
   }
 
-  String nameOf(String path, @Nullable Shape shape) {
-    String own = shape == null || shape.method().isEmpty() ? method : shape.method();
-    return own + " " + basePath + path.split("\\?", 2)[0];
+  private static Operation parse(String text) {
+    if (!LISTED.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "an operation must look like \"GET\" or \"POST /orders/*/capture\", and not \""
+              + text
+              + "\"");
+    }
+    List<String> words = Arrays.asList(text.split(" "));
+    return new Operation(
+        choices(words.getFirst()),
+        words.size() == 1
+            ? List.of()
+            : Arrays.stream(words.get(1).substring(1).split("/"))
+                .map(ApiOperations::choices)
+                .toList(),
+        words.stream().skip(2).map(FieldTest::parse).toList());
+  }
+
+  private static Set<String> choices(String text) {
+    return text.equals("*") ? Set.of() : Set.copyOf(Arrays.asList(text.split("\\|")));
+  }
+
+  /** The same API, reached by this default method and below this path. */
+  public ApiOperations at(String otherMethod, String otherBasePath) {
+    return new ApiOperations(otherMethod, otherBasePath, repeatable);
+  }
+
+  /** One call. Its path and its parameters are taken apart only if a rule asks about them. */
+  final class Request {
+    final String verb;
+    private final String target;
+    private final byte[] body;
+    private String @Nullable [] segments;
+    private @Nullable JsonNode parameters;
+
+    Request(String target, @Nullable Shape shape, byte[] body) {
+      this.verb = shape == null || shape.method().isEmpty() ? method : shape.method();
+      this.target = target;
+      this.body = body;
+    }
+
+    boolean isAnyOf(List<Operation> operations) {
+      for (Operation operation : operations) {
+        if (operation.methods.contains(verb)
+            && endsIn(operation.segments)
+            && (operation.sent.isEmpty() || FieldTest.allPass(operation.sent, parameters()))) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean endsIn(List<Set<String>> wanted) {
+      if (segments == null) {
+        int query = target.indexOf('?');
+        segments = (basePath + (query < 0 ? target : target.substring(0, query))).split("/");
+      }
+      int at = segments.length - wanted.size();
+      for (Set<String> names : wanted) {
+        if (at < 0 || !(names.isEmpty() ? !segments[at].isEmpty() : names.contains(segments[at]))) {
+          return false;
+        }
+        at++;
+      }
+      return true;
+    }
+
+    private JsonNode parameters() {
+      if (parameters == null) {
+        try {
+          parameters = readParameters();
+        } catch (IOException | IllegalArgumentException unreadable) {
+          parameters = MissingNode.getInstance();
+        }
+      }
+      return parameters;
+    }
+
+    /** Those of the query, and of a body that is a JSON object or a form. */
+    private JsonNode readParameters() throws IOException {
+      String text = new String(body, UTF_8).strip();
+      ObjectNode all = JsonNodeFactory.instance.objectNode();
+      if (text.startsWith("{")) {
+        all.setAll((ObjectNode) ReplyRules.JSON.readTree(text));
+        text = "";
+      } else if (text.chars().anyMatch(it -> it < ' ')) {
+        return MissingNode.getInstance(); // It may be multipart, which is not read.
+      }
+      int query = target.indexOf('?');
+      // Some servers take a semicolon for a separator too.
+      for (String pair : (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]")) {
+        String[] sides = pair.split("=", 2);
+        String name = URLDecoder.decode(sides[0], UTF_8);
+        if (all.has(name)) {
+          all.putArray(name); // A repeated parameter is there, and has no one value.
+        } else {
+          all.put(name, sides.length == 1 ? "" : URLDecoder.decode(sides[1], UTF_8));
+        }
+      }
+      return all;
+    }
   }
 }

@@ -14,10 +14,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.format.effect.Shape;
+import dev.semel.primary.port.ApiOperations.Operation;
+import dev.semel.primary.port.ApiOperations.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -30,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * undo something that happened, and a wrong "retry" repeats it, so all that is unclear is in doubt.
  *
  * <p>The destination's rules on a header or a field are tried first, then its provider's preset,
- * and then its bare statuses.
+ * then its bare statuses, and last the preset's fallbacks.
  *
  * @param rules the destination's own
  * @param replays the responses that repeat the verdict on an earlier call with the same key
  * @param preset the provider's rules, of which the first that matches decides
- * @param own the responses that the provider itself has written, whatever they say
+ * @param fallbacks more of them, for responses that a bare status of the destination may decide
  * @param trustsStatus whether no gateway stands before the service, so that a response which
  *     matches no rule means what its status says
  * @param namedFields the fields at the top of a JSON body that any of the rules looks into
@@ -43,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 public record ReplyRules(
     List<Rule> rules,
     List<Match> replays,
-    List<PresetRule> preset,
-    List<Match> own,
+    List<Rule> preset,
+    List<Rule> fallbacks,
     ApiOperations operations,
     boolean trustsStatus,
     Set<String> namedFields) {
@@ -65,11 +66,10 @@ public record ReplyRules(
       new ReplyRules(List.of(), NONE.replays, List.of(), List.of(), NONE.operations, true);
 
   private static final int PAYMENT_REQUIRED = 402;
+  private static final byte[] NO_BODY = {};
 
   /** All that the JSON errors of Amazon's API Gateway and of Kong hold. */
   private static final Set<String> GATEWAY_FIELDS = Set.of("message", "requestId", "request_id");
-
-  private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
   private static final int SNIFFED_BYTES = 4096;
 
@@ -81,7 +81,7 @@ public record ReplyRules(
   private static final Pattern PAGE_TAG = Pattern.compile("(?i)<(!doctype\\s+html|html|h1)[\\s>]");
 
   /** A table of names would keep thousands of the field names that providers send. */
-  private static final ObjectReader JSON =
+  static final ObjectReader JSON =
       new ObjectMapper(
               JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
           .reader();
@@ -89,24 +89,22 @@ public record ReplyRules(
   public ReplyRules(
       List<Rule> rules,
       List<Match> replays,
-      List<PresetRule> preset,
-      List<Match> own,
+      List<Rule> preset,
+      List<Rule> fallbacks,
       ApiOperations operations,
       boolean trustsStatus) {
     this(
         rules,
         replays,
         preset,
-        own,
+        fallbacks,
         operations,
         trustsStatus,
-        Stream.of(
-                rules.stream().map(Rule::match),
-                replays.stream(),
-                own.stream(),
-                preset.stream().flatMap(rule -> rule.matches().stream()))
-            .flatMap(matches -> matches.map(Match::field).filter(Objects::nonNull))
-            .map(field -> JsonPointer.compile(field).getMatchingProperty())
+        Stream.concat(
+                Stream.of(rules, preset, fallbacks).flatMap(List::stream).map(Rule::match),
+                replays.stream())
+            .flatMap(Match::fields)
+            .map(JsonPointer::getMatchingProperty)
             .collect(Collectors.toSet()));
   }
 
@@ -125,13 +123,16 @@ public record ReplyRules(
     UNKNOWN
   }
 
-  /** The responses that {@code match} picks out have this meaning. */
-  public record Rule(Match match, Meaning meaning) {}
-
   /**
-   * A response that passes all of {@code matches} means this, for these operations or else for any.
+   * The responses that {@code match} picks out have this meaning.
+   *
+   * @param why for an operator, if they leave the call unknown; or empty
    */
-  public record PresetRule(List<Match> matches, @Nullable Pattern operations, Meaning meaning) {}
+  public record Rule(Match match, Meaning meaning, String why) {
+    public Rule(Match match, Meaning meaning) {
+      this(match, meaning, "");
+    }
+  }
 
   /**
    * Picks out responses by status, and by one header or one field of a JSON body.
@@ -140,9 +141,30 @@ public record ReplyRules(
    * @param header a lower-case name, or null
    * @param field a JSON pointer, or null
    * @param values the header or field must be one of these; if there are none, it need only exist
+   * @param with what else must hold of the JSON body
+   * @param to the operations whose responses are meant; empty for any
    */
   public record Match(
-      Set<Integer> statuses, @Nullable String header, @Nullable String field, Set<String> values) {
+      Set<Integer> statuses,
+      @Nullable String header,
+      @Nullable JsonPointer field,
+      Set<String> values,
+      List<FieldTest> with,
+      List<Operation> to) {
+    public Match(
+        Set<Integer> statuses,
+        @Nullable String header,
+        @Nullable String field,
+        Set<String> values) {
+      this(
+          statuses,
+          header,
+          field == null ? null : JsonPointer.compile(field),
+          values,
+          List.of(),
+          List.of());
+    }
+
     public static Match status(Integer... statuses) {
       return new Match(Set.of(statuses), null, null, Set.of());
     }
@@ -160,29 +182,41 @@ public record ReplyRules(
       return statuses.isEmpty() || statuses.contains(status);
     }
 
-    boolean needsField(int status) {
-      return field != null && covers(status);
+    private Stream<JsonPointer> fields() {
+      return Stream.concat(Stream.ofNullable(field), with.stream().map(FieldTest::field));
     }
 
-    boolean test(Result.Response response, JsonNode json) {
+    private boolean isFor(Request request) {
+      return to.isEmpty() || request.isAnyOf(to);
+    }
+
+    boolean needsField(Request request, int status) {
+      return (field != null || !with.isEmpty()) && covers(status) && isFor(request);
+    }
+
+    boolean test(Request request, Result.Response response, JsonNode json) {
+      return testFirst(response, json) && FieldTest.allPass(with, json) && isFor(request);
+    }
+
+    private boolean testFirst(Result.Response response, JsonNode json) {
       if (!covers(response.status())) {
         return false;
       } else if (header != null) {
         String value = response.headers().apply(header);
         return value != null
             && (values.isEmpty() || isListed(value) || items(value).allMatch(this::isListed));
-      } else if (field != null) {
-        JsonNode value = json.at(field);
-        return !value.isMissingNode() && (values.isEmpty() ? !value.isNull() : isListed(value));
       }
-      return true;
+      return field == null || FieldTest.holds(json.at(field), values);
     }
 
     /** Whether the header has several values, of which only some match. */
-    boolean isContradicted(Result.Response response, JsonNode json) {
+    boolean isContradicted(Request request, Result.Response response, JsonNode json) {
       String value =
           header != null && covers(response.status()) ? response.headers().apply(header) : null;
-      return value != null && items(value).anyMatch(this::isListed) && !test(response, json);
+      return value != null
+          && items(value).anyMatch(this::isListed)
+          && !testFirst(response, json)
+          && isFor(request);
     }
 
     /** A header that is sent twice means the same as one with a comma between the two values. */
@@ -193,107 +227,107 @@ public record ReplyRules(
     private boolean isListed(String headerValue) {
       return values.stream().anyMatch(headerValue.strip()::equalsIgnoreCase);
     }
-
-    /** A number with a fraction or an exponent has many spellings, and loses its own when read. */
-    private boolean isListed(JsonNode value) {
-      return (value.isValueNode() && values.contains(value.asText()))
-          || (value.isFloatingPointNumber()
-              && values.stream()
-                  .filter(NUMBER.asMatchPredicate())
-                  .anyMatch(listed -> Double.parseDouble(listed) == value.doubleValue()));
-    }
   }
 
   /**
    * What one response was found to mean.
    *
    * @param fromService whether something in it shows that the service wrote it, and no gateway
-   * @param replay whether it repeats the verdict on an earlier call
+   * @param replay whether it holds for every earlier attempt too, as a repeated verdict does
    * @param hasRun whether a preset knows it for the result of running the call, as a card's decline
    *     is. Any other refusal can come from a check that precedes the look-up of the key.
+   * @param why that of the rule which decided, or empty
    */
-  public record Reading(Meaning meaning, boolean fromService, boolean replay, boolean hasRun) {}
+  public record Reading(
+      Meaning meaning, boolean fromService, boolean replay, boolean hasRun, String why) {}
 
   public ReplyRules withRules(List<Rule> others) {
-    return new ReplyRules(List.copyOf(others), replays, preset, own, operations, trustsStatus);
+    return new ReplyRules(List.copyOf(others), replays, preset, fallbacks, operations, trustsStatus);
+  }
+
+  /** The same rules, for a destination with this default method and this path in its URL. */
+  public ReplyRules at(String method, String basePath) {
+    return new ReplyRules(
+        rules, replays, preset, fallbacks, operations.at(method, basePath), trustsStatus);
   }
 
   public ReplyRules withReplays(List<Match> others) {
-    return new ReplyRules(rules, others, preset, own, operations, trustsStatus);
+    return new ReplyRules(rules, others, preset, fallbacks, operations, trustsStatus);
   }
 
   /** Whether it says that it is no first answer. Other {@link #replays} may match those too. */
   public static boolean isSureReplay(Result.Response response) {
-    return USUAL_REPLAY.test(response, MissingNode.getInstance());
+    return USUAL_REPLAY.testFirst(response, MissingNode.getInstance());
   }
 
   /** Whether the provider would act no second time for a repeat of this call under its key. */
   public boolean allowsRepeat(String path, @Nullable Shape shape) {
-    return operations.repeatable().matcher(operations.nameOf(path, shape)).matches();
+    return operations.new Request(path, shape, NO_BODY).isAnyOf(operations.repeatable());
   }
 
   public boolean isPost(@Nullable Shape shape) {
-    return operations.nameOf("", shape).startsWith("POST ");
+    return operations.new Request("", shape, NO_BODY).verb.equals("POST");
   }
 
-  /** Judges the response to an effect with this path and shape. */
-  public Reading read(String path, @Nullable Shape shape, Result.Response response) {
-    JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
-    boolean replay = any(replays, match -> match.test(response, json));
-    if (any(rules, rule -> rule.match().isContradicted(response, json))) {
-      return new Reading(Meaning.DOUBT, false, replay, false);
+  /** Judges the response to an effect with this path, shape and body. */
+  public Reading read(String path, @Nullable Shape shape, byte[] body, Result.Response response) {
+    Request request = operations.new Request(path, shape, body);
+    int status = response.status();
+    JsonNode json = needsJson(request, status) ? parse(response) : MissingNode.getInstance();
+    boolean replay = any(replays, match -> match.test(request, response, json));
+    if (any(rules, rule -> rule.match().isContradicted(request, response, json))) {
+      return new Reading(Meaning.DOUBT, false, replay, false, "");
     }
-    Meaning specific = configured(true, response, json);
+    Meaning specific = configured(true, request, response, json);
     if (specific != null) {
-      return new Reading(specific, true, replay, false);
+      return new Reading(specific, true, replay, false, "");
     }
-    Meaning known = preset.isEmpty() ? null : byPreset(path, shape, response, json);
+    Rule known = first(preset, request, response, json);
     if (known != null) {
-      int status = response.status();
-      return new Reading(known, true, replay, status == PAYMENT_REQUIRED || status / 100 == 2);
+      boolean hasRun = status == PAYMENT_REQUIRED || status / 100 == 2;
+      return new Reading(known.meaning(), true, replay, hasRun, known.why());
     }
-    Meaning listed = configured(false, response, json);
+    Meaning listed = configured(false, request, response, json);
     if (listed == null && !trustsStatus) {
-      // A repeat would only get the provider's own success again, unless its body was cut on the
-      // way.
-      boolean isOwnSuccess =
-          response.status() / 100 == 2
-              && (!json.isMissingNode() || response.body().length == 0)
-              && any(own, match -> match.test(response, json));
-      return new Reading(
-          isOwnSuccess ? Meaning.UNKNOWN : Meaning.DOUBT, isOwnSuccess, replay, false);
+      Rule fallback = first(fallbacks, request, response, json);
+      return fallback == null
+          ? new Reading(Meaning.DOUBT, false, replay, false, "")
+          : new Reading(fallback.meaning(), true, replay, false, fallback.why());
     }
     Meaning meaning = listed == null ? byStatus(response, json) : listed;
     boolean isVerdict =
         meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
-    boolean isOverruled = listed == null && hasRule(meaning, response.status());
-    boolean isUnreadable = json.isMissingNode() && needsField(response.status());
+    boolean isOverruled = listed == null && hasRule(meaning, request, status);
+    boolean isUnreadable = json.isMissingNode() && needsField(request, status);
     if (isVerdict && (isOverruled || isUnreadable || isWebPage(response))) {
       meaning = Meaning.DOUBT;
     }
     // A run of declined cards is ordinary, and must not open the breaker.
-    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
-    return new Reading(meaning, replay || isDecline, replay, false);
+    boolean isDecline = status == PAYMENT_REQUIRED && json.isContainerNode();
+    return new Reading(meaning, replay || isDecline, replay, false, "");
   }
 
   /** Null if no such rule matches. Rules that disagree leave a doubt. */
-  private @Nullable Meaning configured(boolean specific, Result.Response response, JsonNode json) {
+  private @Nullable Meaning configured(
+      boolean specific, Request request, Result.Response response, JsonNode json) {
     Meaning meaning = null;
     for (Rule rule : rules) {
-      if (rule.match().isSpecific() == specific && rule.match().test(response, json)) {
+      if (rule.match().isSpecific() == specific && rule.match().test(request, response, json)) {
         meaning = meaning == null || meaning == rule.meaning() ? rule.meaning() : Meaning.DOUBT;
       }
     }
     return meaning;
   }
 
-  private @Nullable Meaning byPreset(
-      String path, @Nullable Shape shape, Result.Response response, JsonNode json) {
-    for (PresetRule rule : preset) {
-      if (!any(rule.matches(), it -> !it.test(response, json))
-          && (rule.operations() == null
-              || rule.operations().matcher(operations.nameOf(path, shape)).matches())) {
-        return rule.meaning();
+  /** A provider writes whole JSON or nothing. Any other body was cut, and a repeat may get it. */
+  private static @Nullable Rule first(
+      List<Rule> provided, Request request, Result.Response response, JsonNode json) {
+    boolean isWhole =
+        !json.isMissingNode() || (response.body().length == 0 && !response.truncated());
+    for (Rule rule : provided) {
+      if ((isWhole || rule.meaning() == Meaning.DOUBT)
+          && rule.match().test(request, response, json)) {
+        return rule;
       }
     }
     return null;
@@ -303,21 +337,23 @@ public record ReplyRules(
    * Whether a rule describes this verdict for this status. If so, a response that does not match
    * the rule is not given that verdict for its status alone.
    */
-  private boolean hasRule(Meaning meaning, int status) {
-    return any(rules, rule -> rule.meaning() == meaning && rule.match().covers(status));
+  private boolean hasRule(Meaning meaning, Request request, int status) {
+    return any(
+        rules,
+        it -> it.meaning() == meaning && it.match().covers(status) && it.match().isFor(request));
   }
 
-  private boolean needsField(int status) {
-    return any(rules, rule -> rule.match().needsField(status))
-        || any(preset, rule -> rule.matches().getFirst().needsField(status));
+  private boolean needsField(Request request, int status) {
+    return any(rules, rule -> rule.match().needsField(request, status))
+        || any(preset, rule -> rule.match().needsField(request, status));
   }
 
   /** Nothing looks into the JSON of most successes and server errors. */
-  private boolean needsJson(int status) {
+  private boolean needsJson(Request request, int status) {
     return status / 100 == 4
         || !preset.isEmpty()
-        || needsField(status)
-        || any(replays, it -> it.needsField(status));
+        || needsField(request, status)
+        || any(replays, it -> it.needsField(request, status));
   }
 
   /** Every response comes this way several times, and a stream costs more than the search. */

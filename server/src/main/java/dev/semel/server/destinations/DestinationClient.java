@@ -66,7 +66,7 @@ final class DestinationClient {
     store = new AsciiString(channel.store());
   }
 
-  void send(EffectCall call, CallListener caller) {
+  void send(EffectCall call, CallListener listener) {
     ReceiverTime lease = call instanceof EffectCall.Fenced fenced ? fenced.lease() : null;
     long reservations =
         call instanceof EffectCall.Fenced fenced
@@ -74,10 +74,6 @@ final class DestinationClient {
             : EffectCall.Fenced.UNCOUNTED;
     EffectExchange.Head shared = head(lease, reservations);
     String target = target(call.path());
-    CallListener listener =
-        settings.isStripe && call instanceof EffectCall.ThirdParty it
-            ? StripeInvoiceCheck.around(endpoint, effectClient, target, it, caller)
-            : caller;
     effectClient.send(
         call.shape() == null && settings.oauth == null && settings.signing == null
             ? new EffectExchange(shared, target, call, listener)

@@ -64,7 +64,6 @@ public final class DestinationSettings {
 
   final long timeoutMillis;
   final Tls tls;
-  final boolean isStripe;
   final @Nullable OAuthSettings oauth;
   final @Nullable HmacScheme signing;
 
@@ -99,7 +98,6 @@ public final class DestinationSettings {
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
   private DestinationSettings(String name, SettingsTable table) {
     Preset provider = Preset.of(table);
-    isStripe = provider.name().equals("stripe");
     Destination declared = declare(name, table, provider);
     boolean fenced = declared.kind() == DestinationKind.FENCED;
     if (fenced && table.has("provider")) {
@@ -153,7 +151,7 @@ public final class DestinationSettings {
                 fenced
                     ? declared.replies()
                     : ReplySettings.read(
-                        table, provider.replies().apply(method, urls.getFirst().getRawPath())));
+                        table, provider.replies().at(method, urls.getFirst().getRawPath())));
     // A preset's headers choose no account, so they are no part of the addresses above.
     provider.headers().forEach((key, value) -> headers.putIfAbsent(AsciiString.cached(key), value));
     tls = tls(table, urls);

@@ -11,27 +11,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
  * The defaults that a destination's {@code provider} supplies. A preset for a payment service is a
  * TOML resource of this package.
  *
- * @param name empty unless it has such a resource
  * @param kind empty if the destination must give it
  * @param keyLifetime zero if the destination must give it
- * @param replies takes the destination's method, and the path of its URL
  */
 record Preset(
-    String name,
     String kind,
     String keyHeader,
     int keyLength,
     Duration keyLifetime,
     String contentType,
     Map<String, String> headers,
-    BiFunction<String, String, ReplyRules> replies) {
+    ReplyRules replies) {
   static final String NAMES = "\"stripe\", \"adyen\", \"paypal\" or \"http-status\"";
 
   static Preset of(SettingsTable destination) {
@@ -51,13 +47,12 @@ record Preset(
   private static Preset generic(ReplyRules replies) {
     return new Preset(
         "",
-        "",
         "idempotency-key",
         Destination.MAX_KEY_LENGTH,
         Duration.ZERO,
         "application/json",
         Map.of(),
-        (_, _) -> replies);
+        replies);
   }
 
   private static Preset preset(String name) {
@@ -65,14 +60,13 @@ record Preset(
       SettingsTable preset = new SettingsTable(new TomlMapper().readTree(resource), Path.of(""));
       SettingsTable headers = preset.table("headers");
       return new Preset(
-          name,
           "idempotency-key",
           preset.text("key-header"),
           preset.number("key-length", 1, Destination.MAX_KEY_LENGTH),
           preset.duration("key-lifetime", Duration.ZERO),
           preset.text("content-type", "application/json"),
           headers.names().stream().collect(Collectors.toMap(it -> it, headers::text)),
-          (method, basePath) -> ReplySettings.readPreset(preset, method, basePath));
+          ReplySettings.readPreset(preset));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,22 +1,25 @@
 package dev.semel.server.destinations;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import dev.semel.primary.port.ApiOperations;
+import dev.semel.primary.port.ApiOperations.Operation;
+import dev.semel.primary.port.FieldTest;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
-import dev.semel.primary.port.ReplyRules.PresetRule;
 import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.server.settings.SettingsTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 
 /** Reads the {@code replies} table of a third party, and the rules of a preset. */
 final class ReplySettings {
@@ -31,7 +34,7 @@ final class ReplySettings {
     SettingsTable replies = destination.table("replies");
     List<Rule> rules = new ArrayList<>();
     for (Meaning meaning : Meaning.values()) {
-      for (Match match : matches(replies, name(meaning))) {
+      for (Match match : matches(replies, name(meaning), Map.of())) {
         for (Rule rule : rulesFor(match, meaning)) {
           check(replies, rule, rules);
           rules.add(rule);
@@ -49,28 +52,26 @@ final class ReplySettings {
               + " declines or defers with a 2xx");
     }
     ReplyRules all = provided.withRules(rules);
-    return replies.has("replayed") ? all.withReplays(matches(replies, "replayed")) : all;
+    return replies.has("replayed") ? all.withReplays(matches(replies, "replayed", Map.of())) : all;
   }
 
-  static ReplyRules readPreset(SettingsTable preset, String method, String basePath) {
-    List<PresetRule> rules =
-        preset.tables("rules").stream().map(ReplySettings::presetRule).toList();
-    ApiOperations operations =
-        new ApiOperations(method, basePath, ApiOperations.matching(preset.texts("repeatable")));
+  /** A preset's rules are a destination's, in order, and may use the names of its operations. */
+  static ReplyRules readPreset(SettingsTable preset) {
+    SettingsTable table = preset.table("operations");
+    Map<String, List<String>> sets = table.names().stream().collect(toMap(it -> it, table::texts));
     return new ReplyRules(
-        List.of(), matches(preset, "replayed"), rules, matches(preset, "own"), operations, false);
+        List.of(),
+        matches(preset, "replayed", sets),
+        preset.tables("rules").stream().map(rule -> presetRule(rule, sets)).toList(),
+        preset.tables("fallbacks").stream().map(rule -> presetRule(rule, sets)).toList(),
+        new ApiOperations("POST", "", operations(preset, "repeatable", sets)),
+        false);
   }
 
-  /**
-   * Such a rule may also name a field that must be there {@code beside} the one that it tests, and
-   * the operations that it applies {@code to}.
-   */
-  private static PresetRule presetRule(SettingsTable rule) {
+  private static Rule presetRule(SettingsTable rule, Map<String, List<String>> sets) {
     Meaning meaning = Meaning.valueOf(rule.text("means").toUpperCase(Locale.ROOT));
-    Pattern operations = rule.has("to") ? ApiOperations.matching(rule.someScalars("to")) : null;
-    String beside = rule.has("beside") ? pointer(rule.text("beside")) : null;
-    return new PresetRule(
-        List.of(match(rule), new Match(Set.of(), null, beside, Set.of())), operations, meaning);
+    String why = rule.text("why", "");
+    return new Rule(match(rule, sets), meaning, why);
   }
 
   /**
@@ -84,7 +85,9 @@ final class ReplySettings {
     return match.statuses().stream()
         .map(
             status ->
-                new Rule(Match.status(status), status == CONFLICT ? Meaning.DUPLICATE : meaning))
+                new Rule(
+                    new Match(Set.of(status), null, null, Set.of(), List.of(), match.to()),
+                    status == CONFLICT ? Meaning.DUPLICATE : meaning))
         .toList();
   }
 
@@ -103,6 +106,8 @@ final class ReplySettings {
   private static boolean coincide(Match one, Match other) {
     return Objects.equals(one.header(), other.header())
         && Objects.equals(one.field(), other.field())
+        && one.with().equals(other.with())
+        && one.to().equals(other.to())
         && overlap(one.statuses(), other.statuses())
         && overlap(one.values(), other.values());
   }
@@ -119,40 +124,49 @@ final class ReplySettings {
     return match.statuses().stream().sorted().map(String::valueOf).collect(joining(", "));
   }
 
-  private static List<Match> matches(SettingsTable replies, String name) {
+  private static List<Match> matches(
+      SettingsTable replies, String name, Map<String, List<String>> sets) {
     return replies.numbersOrTables(
-        name, LOWEST_STATUS, HIGHEST_STATUS, Match::status, ReplySettings::match);
+        name, LOWEST_STATUS, HIGHEST_STATUS, Match::status, rule -> match(rule, sets));
   }
 
-  private static Match match(SettingsTable rule) {
+  private static Match match(SettingsTable rule, Map<String, List<String>> sets) {
     Set<Integer> statuses = Set.copyOf(rule.someNumbers("status", LOWEST_STATUS, HIGHEST_STATUS));
     String header = rule.has("header") ? rule.parsed("header", HeaderSettings::anyName) : null;
-    String field = rule.has("field") ? rule.parsed("field", ReplySettings::pointer) : null;
+    JsonPointer field = rule.has("field") ? rule.parsed("field", FieldTest::pointer) : null;
     Set<String> values = Set.copyOf(rule.someScalars("is"));
+    List<FieldTest> with = parsed(rule, "with", it -> it.stream().map(FieldTest::parse).toList());
+    List<Operation> to = operations(rule, "to", sets);
     rule.refuseUnknown(); // A misspelt name is the likeliest cause of what follows.
     if (header != null && field != null) {
       throw rule.bad("field", "cannot be in the same rule as header; a rule tests one of them");
     } else if (header == null && field == null && !values.isEmpty()) {
       throw rule.bad("is", "needs a header or a field to compare with");
+    } else if (header == null && field == null && !with.isEmpty()) {
+      throw rule.bad("with", "adds to a test of a header or a field, and the rule has none");
     } else if (header == null && statuses.isEmpty()) {
       throw rule.bad("status", "is missing; only a rule that tests a header can do without it");
     }
-    return new Match(statuses, header, field, values);
+    return new Match(statuses, header, field, values, with, to);
   }
 
-  /** Turns {@code error.code} into a JSON pointer. A pointer can name a field with a dot in it. */
-  private static String pointer(String field) {
-    if (field.startsWith("/")) {
-      return field;
+  private static List<Operation> operations(
+      SettingsTable table, String name, Map<String, List<String>> sets) {
+    return parsed(
+        table,
+        name,
+        listed ->
+            ApiOperations.matching(
+                listed.stream().flatMap(it -> sets.getOrDefault(it, List.of(it)).stream()).toList()));
+  }
+
+  private static <T> T parsed(SettingsTable table, String name, Function<List<String>, T> parser) {
+    List<String> texts = table.someScalars(name);
+    try {
+      return parser.apply(texts);
+    } catch (IllegalArgumentException e) {
+      throw table.bad(name, "is not valid: " + e.getMessage());
     }
-    List<String> steps = Arrays.asList(field.split("\\.", -1));
-    if (steps.contains("") || field.startsWith("$.") || field.contains("[")) {
-      throw new IllegalArgumentException(
-          "it must be names joined by dots, as in \"error.code\" or \"errors.0.code\"");
-    }
-    return steps.stream()
-        .map(step -> "/" + step.replace("~", "~0").replace("/", "~1"))
-        .collect(joining());
   }
 
   private static String name(Meaning meaning) {

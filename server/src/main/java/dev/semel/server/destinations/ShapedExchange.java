@@ -142,7 +142,7 @@ final class ShapedExchange extends EffectExchange {
         return result;
       }
       Meaning meaning =
-          endpoint.settings.destination.replies().read(call.path(), call.shape(), reply).meaning();
+          endpoint.settings.destination.replies().read(call.path(), call.shape(), call.body(), reply).meaning();
       token.onRefused(isUnrepeatable() && meaning != Meaning.RETRY && meaning != Meaning.REFUSED);
       String why = reply + " refused the OAuth token";
       return switch (meaning) {

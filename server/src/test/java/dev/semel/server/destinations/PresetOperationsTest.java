@@ -1,57 +1,197 @@
 package dev.semel.server.destinations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.effect.Shape;
+import dev.semel.http.Headers;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Reading;
+import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.primary.port.Result;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each preset against the operations and replies that its provider's specification lists. */
 class PresetOperationsTest {
-  private static final Map<String, String> OWN_HEADER =
-      Map.of("paypal", "paypal-debug-id", "adyen", "pspreference", "stripe", "stripe-version");
+  /** A provider's own header, and a success and an error that no specification has yet. */
+  private record Provider(String header, String newSuccess, int errorStatus, String newError) {}
 
-  @TempDir Path folder;
+  private static final Map<String, Provider> PROVIDERS =
+      Map.of(
+          "stripe",
+          new Provider(
+              "stripe-version: 1",
+              "{'id':'1','object':'new'}",
+              400,
+              "{'error':{'type':'invalid_request_error','code':'new'}}"),
+          "adyen",
+          new Provider("pspreference: 1", "{}", 403, "{'errorCode':'1','errorType':'new'}"),
+          "paypal",
+          new Provider(
+              "paypal-debug-id: 1",
+              "{'id':'1','status':'CREATED_ANEW'}",
+              422,
+              "{'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'NEW'}]}"));
 
-  /** The third column says whether the call is sent again if this reply is lost. */
-  @ParameterizedTest
-  @CsvFileSource(resources = "preset-replies.txt", delimiter = '|')
-  void aReplyHasItsVerdictWhereverTheUrlEnds(
-      String provider,
-      Meaning meaning,
-      String sends,
-      String method,
-      String path,
-      int status,
-      String body)
-      throws IOException {
-    byte[] bytes =
-        body == null ? new byte[0] : body.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
-    var reply =
-        new Result.Response(status, Map.of(OWN_HEADER.get(provider), "1")::get, bytes, false, 0);
-    ReplyRules shared = rules(provider, "POST", "");
-    ReplyRules single = rules(provider, method, path);
-    Shape shape = new Shape(method, Map.of());
+  private static final Map<String, ReplyRules> PRESETS = new HashMap<>();
 
-    assertThat(List.of(shared.read(path + "?a=b", shape, reply), single.read("", null, reply)))
-        .extracting(ReplyRules.Reading::meaning)
-        .containsOnly(meaning);
-    assertThat(List.of(shared.allowsRepeat(path, shape), single.allowsRepeat("", null)))
-        .containsOnly(sends.equals("again"));
+  enum Kind {
+    READ,
+    /** Makes something that nobody can use without the reply. */
+    OFFER,
+    /** Changes something, and moves no money. */
+    CHANGE,
+    /** Its errors are final, and its successes are judged by their status. */
+    JUDGED,
+    MONEY,
+    UNLISTED
   }
 
-  private ReplyRules rules(String provider, String method, String path) throws IOException {
-    String settings =
-        "provider='%s'\nmethod='%s'\nurl='http://127.0.0.1/v2%s'".formatted(provider, method, path);
-    return Rig.settings(folder, settings).getFirst().destination.replies();
+  record Row(
+      String provider,
+      Meaning meaning,
+      String operation,
+      int status,
+      String reply,
+      String request,
+      String header) {
+    Reading readBy(ReplyRules rules) {
+      String[] call = operation.split(" ");
+      return rules.read(call[1], new Shape(call[0], Map.of()), bytes(request), response());
+    }
+
+    Result.Response response() {
+      String line = header.isEmpty() ? PROVIDERS.get(provider).header() : header;
+      return new Result.Response(status, Headers.of(line.split(": "))::get, bytes(reply), false, 0);
+    }
+  }
+
+  @BeforeAll
+  static void readPresets(@TempDir Path folder) throws IOException {
+    for (String name : PROVIDERS.keySet()) {
+      String settings = "provider='" + name + "'\nurl='http://127.0.0.1/v2'";
+      PRESETS.put(name, Rig.settings(folder, settings).getFirst().destination.replies());
+    }
+  }
+
+  static Stream<Row> rows() throws IOException {
+    try (InputStream table = PresetOperationsTest.class.getResourceAsStream("preset-replies.txt")) {
+      return new String(table.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .map(line -> Arrays.stream((line + "|||").split("\\|", -1)).map(String::strip).toList())
+          .map(
+              it ->
+                  new Row(
+                      it.get(0),
+                      Meaning.valueOf(it.get(1)),
+                      it.get(2),
+                      Integer.parseInt(it.get(3)),
+                      it.get(4),
+                      it.get(5),
+                      it.get(6)));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("rows")
+  void aReplyHasItsVerdictWhereverTheUrlEnds(Row row) {
+    ReplyRules preset = PRESETS.get(row.provider());
+    String[] call = row.operation().split("[ ?]");
+    String query = call.length > 2 ? "?" + call[2] : "";
+    ReplyRules single = preset.at(call[0], "/v2" + call[1]);
+
+    assertThat(row.readBy(preset).meaning()).isEqualTo(row.meaning());
+    assertThat(single.read(query, null, bytes(row.request()), row.response()).meaning())
+        .isEqualTo(row.meaning());
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "preset-operations.txt", delimiter = '|')
+  void aReplyThatIsNotListedIsFinalOnlyIfTheCallMovesNoMoney(
+      String name, Kind kind, String sends, String listed) throws IOException {
+    Provider provider = PROVIDERS.get(name);
+    ReplyRules preset = PRESETS.get(name);
+    String operation = listed.replace("*", "1");
+    Reading success =
+        new Row(name, Meaning.DONE, operation, 200, provider.newSuccess(), "", "").readBy(preset);
+    Reading error =
+        new Row(name, Meaning.DONE, operation, provider.errorStatus(), provider.newError(), "", "")
+            .readBy(preset);
+    boolean isHarmless = kind == Kind.READ || kind == Kind.OFFER;
+
+    if (kind == Kind.MONEY || kind == Kind.UNLISTED || kind == Kind.JUDGED) {
+      assertThat(success.meaning()).isEqualTo(Meaning.UNKNOWN);
+    } else if (!operation.equals("POST /checkout/orders") && !operation.endsWith("-methods")) {
+      // PayPal's offers have statuses or fields of their own, which the other table holds.
+      assertThat(success.meaning()).isEqualTo(Meaning.DONE);
+    }
+    assertThat(error.meaning() == Meaning.REFUSED)
+        .isEqualTo(kind != Kind.MONEY && kind != Kind.UNLISTED);
+    assertThat(error.replay()).as("final even after a lost answer").isEqualTo(isHarmless);
+    String[] call = operation.split(" ");
+    assertThat(preset.allowsRepeat(call[1], new Shape(call[0], Map.of())))
+        .isEqualTo(sends.equals("again"));
+  }
+
+  /** So no rule is dead, and none lacks a row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"stripe", "adyen", "paypal"})
+  void withoutAnyOneRuleSomeReplyIsReadOtherwise(String name) throws IOException {
+    ReplyRules all = PRESETS.get(name);
+    List<Row> rows = rows().filter(row -> row.provider().equals(name)).toList();
+
+    assertThat(Stream.concat(all.preset().stream(), all.fallbacks().stream()))
+        .allMatch(
+            rule -> {
+              ReplyRules fewer = without(all, rule);
+              return rows.stream().anyMatch(row -> !row.readBy(fewer).equals(row.readBy(all)));
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          /subscriptions          | 'latest_invoice':'in_1' | must have expand[]=latest_invoice
+          /subscription_schedules | 'subscription':'sub_1'  | must have expand[]=subscription.latest_invoice
+          /subscription_items     | 'subscription':'sub_1'  | POST /subscriptions/ID with expand[]=latest_invoice
+          """)
+  void aCallThatHidesItsInvoiceIsToldToExpandIt(String path, String field, String advice) {
+    String reply = "{'object':'any','status':'active'," + field + "}";
+    Row row = new Row("stripe", Meaning.UNKNOWN, "POST " + path, 200, reply, "", "");
+
+    assertThat(row.readBy(PRESETS.get("stripe")).why()).contains(advice);
+  }
+
+  private static ReplyRules without(ReplyRules all, Rule rule) {
+    return new ReplyRules(
+        all.rules(),
+        all.replays(),
+        all.preset().stream().filter(it -> !it.equals(rule)).toList(),
+        all.fallbacks().stream().filter(it -> !it.equals(rule)).toList(),
+        all.operations(),
+        false);
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
   }
 }

@@ -120,20 +120,47 @@ class ReplyRulesTest {
         BARE
             + "provider='adyen'\nreplies.done=[200, {status=200, field='resultCode', is='Pending'}]";
 
+    path = "/payments";
     assertThat(read(own, 200, null, "{'resultCode':'Pending'}").meaning()).isEqualTo(Meaning.DONE);
     assertThat(read(own, 200, null, "{'resultCode':'Refused'}").meaning())
         .isEqualTo(Meaning.REFUSED);
   }
 
   @Test
-  void aCanceledPaymentIsASuccessOnlyForTheCallThatCancelsIt() throws IOException {
-    String stripe = BARE + "provider='stripe'";
-    String body = "{'id':'pi_1','object':'payment_intent','status':'canceled'}";
+  void aBareStatusDecidesOnlyWhatAPresetDoesNotRecognise() throws IOException {
+    String own = BARE + "provider='stripe'\nreplies.done=[200]\nreplies.retry=[403]";
 
-    path = "/payment_intents/pi_1/confirm?return=/cancel";
-    assertThat(read(stripe, 200, null, body).meaning()).isEqualTo(Meaning.UNKNOWN);
-    path = "/payment_intents/pi_1/cancel?expand=customer";
-    assertThat(read(stripe, 200, null, body).meaning()).isEqualTo(Meaning.DONE);
+    path = "/something_new";
+    assertThat(read(own, 200, null, "{'object':'a','status':'pending'}").meaning())
+        .isEqualTo(Meaning.UNKNOWN);
+    assertThat(read(own, 200, "stripe-version: 1", "{}").meaning()).isEqualTo(Meaning.DONE);
+    path = "/customers";
+    assertThat(read(own, 403, null, "{'error':{'type':'a'}}").meaning()).isEqualTo(Meaning.RETRY);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DONE    | /a/1     | {'id':1}             | done=[{status=200, field='id', to='POST /a/*'}]
+          DOUBT   | /a/1     | {}                   | done=[{status=200, field='id', to='POST /a/*'}]
+          DONE    | /b       | not JSON             | done=[{status=200, field='id', to='POST /a/*'}]
+          DONE    | /a/1/b   | {}                   | refused=[{status=200, to='POST /a/*'}]
+          DONE    | /aa      | {}                   | refused=[{status=200, to='POST /a'}]
+          DONE    | /a       | {}                   | refused=[{status=200, to='GET'}]
+          REFUSED | /a/?b=/c | {}                   | refused=[{status=200, to='POST /a'}]; done=[{status=200, to='POST /c'}]
+          REFUSED | /a?b=1   | {}                   | refused=[{status=200, to='POST /a b=1 !c'}]
+          DONE    | /a?b=2   | {}                   | refused=[{status=200, to='POST /a b=1 !c'}]
+          REFUSED | /a       | {'id':1,'b':{'c':2}} | refused=[{status=200, field='id', with=['b.c=2', '!d']}]
+          DONE    | /a       | {'id':1,'d':0}       | refused=[{status=200, field='id', with='!d'}]
+          DOUBT   | /a       | {'d                  | done=[{header='h', with='!d'}]
+          """)
+  void anOwnRuleMayNameOperationsAndTestMoreFields(
+      Meaning meaning, String target, String body, String rules) throws IOException {
+    path = target;
+    assertThat(read(replies(rules), 200, "h: 1", body).meaning()).isEqualTo(meaning);
   }
 
   @Test
@@ -166,53 +193,6 @@ class ReplyRulesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          stripe       | DONE      | 200 |                           | {'id':'ch_1','object':'charge','status':'succeeded'}
-          stripe       | DONE      | 200 |                           | {'id':'tr_1','object':'transfer'}
-          stripe       | DOUBT     | 200 |                           | {'id':'7','status':'succeeded'}
-          stripe       | DOUBT     | 200 |                           | {'status':'failed'}
-          stripe       | REFUSED   | 200 |                           | {'id':'re_1','object':'refund','status':'failed'}
-          stripe       | UNKNOWN   | 200 |                           | {'id':'ch_1','object':'charge','status':'pending'}
-          stripe       | UNKNOWN   | 200 |                           | {'id':'pi_1','object':'payment_intent','status':'requires_action'}
-          stripe       | UNKNOWN   | 400 |                           | {'error':{'type':'invalid_request_error','code':'charge_already_captured'}}
-          stripe       | RETRY     | 429 |                           | {'error':{'type':'invalid_request_error','code':'rate_limit'}}
-          stripe       | RETRY     | 401 |                           | {'error':{'type':'invalid_request_error'}}
-          stripe       | DOUBT     | 429 |                           | {'message':'from a gateway'}
-          stripe       | DOUBT     | 402 |                           | {'message':'from a gateway'}
-          stripe       | REFUSED   | 402 |                           | {'error':{'type':'card_error'}}
-          stripe       | REFUSED   | 400 |                           | {'error':{'type':'invalid_request_error'}}
-          stripe       | REFUSED   | 404 |                           | {'error':{'code':'resource_missing'}}
-          stripe       | DOUBT     | 404 |                           | {'error':{'type':'invalid_request_error'}}
-          stripe       | DOUBT     | 400 |                           | {'message':'from a gateway'}
-          stripe       | UNKNOWN   | 400 |                           | {'error':{'type':'idempotency_error'}}
-          stripe       | DOUBT     | 409 |                           | {'error':{'type':'idempotency_error'}}
-          stripe       | UNKNOWN   | 500 |                           | {'error':{'type':'api_error'}}
-          stripe       | DOUBT     | 500 | stripe-should-retry: true | {'error':{'type':'api_error'}}
-          adyen        | REFUSED   | 200 |                           | {'resultCode':'Cancelled'}
-          adyen        | DONE      | 200 |                           | {'resultCode':'Authorised'}
-          adyen        | UNKNOWN   | 200 |                           | {'resultCode':'Pending'}
-          adyen        | UNKNOWN   | 201 |                           | {'status':'received','pspReference':'X'}
-          adyen        | DOUBT     | 202 |                           | {'queued':true}
-          adyen        | DOUBT     | 422 |                           | {'errorCode':'704','errorType':'validation'}
-          adyen        | REFUSED   | 422 |                           | {'errorCode':'14_030','errorType':'validation'}
-          adyen        | RETRY     | 401 |                           | {'errorCode':'000','errorType':'security'}
-          adyen        | UNKNOWN   | 500 |                           | {'errorCode':'000','errorType':'internal'}
-          adyen        | DOUBT     | 500 | transient-error: true     | {'errorCode':'000','errorType':'internal'}
-          paypal       | DONE      | 201 |                           | {'id':'1','status':'COMPLETED'}
-          paypal       | REFUSED   | 201 |                           | {'id':'1','status':'DECLINED'}
-          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'PENDING'}
-          paypal       | UNKNOWN   | 202 |                           | {'id':'1','status':'COMPLETED'}
-          paypal       | DONE      | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'COMPLETED'}]}}]}
-          paypal       | REFUSED   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'DECLINED'}]}}]}
-          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'PENDING'}]}}]}
-          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'COMPLETED'}]}},{}]}
-          paypal       | REFUSED   | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'INSTRUMENT_DECLINED'}]}
-          paypal       | UNKNOWN   | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'ORDER_ALREADY_CAPTURED'}]}
-          paypal       | DOUBT     | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'ORDER_COMPLETION_IN_PROGRESS'}]}
-          paypal       | DOUBT     | 409 |                           | {'name':'RESOURCE_CONFLICT','debug_id':'1'}
-          paypal       | RETRY     | 429 |                           | {'name':'RATE_LIMIT_REACHED'}
-          paypal       | RETRY     | 401 |                           | {'error':'invalid_token','error_description':'Access Token not found in cache'}
-          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'DECLINED'},{'status':'COMPLETED'}]}}]}
-          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'authorizations':[{'status':'DENIED'},{'status':'CREATED'}]}}]}
           book-courier | DONE      | 200 |                           | {'delivery_status':'created'}
           book-courier | REFUSED   | 400 |                           | {'code':'validation_error'}
           book-courier | DUPLICATE | 409 |                           | {'code':'duplicate_delivery_id'}
@@ -247,6 +227,10 @@ class ReplyRulesTest {
           done=[{status=200, field='a', is=[]}]       | done[1].is           | at least one
           done=[{status=200, field='a', header='b'}]  | done[1].field        | tests one of them
           done=[{status=200, field='errors[0].code'}] | done[1].field        | errors.0.code
+          done=[{status=200, to='/orders'}]           | done[1].to           | POST /orders/*/capture
+          done=[{status=200, to='POST /a/{id}'}]      | done[1].to           | POST /orders/*/capture
+          done=[{status=200, with='a'}]               | done[1].with         | the rule has none
+          done=[{header='a', with='b != c'}]          | done[1].with         | no spaces
           replayed=[{header='a: b'}]                  | replayed[1].header   | no header can have that name
           """)
   void aMistakeNamesItsCause(String rules, String start, String cause) {
@@ -268,6 +252,6 @@ class ReplyRulesTest {
         .declared()
         .getFirst()
         .replies()
-        .read(path, null, response);
+        .read(path, null, new byte[0], response);
   }
 }
