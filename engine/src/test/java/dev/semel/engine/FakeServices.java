@@ -95,9 +95,6 @@ final class FakeServices implements Sender {
     /** By a call's body: a result to give in place of acting, or null. */
     Function<String, Result.OfSend> instead = _ -> null;
 
-    /** Whether the sender makes a second request for each call. */
-    boolean needsFurtherRequest;
-
     /** By a call's body: how long its result takes to arrive. */
     ToLongFunction<String> delayMillis = _ -> 0;
 
@@ -160,9 +157,6 @@ final class FakeServices implements Sender {
             return;
           }
           service.calls.add(text);
-          if (service.needsFurtherRequest) {
-            listener.onFurtherRequest();
-          }
           Result.OfSend failure = admit(service, channel, true);
           Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
           Result.OfSend result = scripted == null ? act(service, channel, call, text) : scripted;

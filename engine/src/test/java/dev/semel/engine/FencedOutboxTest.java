@@ -212,19 +212,6 @@ class FencedOutboxTest {
   }
 
   @Test
-  void aSendersFurtherRequestsCountTowardsTheRate() {
-    group.destinations =
-        List.of(
-            Destination.fenced("pay"),
-            Destination.fenced("ship").withCallsPerSecond(250).withConcurrency(2));
-    group.newView();
-    ship.needsFurtherRequest = true;
-    IntStream.range(0, 30).forEach(_ -> group.submit(group.command("flood", "50")));
-    group.runSeconds(4);
-    assertThat(ship.calls).hasSizeBetween(490, 510);
-  }
-
-  @Test
   void aReplacedReceiverHaltsItsDestinationUntilAnOperatorClearsThatAlarm() {
     group.newView().order("a");
     pay.store = "second";

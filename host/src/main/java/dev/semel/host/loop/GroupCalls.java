@@ -35,16 +35,6 @@ final class GroupCalls implements Sender {
       executor.dispatch(() -> pass(sequence, result));
     }
 
-    @Override
-    public void onFurtherRequest() {
-      executor.dispatch(
-          () -> {
-            if (listener != null) {
-              listener.onFurtherRequest();
-            }
-          });
-    }
-
     private void pass(long sequence, Result.OfSend result) {
       if (listener != null) {
         listener.accept(sequence, result);

@@ -429,11 +429,6 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
-  @Override
-  public void onFurtherRequest() {
-    permits.onSecondCall();
-  }
-
   private void onEnded(long sequence, Result.OfSend result) {
     if (result instanceof Result.WithBody response) {
       memory.addAnswer(response.body().length);

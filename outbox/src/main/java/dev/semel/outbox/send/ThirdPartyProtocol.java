@@ -191,16 +191,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
         effect.row().idempotencyKey(effect.id()),
         deadline,
         stop,
-        signingTime,
-        keySinceMillis(effect));
-  }
-
-  /**
-   * A mark does not date the attempts from before a repeat. Nor does the key's lifetime, since a
-   * provider may remember a key for longer.
-   */
-  private static long keySinceMillis(OpenEffect effect) {
-    return effect.row().repeats() > 0 ? 0 : markOf(effect).wallMillis();
+        signingTime);
   }
 
   /**

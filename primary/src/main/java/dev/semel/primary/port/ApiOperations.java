@@ -76,7 +76,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
 
   /** One call. Its path and its parameters are taken apart only if a rule asks about them. */
   final class Request {
-    final String verb;
+    private final String verb;
     private final String target;
     private final byte[] body;
     private String @Nullable [] segments;
@@ -137,7 +137,8 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
       }
       int query = target.indexOf('?');
       // Some servers take a semicolon for a separator too.
-      for (String pair : (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]")) {
+      for (String pair :
+          (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]")) {
         String[] sides = pair.split("=", 2);
         String name = URLDecoder.decode(sides[0], UTF_8);
         if (all.has(name)) {

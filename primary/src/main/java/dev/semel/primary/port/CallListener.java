@@ -7,7 +7,4 @@ package dev.semel.primary.port;
 @FunctionalInterface
 public interface CallListener {
   void accept(long sequence, Result.OfSend result);
-
-  /** The sender makes one more request for a call, which counts towards a declared rate. */
-  default void onFurtherRequest() {}
 }

@@ -51,7 +51,6 @@ public sealed interface EffectCall {
    * @param idempotencyKey the same in every attempt, and never used for another action
    * @param deadline once it has passed, the attempt must fail as certainly not sent
    * @param wallMillis gives, on any thread, the time to sign it with
-   * @param keySinceMillis the wall time from which the provider may have acted under this key
    */
   record ThirdParty(
       long sequence,
@@ -61,13 +60,12 @@ public sealed interface EffectCall {
       String idempotencyKey,
       Deadline deadline,
       CallStop stop,
-      LongSupplier wallMillis,
-      long keySinceMillis)
+      LongSupplier wallMillis)
       implements EffectCall {
     /** A call that is not signed. */
     public ThirdParty(
         long sequence, String path, byte[] body, String idempotencyKey, Deadline deadline) {
-      this(sequence, path, body, null, idempotencyKey, deadline, CallStop.NEVER, () -> 0, 0);
+      this(sequence, path, body, null, idempotencyKey, deadline, CallStop.NEVER, () -> 0);
     }
   }
 }

@@ -242,7 +242,8 @@ public record ReplyRules(
       Meaning meaning, boolean fromService, boolean replay, boolean hasRun, String why) {}
 
   public ReplyRules withRules(List<Rule> others) {
-    return new ReplyRules(List.copyOf(others), replays, preset, fallbacks, operations, trustsStatus);
+    return new ReplyRules(
+        List.copyOf(others), replays, preset, fallbacks, operations, trustsStatus);
   }
 
   /** The same rules, for a destination with this default method and this path in its URL. */
@@ -255,18 +256,9 @@ public record ReplyRules(
     return new ReplyRules(rules, others, preset, fallbacks, operations, trustsStatus);
   }
 
-  /** Whether it says that it is no first answer. Other {@link #replays} may match those too. */
-  public static boolean isSureReplay(Result.Response response) {
-    return USUAL_REPLAY.testFirst(response, MissingNode.getInstance());
-  }
-
   /** Whether the provider would act no second time for a repeat of this call under its key. */
   public boolean allowsRepeat(String path, @Nullable Shape shape) {
     return operations.new Request(path, shape, NO_BODY).isAnyOf(operations.repeatable());
-  }
-
-  public boolean isPost(@Nullable Shape shape) {
-    return operations.new Request("", shape, NO_BODY).verb.equals("POST");
   }
 
   /** Judges the response to an effect with this path, shape and body. */

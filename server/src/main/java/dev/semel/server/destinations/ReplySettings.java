@@ -157,7 +157,9 @@ final class ReplySettings {
         name,
         listed ->
             ApiOperations.matching(
-                listed.stream().flatMap(it -> sets.getOrDefault(it, List.of(it)).stream()).toList()));
+                listed.stream()
+                    .flatMap(it -> sets.getOrDefault(it, List.of(it)).stream())
+                    .toList()));
   }
 
   private static <T> T parsed(SettingsTable table, String name, Function<List<String>, T> parser) {

@@ -142,7 +142,12 @@ final class ShapedExchange extends EffectExchange {
         return result;
       }
       Meaning meaning =
-          endpoint.settings.destination.replies().read(call.path(), call.shape(), call.body(), reply).meaning();
+          endpoint
+              .settings
+              .destination
+              .replies()
+              .read(call.path(), call.shape(), call.body(), reply)
+              .meaning();
       token.onRefused(isUnrepeatable() && meaning != Meaning.RETRY && meaning != Meaning.REFUSED);
       String why = reply + " refused the OAuth token";
       return switch (meaning) {

@@ -126,7 +126,13 @@ class ProviderSenderTest {
             "{}".getBytes(UTF_8),
             "replies.retry = [{ header = 'processed', is = 'no' }]");
 
-    assertThat(rig.destinations.declared().getFirst().replies().read("", null, new byte[0], response).meaning())
+    assertThat(
+            rig.destinations
+                .declared()
+                .getFirst()
+                .replies()
+                .read("", null, new byte[0], response)
+                .meaning())
         .isEqualTo(meaning);
   }
 

@@ -199,7 +199,7 @@ class ShapedCallsTest {
                 fenced
                     ? new EffectCall.Fenced(i, "/" + i, new byte[0], null, null, 0, 0, stop)
                     : new EffectCall.ThirdParty(
-                        i, "/" + i, new byte[0], null, "k", () -> false, stop, () -> 0, 0);
+                        i, "/" + i, new byte[0], null, "k", () -> false, stop, () -> 0);
             sender.send(rig.channel(7, 1, "store"), call, results::put);
           }
           done.accept(true);
@@ -338,8 +338,7 @@ class ShapedCallsTest {
             "k",
             () -> false,
             CallStop.NEVER,
-            () -> 1_234_000,
-            0));
+            () -> 1_234_000));
   }
 
   private static HttpResponse json(int status, String text) {
