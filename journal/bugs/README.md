@@ -218,6 +218,7 @@
 | [A burst of commands that each take the next record got 429](effects/queue-on-disk-refuses-a-burst.md) | fixed |
 | [A burst of compressed answers deposes its primary](effects/compressed-answers-stall-the-loop.md) | fixed |
 | [A burst of large answers deposes its primary](effects/large-answers-stall-the-loop.md) | fixed |
+| [A call that a full restart held could be resolved while a lost history's attempt was still running](effects/held-call-is-given-up-while-a-lost-one-runs.md) | fixed |
 | [A call that the provider had declined was withdrawn after a full restart](effects/declined-call-is-withdrawn-after-a-restart.md) | fixed |
 | [A call that was cancelled before it was emitted acted after a fail-over](effects/call-cancelled-before-it-was-emitted-acts.md) | fixed |
 | [A call that was cancelled during its claim was sent after a fail-over](effects/cancelled-call-keeps-its-mark-during-a-claim.md) | fixed |
@@ -314,6 +315,7 @@
 | [A waiting repeat ignored a success that an operator had resolved](effects/waiting-repeat-ignores-a-resolved-success.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
 | [After a change of host, an effect could be given up while an equal call ran](effects/resolve-after-a-move-asks-one-host.md) | fixed |
+| [After a full restart, a keyed call was sent to a new account although a lost history had made it](effects/lost-call-is-repeated-at-a-new-account.md) | fixed |
 | [After a power cut, a declined card waited for an operator](effects/decline-after-a-power-cut-needs-an-operator.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
@@ -277,6 +278,7 @@ class FullRestartTest {
       app.run(tx -> tx.put("a", 1));
       group.runSeconds(1);
     }
+    group.runSeconds(40); // Until then, a lost history's call may be running.
     group.ask(
         new GroupRequest.ResolveEffect(
             booked.effects().getFirst(), FakeServices.OK, EffectReport.State.WAITING, 0));
@@ -286,5 +288,63 @@ class FullRestartTest {
     group.release();
     group.runSeconds(2);
     assertThat(pay.calls).containsExactly("\"text\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void aKeyedEffectWaitsIfItsAccountHasChangedSinceALostHistoryMayHaveSentIt(
+      boolean changesLater, boolean restartsAgain) {
+    long[] account = {1};
+    Destination cards = Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1));
+    group.destinations = List.of(cards.withAccount(() -> account[0]), Destination.fenced("ship"));
+    group.newView().ask(new GroupRequest.SetPaused("pay", true));
+    group.order("old");
+    group.runSeconds(1);
+    int snapshot = group.commit;
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    ship.down = true;
+    group.runSeconds(1);
+    assertThat(pay.calls).containsExactly("old");
+
+    account[0] = changesLater ? 1 : 2;
+    group.restartAll(snapshot);
+    group.runSeconds(1);
+    account[0] = 2;
+    group.runSeconds(1);
+    if (restartsAgain) {
+      group.restartAll(group.commit);
+    }
+    group.order("new");
+    group.newView().ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(10);
+    assertThat(pay.calls).containsExactly("old", "new");
+    assertThat(group.report("pay").hold()).contains("restarted");
+
+    group.release();
+    group.runSeconds(5);
+    assertThat(pay.calls).containsExactly("old", "new", "old");
+  }
+
+  @Test
+  void aHeldEffectCannotBeGivenUpWhileALostHistorysCallMayBeRunning() {
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    EffectId id = ((GroupReply.Done) group.order("o")).effects().getFirst();
+    group.runSeconds(1);
+    int snapshot = group.commit;
+    pay.connectMillis = 5_000;
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(1);
+    assertThat(pay.sent).hasSize(1);
+
+    group.restartAll(snapshot);
+    var refusal = new ServiceAnswer(false, 400, new byte[0]);
+    var giveUp = new GroupRequest.ResolveEffect(id, refusal, EffectReport.State.WAITING, 0);
+    assertThat(pay.actions).isEmpty();
+    assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Failure.class);
+
+    group.runSeconds(60);
+    assertThat(pay.actions).containsExactly("o");
+    assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Effects.class);
   }
 }

@@ -159,10 +159,10 @@ final class EffectReports {
         : null;
   }
 
-  /** Whether an earlier primary may still be making a call for this effect. */
+  /** Whether an earlier primary, even a lost history's, may still be making a call for it. */
   private boolean mayHaveEarlierCall(OpenEffect effect) {
-    return effect.isInDoubt()
-        && isOfEarlierPrimary(effect.sequence, effect.row())
+    return ((effect.isInDoubt() && isOfEarlierPrimary(effect.sequence, effect.row()))
+            || restartCheck.mayHaveSent(effect))
         && !protocol.haveEarlierCallsEnded(ports.nanos());
   }
 

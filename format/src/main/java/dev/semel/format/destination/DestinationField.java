@@ -25,6 +25,10 @@ public enum DestinationField implements Fields.Field {
 
   /** The highest sequence of a retired destination in all that its restores have read. */
   RECEIVER_BOUND(64),
+  /** The op at which its address last changed while a restart of every member was unreleased. */
+  MOVED_OP(95),
+  /** The last command ID before that restart. */
+  MOVED_THROUGH(96),
   ;
 
   private final int tag;

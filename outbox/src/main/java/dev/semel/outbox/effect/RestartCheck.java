@@ -1,9 +1,12 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.format.FeatureLevel;
+import dev.semel.format.Fields;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
+import dev.semel.format.effect.EffectField;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectProgress.HeldRefusal;
 import dev.semel.format.effect.EffectRow;
@@ -65,7 +68,7 @@ public record RestartCheck(
     } else if (!mayHaveSent(effect) || !(effect.row().progress() instanceof EffectProgress.Plain)) {
       return false;
     }
-    if (!honoursKey(effect)) {
+    if (!honoursKey(effect) || mayHaveGoneElsewhere(effect.row())) {
       return holdsWithdrawal(effect);
     } else if (isKeyRemembered(effect.row())) {
       return false;
@@ -79,6 +82,38 @@ public record RestartCheck(
 
   private boolean honoursKey(OpenEffect effect) {
     return destinationState.channel().destination().honoursKey(effect.row().intent());
+  }
+
+  /** Whether a lost history may have used its key at an address that is not the present one. */
+  private boolean mayHaveGoneElsewhere(EffectRow effect) {
+    Fields<DestinationField> fields = destinationState.record().fields();
+    return hasMoved()
+        || (fields.number(DestinationField.MOVED_OP) > releasedOp()
+            && (effect.commandId() <= fields.number(DestinationField.MOVED_THROUGH)
+                || effect.fields().number(EffectField.RESTART_MILLIS) != 0));
+  }
+
+  /** Whether the log has another address than this node's settings. A new destination has none. */
+  private boolean hasMoved() {
+    String logged = destinationState.record().calls().address();
+    return !logged.isEmpty() && !destinationState.isKeyScope(destinationState.bind(logged));
+  }
+
+  /** Logs a third party's present address, and which calls may have gone to its former one. */
+  public void logAddress() {
+    DestinationRecord record = destinationState.record();
+    String address = destinationState.keyScope();
+    if (address.equals(record.calls().address())) {
+      return;
+    } else if (releasedOp() < restart.op() && hasMoved()) {
+      record =
+          record.withFields(
+              record
+                  .fields()
+                  .with(DestinationField.MOVED_OP, log.tipOp())
+                  .with(DestinationField.MOVED_THROUGH, restart.lastCommandId()));
+    }
+    destinationState.update(record.withAddress(address));
   }
 
   /** Whether the log can store a refusal that waits for a release. */

@@ -107,10 +107,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
         || (leaseMillis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
       destinationState.update(destinationState.record().withLease(leaseMillis));
     }
-    String address = destinationState.keyScope();
-    if (!address.equals(destinationState.record().calls().address())) {
-      destinationState.update(destinationState.record().withAddress(address));
-    }
+    restartCheck.logAddress();
     if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
       confirmed = asked;
       asked = null;
@@ -352,12 +349,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
     return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated());
   }
 
-  private static boolean isSameService(String one, String other) {
-    return one.equals(other) || one.equals(other + "/") || other.equals(one + "/");
-  }
-
   private boolean isInScope(EffectProgress.Marked mark) {
-    return isSameService(mark.address(), destinationState.keyScope());
+    return destinationState.isKeyScope(mark.address());
   }
 
   private static EffectProgress.Marked markOf(OpenEffect effect) {
