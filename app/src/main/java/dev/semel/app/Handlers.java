@@ -10,12 +10,14 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.app.codec.Codecs;
+import dev.semel.app.codec.InputShapes;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -76,7 +78,7 @@ public final class Handlers {
     public <T> T body(Class<T> type) {
       HandlerStack.requireRoom();
       return isReply
-          ? Codecs.readReply(answer.body(), type)
+          ? ValueJson.readReply(answer.body(), type)
           : ValueJson.readAnswer(answer.body(), type);
     }
   }
@@ -108,11 +110,14 @@ public final class Handlers {
     this.settings = settings;
     worker = application instanceof Worker remote ? remote : null;
     HandlerStack.requireRoom(); // Its class must not be initialised on a handler's stack.
+    List<String> faults = new ArrayList<>();
     application.register(
         new Registry() {
           @Override
           public <I> void command(
               String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+            InputShapes.faultsOf(handler instanceof Binding own ? own.input() : input)
+                .forEach(it -> faults.add("the command %s of %s: %s".formatted(name, app, it)));
             ValueJson.expectInput(input);
             add(
                 commands,
@@ -137,6 +142,9 @@ public final class Handlers {
           }
         },
         settings);
+    if (!faults.isEmpty()) {
+      throw new RefusedInputs(faults);
+    }
   }
 
   /** Binds a command's input, and gives it to its handler. */

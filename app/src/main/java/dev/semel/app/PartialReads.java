@@ -1,12 +1,10 @@
 package dev.semel.app;
 
 import dev.semel.app.codec.Codecs;
-import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.StoredJson;
+import dev.semel.app.json.WriterNotes;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** Keeps a run from losing the fields of records that it has read as classes which lack them. */
 final class PartialReads {
@@ -21,14 +19,13 @@ final class PartialReads {
    */
   private final Map<Object, Object> jsonSources = new HashMap<>();
 
-  /** By a record's name, the renames that it notes. A class may carry their fields unknowingly. */
-  private final Map<String, Set<Integer>> renames = new HashMap<>();
-
-  private final CarriedOrder order = new CarriedOrder();
+  /**
+   * By a record's name, its notes. A class may carry the fields that they are about unknowingly.
+   */
+  private final Map<String, WriterNotes> notes = new HashMap<>();
 
   void add(String name, StoredJson.Bound<?> record) {
-    record.carried().forEach(order::add);
-    renames.computeIfAbsent(name, _ -> new HashSet<>()).addAll(record.renames());
+    notes.merge(name, record.notes(), WriterNotes::and);
     String lack = record.lacks();
     if (lack != null) {
       lacks.put(name, lack);
@@ -43,7 +40,7 @@ final class PartialReads {
 
   void onPurged() {
     lacks.clear();
-    renames.clear();
+    notes.clear();
   }
 
   void onJson(byte[] json, Object value) {
@@ -55,9 +52,9 @@ final class PartialReads {
 
   byte[] toRecord(String name, Object value) {
     if (value instanceof byte[] && jsonSources.containsKey(value)) {
-      var _ = Codecs.write(jsonSources.get(value), narrowClasses, Set.of(), order);
+      var _ = Codecs.write(jsonSources.get(value), narrowClasses, WriterNotes.NONE);
     }
-    return Codecs.write(value, narrowClasses, renames.getOrDefault(name, Set.of()), order);
+    return Codecs.write(value, narrowClasses, notes.getOrDefault(name, WriterNotes.NONE));
   }
 
   void checkReplacing(String name) {

@@ -169,7 +169,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
       return Optional.of(type.cast(stored));
     }
     StoredJson.Bound<T> record = Codecs.read(stored, type);
-    if (record.lacks() != null || !record.renames().isEmpty() || !record.carried().isEmpty()) {
+    if (record.bindsWrites()) {
       partialReads = Objects.requireNonNullElseGet(partialReads, PartialReads::new);
       partialReads.add(name, record);
     }

@@ -28,10 +28,14 @@ class CarriedAmountsTest {
   @Test
   void anInputThatItsSpellingWouldChangeFailsTheSender() {
     record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) Money amount) {}
-    for (Object value :
-        List.of(new Vouchers(Map.of(new Money(25), 1)), new Quoted(new Money(25)))) {
-      assertThat(Courier.carry(Way.MESSAGE, value, value.getClass())).isEmpty();
-    }
+    assertThat(Courier.carry(Way.MESSAGE, new Quoted(new Money(25)), Quoted.class)).isEmpty();
+  }
+
+  @Test
+  void aKeyWithTwoMeaningsFailsTheReaderOfAReply() {
+    Object counts = Map.of("counts", Map.of(new Money(25), 1));
+    assertThatThrownBy(() -> Courier.carry(Way.REPLY, counts, Vouchers.class))
+        .hasMessageContaining("could mean 25 or 2500");
   }
 
   @ParameterizedTest
@@ -39,9 +43,6 @@ class CarriedAmountsTest {
   void anAmountInTextWithTwoMeaningsFailsItsReader(Way way) {
     record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) List<Money> amounts) {}
     record Unquoted(List<Money> amounts) {}
-    assertThatThrownBy(
-            () -> Courier.carry(way, Map.of("counts", Map.of(new Money(25), 1)), Vouchers.class))
-        .hasMessageContaining("could mean 25 or 2500");
     Object texts = Map.of("amounts", List.of("25"));
     assertThatThrownBy(() -> Courier.carry(way, texts, Quoted.class))
         .hasMessageContaining("could mean 25 or 2500");
@@ -66,6 +67,6 @@ class CarriedAmountsTest {
   @Test
   void aKeyMayHaveASpellingOfItsOwn() {
     record Counts(Map<Euros, Integer> of) {}
-    assertArrives(Way.TIMER, new Counts(Map.of(new Euros(2500), 1)));
+    assertArrives(Way.REPLY, new Counts(Map.of(new Euros(2500), 1)));
   }
 }

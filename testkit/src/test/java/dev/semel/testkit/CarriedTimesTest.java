@@ -2,148 +2,136 @@ package dev.semel.testkit;
 
 import static dev.semel.testkit.Courier.assertArrives;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import dev.semel.app.codec.Codecs;
 import dev.semel.testkit.Courier.Way;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A time keeps its zone ID between handlers, unless it is read as text. */
+/** No handler gets a time whose region or unit had to be guessed. */
 class CarriedTimesTest {
+  private static final String TEXT = "2027-01-01T00:00:00+01:00";
+  private static final ZonedDateTime IN_BERLIN = ZonedDateTime.parse(TEXT + "[Europe/Berlin]");
+  private static final Instant JUNE_1972 = Instant.parse("1972-06-01T00:00:00Z");
+
   record Renewal(ZonedDateTime due) {}
-
-  private static final ZonedDateTime IN_BERLIN =
-      ZonedDateTime.parse("2027-01-01T00:00+01:00[Europe/Berlin]");
-
-  @ParameterizedTest
-  @EnumSource(Way.class)
-  void aTimeKeepsItsZone(Way way) {
-    assertArrives(way, new Renewal(IN_BERLIN));
-  }
 
   record Slot(String due) {}
 
-  @Test
-  void onlyACommandThatReadsATimeGetsItsZoneId() {
-    assertThat(Courier.carry(Way.MESSAGE, Map.of("due", IN_BERLIN), Slot.class))
-        .contains(new Slot("2027-01-01T00:00:00+01:00"));
-    assertThat(Courier.carry(Way.MESSAGE, Map.of("due", IN_BERLIN), Renewal.class))
-        .contains(new Renewal(IN_BERLIN));
-    String text = "2027-01-01T00:00:00+01:00[Europe/Berlin]";
-    assertThat(Courier.carry(Way.MESSAGE, Map.of("due", text), Slot.class))
-        .contains(new Slot(text));
+  public record Shown(long seconds) {
+    public ZonedDateTime getDue() {
+      return IN_BERLIN;
+    }
   }
 
-  @Test
-  void aReplysTimeThatIsReadAsTextHasNoZoneId() {
-    assertThat(Courier.carry(Way.REPLY, new Renewal(IN_BERLIN), Slot.class))
-        .contains(new Slot("2027-01-01T00:00:00+01:00"));
-    assertThat((byte[]) Courier.carry(Way.REPLY, IN_BERLIN, byte[].class).orElseThrow())
-        .asString()
-        .isEqualTo("\"2027-01-01T00:00:00+01:00\"");
-    String text = "2027-01-01T00:00:00+01:00[Europe/Berlin]";
-    assertThat(Courier.carry(Way.REPLY, Map.of("due", text), Slot.class)).contains(new Slot(text));
+  public static class Bean {
+    public ZonedDateTime due = IN_BERLIN;
+  }
+
+  public static class KeyedBean {
+    public Map<Object, Long> due = Map.of(IN_BERLIN, 1L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RECORD", "TIMER", "MESSAGE"})
+  void aTimeKeepsItsRegionInItsOwnClass(Way way) {
+    record Moves(Map<ZonedDateTime, ZonedDateTime> to) {}
+    assertArrives(way, new Renewal(IN_BERLIN));
+    assertArrives(way, IN_BERLIN);
+    assertArrives(way, new Moves(Map.of(IN_BERLIN, IN_BERLIN)));
+    assertArrives(way, new Shown(1));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
-  void oneTimeMayBeReadAsATimeAndAsText(Way way) {
-    record Two(ZonedDateTime due, ZonedDateTime start) {}
-    record Mixed(String start, ZonedDateTime due) {}
-    record TextRenamed(ZonedDateTime due, @JsonAlias("start") String from) {}
-    record TimeRenamed(@JsonAlias("due") ZonedDateTime until, String start) {}
-    String text = "2027-01-01T00:00:00+01:00";
-    for (Object read :
-        List.of(
-            new Mixed(text, IN_BERLIN),
-            new TextRenamed(IN_BERLIN, text),
-            new TimeRenamed(IN_BERLIN, text))) {
-      assertThat(Courier.carry(way, new Two(IN_BERLIN, IN_BERLIN), read.getClass())).contains(read);
-    }
-    assertArrives(way, new Mixed(text + "[Europe/Berlin]", IN_BERLIN));
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: zone-leaks-into-text-beside-its-time")
-  void soItMayIfBothFieldsAreRenamed() {
+  void aRegionForAnotherClassFailsItsWriter(Way way) {
     record Two(ZonedDateTime due, ZonedDateTime start) {}
     record BothRenamed(@JsonAlias("due") ZonedDateTime until, @JsonAlias("start") String from) {}
-    for (Way way : List.of(Way.TIMER, Way.MESSAGE, Way.REPLY)) {
-      assertThat(Courier.carry(way, new Two(IN_BERLIN, IN_BERLIN), BothRenamed.class))
-          .contains(new BothRenamed(IN_BERLIN, "2027-01-01T00:00:00+01:00"));
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
-  void aTextKeepsItsZoneIdBesideAnEqualTime(Way way) {
-    record Mixed(String start, ZonedDateTime due) {}
-    String text = "2027-01-01T00:00:00+01:00";
-    Mixed spelt = new Mixed(text + "[Europe/Berlin]", IN_BERLIN);
-    record Texts(String start, String due) {}
-    assertThat(Courier.carry(way, spelt, Texts.class)).contains(new Texts(spelt.start, text));
+    assertThat(Courier.carry(way, new Two(IN_BERLIN, IN_BERLIN), BothRenamed.class)).isEmpty();
+    assertThat(Courier.carry(way, Map.of("due", IN_BERLIN), Renewal.class)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("Known issue: zone-leaks-into-text-beside-its-time")
-  void soItMayAsAMapsKeyAndItsValue() {
-    record Moves(Map<ZonedDateTime, ZonedDateTime> to) {}
-    record ToText(Map<ZonedDateTime, String> to) {}
-    record FromText(Map<String, ZonedDateTime> to) {}
-    String text = "2027-01-01T00:00:00+01:00";
-    Moves moves = new Moves(Map.of(IN_BERLIN, IN_BERLIN));
-    for (Way way : List.of(Way.TIMER, Way.MESSAGE, Way.REPLY)) {
-      for (Object read :
-          List.of(new ToText(Map.of(IN_BERLIN, text)), new FromText(Map.of(text, IN_BERLIN)))) {
-        assertThat(Courier.carry(way, moves, read.getClass())).contains(read);
+  void soItDoesWhereverItStands() {
+    record Patterned(@JsonFormat(pattern = "yyyy-MM-dd HH:mm VV") ZonedDateTime due) {}
+    for (Object value :
+        List.of(
+            new Renewal(IN_BERLIN),
+            IN_BERLIN,
+            List.of(IN_BERLIN),
+            Map.of(IN_BERLIN, 1),
+            new Patterned(IN_BERLIN),
+            new Shown(1),
+            new Bean(),
+            new KeyedBean())) {
+      for (Throwable refusal :
+          List.of(
+              catchThrowable(() -> Codecs.writeReply(value)),
+              catchThrowable(() -> Codecs.writeInput(value, Slot.class)),
+              catchThrowable(() -> Codecs.writeInput(value, null)))) {
+        assertThat(refusal).hasMessageContaining("Send an OffsetDateTime and a ZoneId");
       }
     }
   }
 
-  public record Parsed(String due) {
-    public ZonedDateTime getDueTime() {
-      return ZonedDateTime.parse(due);
-    }
+  @ParameterizedTest
+  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
+  void anOffsetAZoneAndTextArriveAsTheyAre(Way way) {
+    record Parts(OffsetDateTime due, ZoneId zone) {}
+    record Texts(String due, String zone) {}
+    Parts parts = new Parts(IN_BERLIN.toOffsetDateTime(), IN_BERLIN.getZone());
+    assertThat(Courier.carry(way, parts, Texts.class)).contains(new Texts(TEXT, "Europe/Berlin"));
+    assertThat(Courier.carry(way, new Renewal(IN_BERLIN.withFixedOffsetZone()), Slot.class))
+        .contains(new Slot(TEXT));
+    String spelt = TEXT + "[Europe/Berlin]";
+    assertThat(Courier.carry(way, Map.of("due", spelt), Slot.class)).contains(new Slot(spelt));
+  }
+
+  @Test
+  void aProviderAndAClientStillGetTheOffsetAlone() {
+    assertThat(Codecs.writeMessage(new Renewal(IN_BERLIN)))
+        .asString()
+        .isEqualTo("{\"due\":\"" + TEXT + "\"}");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
-  void aTextHasNoZoneIdThoughAGetterParsesIt(Way way) {
-    assertThat(Courier.carry(way, new Renewal(IN_BERLIN), Parsed.class))
-        .contains(new Parsed("2027-01-01T00:00:00+01:00"));
+  @EnumSource(Way.class)
+  void aNumberIsReadInTheUnitThatItsFormatNames(Way way) {
+    record Millis(
+        @JsonFormat(shape = Shape.NUMBER_INT, without = Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+            Instant born) {}
+    record Seconds(
+        @JsonFormat(shape = Shape.NUMBER, with = Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+            Instant born) {}
+    assertThat(Courier.carry(way, Map.of("born", JUNE_1972.toEpochMilli()), Millis.class))
+        .contains(new Millis(JUNE_1972));
+    assertThat(Courier.carry(way, Map.of("born", JUNE_1972.getEpochSecond()), Seconds.class))
+        .contains(new Seconds(JUNE_1972));
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
-  void aTextHasNoZoneIdThoughAConstructorComparesEqualTimes(Way way) {
-    record Three(ZonedDateTime start, ZonedDateTime end, ZonedDateTime due) {}
-    record Booking(ZonedDateTime start, ZonedDateTime end, String due) {
-      Booking {
-        if (!start.getZone().equals(end.getZone())) {
-          throw new IllegalArgumentException("two zones");
-        }
-      }
-    }
-    assertThat(Courier.carry(way, new Three(IN_BERLIN, IN_BERLIN, IN_BERLIN), Booking.class))
-        .contains(new Booking(IN_BERLIN, IN_BERLIN, "2027-01-01T00:00:00+01:00"));
-  }
-
-  public record Shown(ZonedDateTime due) {
-    public String getDueText() {
-      return due.format(DateTimeFormatter.ISO_ZONED_DATE_TIME);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
-  void aTimeKeepsItsZoneThoughAGetterShowsItAsText(Way way) {
-    record Sent(ZonedDateTime due) {}
-    assertThat(Courier.carry(way, new Sent(IN_BERLIN), Shown.class)).contains(new Shown(IN_BERLIN));
+  @Test
+  void anOutcomeTakesNoWholeNumberWhoseFormatNamesNoUnit() {
+    record Born(@JsonFormat(shape = Shape.NUMBER_INT) Instant at) {}
+    record Lasts(@JsonFormat(shape = Shape.NUMBER_INT) Duration time) {}
+    assertThatThrownBy(() -> Courier.carry(Way.REPLY, new Born(JUNE_1972), Born.class))
+        .hasMessageContaining("names no unit");
+    assertThatThrownBy(() -> Courier.carry(Way.REPLY, Map.of("time", 5000), Lasts.class))
+        .hasMessageContaining("names no unit");
+    assertArrives(Way.REPLY, new Lasts(Duration.ofMillis(5001)));
+    assertArrives(Way.RECORD, new Born(IN_BERLIN.toInstant()));
   }
 }

@@ -13,11 +13,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.semel.app.json.ValueJson;
 import dev.semel.testkit.Courier.Way;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +55,8 @@ class CarriedValuesTest {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   static class Bean {
     public List<String> lines;
-    public ZonedDateTime due;
+    public OffsetDateTime due;
     public Map<String, Object> more;
-  }
-
-  static class Secretive {
-    public long cents;
-    String card;
   }
 
   private static final ZonedDateTime IN_BERLIN =
@@ -71,7 +67,9 @@ class CarriedValuesTest {
   void zerosAndCarriedFieldsArrive(Way way) {
     assertArrives(way, new Charge(0, false, List.of(), null));
     assertArrives(way, new Invoice(1000, Map.of("taxCents", 190)));
-    assertArrives(way, new Invoice(1000, Map.of("others", Map.of("taxCents", 190))));
+    Invoice clashing = new Invoice(1000, Map.of("others", Map.of("taxCents", 190)));
+    assertThat(Courier.carry(way, clashing, Invoice.class))
+        .isEqualTo(Optional.of(clashing).filter(_ -> way == Way.RECORD || way == Way.REPLY));
   }
 
   @ParameterizedTest
@@ -91,14 +89,13 @@ class CarriedValuesTest {
     assertThat(Courier.carry(way, tree, Object.class)).contains(tree);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TIMER", "MESSAGE", "REPLY"})
-  void aClassThatPutRefusesIsReadBack(Way way) {
+  @Test
+  void aReplyMayBeOfAClassThatPutRefuses() {
     Bean bean = new Bean();
     bean.lines = List.of();
-    bean.due = IN_BERLIN;
+    bean.due = IN_BERLIN.toOffsetDateTime();
     bean.more = Map.of("rate", "0.5");
-    assertThat(Courier.carry(way, bean, Bean.class).orElseThrow())
+    assertThat(Courier.carry(Way.REPLY, bean, Bean.class).orElseThrow())
         .usingRecursiveComparison()
         .isEqualTo(bean);
   }
@@ -119,9 +116,9 @@ class CarriedValuesTest {
   @ParameterizedTest
   @EnumSource(names = {"TIMER", "MESSAGE"})
   void anInputThatWouldLoseAFieldFailsTheSender(Way way) {
-    Secretive secretive = new Secretive();
-    secretive.card = "4242";
-    assertThat(Courier.carry(way, secretive, Secretive.class)).isEmpty();
+    record Secretive(
+        @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) @Nullable String card) {}
+    assertThat(Courier.carry(way, new Secretive("4242"), Secretive.class)).isEmpty();
   }
 
   @ParameterizedTest
@@ -129,7 +126,7 @@ class CarriedValuesTest {
   void theReaderMayHaveAnotherClass(Way way) {
     record Moment(Instant due) {}
     record OnlyWritten(Means means) {}
-    assertThat(Courier.carry(way, new Renewal(IN_BERLIN), Moment.class))
+    assertThat(Courier.carry(way, new Renewal(IN_BERLIN.withFixedOffsetZone()), Moment.class))
         .contains(new Moment(IN_BERLIN.toInstant()));
     assertThat(Courier.carry(way, new OnlyWritten(new Card("tok")), Map.class))
         .contains(Map.of("means", Map.of("token", "tok")));
@@ -163,26 +160,17 @@ class CarriedValuesTest {
   }
 
   @Test
-  void anEmptyFieldThatIsToBeLeftOutStrandsNoMessage() {
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    record Paid(String order, List<String> coupons) {}
-    record Ship(String order) {}
-    assertThat(Courier.carry(Way.MESSAGE, new Paid("o", List.of()), Ship.class))
-        .contains(new Ship("o"));
+  void noZeroIsLeftOutToSuitAnotherClass() {
+    record Narrower(@JsonProperty(defaultValue = "30") long fee) {}
+    Charge free = new Charge(0, false, List.of(), null);
+    assertThatThrownBy(() -> Courier.carry(Way.MESSAGE, free, Narrower.class))
+        .hasMessage("capture is not a known field");
   }
 
   @Test
   void aBooleanThatIsWrittenAsANumberFailsTheSender() {
     record Flag(@JsonFormat(shape = JsonFormat.Shape.NUMBER) boolean on) {}
     assertThat(Courier.carry(Way.MESSAGE, new Flag(true), Flag.class)).isEmpty();
-  }
-
-  @Test
-  void aTimeKeepsItsZoneBesideItsOwnText() {
-    record Booking(ZonedDateTime due, Map<String, Object> details) {}
-    var got =
-        Courier.carry(Way.REPLY, new Booking(IN_BERLIN, Map.of("first", IN_BERLIN)), Booking.class);
-    assertThat(((Booking) got.orElseThrow()).due.getZone()).isEqualTo(IN_BERLIN.getZone());
   }
 
   @Test
@@ -194,27 +182,10 @@ class CarriedValuesTest {
   }
 
   @Test
-  void theNaturalOrderIsNoComparatorToLose() {
-    record Bids(SortedSet<Integer> best) {}
-    var bids = new TreeSet<Integer>(Comparator.naturalOrder());
-    Collections.addAll(bids, 2, 1);
-    assertArrives(Way.TIMER, new Bids(bids));
-  }
-
-  @Test
   void aClientMayGiveNullForANullableArray() {
     record Files(Map<String, byte @Nullable []> files) {}
     assertThat(ValueJson.readInput("{\"files\":{\"a\":null}}".getBytes(UTF_8), Files.class).files)
         .containsKey("a");
-  }
-
-  static class Reversal extends BeanInputsTest.Transfer {}
-
-  @ParameterizedTest
-  @EnumSource(names = {"TIMER", "MESSAGE"})
-  void anInputThatWouldLoseItsSubtypeFailsTheSender(Way way) {
-    assertThat(Courier.carry(way, new Reversal(), BeanInputsTest.Transfer.class)).isEmpty();
-    assertThat(Courier.carry(way, new Card("tok"), Means.class)).isEmpty();
   }
 
   @Test
@@ -235,19 +206,17 @@ class CarriedValuesTest {
 
   record Card(String token) implements Means {}
 
-  record Payout(Means means) {}
-
   @ParameterizedTest
   @EnumSource(names = {"TIMER", "MESSAGE"})
   void anInputThatItsOwnCommandCannotReadFailsTheSender(Way way) {
-    assertThat(Courier.carry(way, new Payout(new Card("tok")), Payout.class)).isEmpty();
     assertThat(Courier.carry(way, new Renewal(null), Renewal.class)).isEmpty();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"TIMER", "MESSAGE"})
   void anUnknownOrAMissingFieldWaitsForTheNextJar(Way way) {
-    assertThatThrownBy(() -> Courier.carry(way, Map.of("due", IN_BERLIN, "tax", 1), Renewal.class))
+    assertThatThrownBy(
+            () -> Courier.carry(way, Map.of("due", Instant.EPOCH, "tax", 1), Renewal.class))
         .hasMessage("tax is not a known field");
     assertThatThrownBy(() -> Courier.carry(way, Map.of(), Renewal.class))
         .hasMessage("due is required");

@@ -22,17 +22,19 @@ final class Courier implements Application {
   }
 
   private final Object value;
+  private final Class<?> input;
   private Class<?> type;
   private final List<Object> arrived = new ArrayList<>();
 
-  private Courier(Object value, Class<?> type) {
+  private Courier(Way way, Object value, Class<?> type) {
+    this.input = way == Way.TIMER || way == Way.MESSAGE ? type : String.class;
     this.value = value;
     this.type = type;
   }
 
   /** What arrives, read as {@code type}. It is empty if the run that wrote the value has failed. */
   static Optional<Object> carry(Way way, Object value, Class<?> type) {
-    Courier courier = new Courier(value, type);
+    Courier courier = new Courier(way, value, type);
     Sandbox semel = new Sandbox(courier);
     try {
       semel.command("ada", "start", way);
@@ -56,7 +58,7 @@ final class Courier implements Application {
    * Stores a value, has a run for each class read it and put it back, and returns the last read.
    */
   static Object rewrite(Object value, Class<?>... jars) {
-    Courier courier = new Courier(value, value.getClass());
+    Courier courier = new Courier(Way.RECORD, value, value.getClass());
     Sandbox semel = new Sandbox(courier);
     semel.command("ada", "start", Way.RECORD);
     for (Class<?> jar : jars) {
@@ -74,7 +76,7 @@ final class Courier implements Application {
   @Override
   public void register(Registry registry, Settings settings) {
     registry.command("start", Way.class, this::start);
-    registry.command("take", type, (_, got) -> arrived.add(got));
+    registry.command("take", input, (_, got) -> arrived.add(got));
     registry.command(
         "rewrite",
         Way.class,

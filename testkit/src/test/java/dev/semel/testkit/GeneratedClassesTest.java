@@ -7,6 +7,7 @@ import dev.semel.testkit.Courier.Way;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,9 @@ class GeneratedClassesTest {
   void aValueArrivesEqual(Way way) {
     for (Object[] values : cases) {
       for (Object value : List.of(values[0], values[2])) {
-        assertThat(Courier.carry(way, value, value.getClass())).contains(value);
+        boolean isRefused = way == Way.REPLY && value.toString().contains("[Europe/Berlin]");
+        assertThat(Courier.carry(way, value, value.getClass()))
+            .isEqualTo(Optional.of(value).filter(_ -> !isRefused));
       }
     }
   }

@@ -7,11 +7,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.app.json.ApplicationTypes;
-import dev.semel.app.json.CarriedOrder;
 import dev.semel.app.json.MalformedInput;
-import dev.semel.app.json.Renames;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
+import dev.semel.app.json.WriterNotes;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.time.ZoneId;
@@ -117,30 +116,26 @@ public final class Codecs {
    * @throws IllegalArgumentException if the value would not read back as it is
    */
   public static byte[] write(Object value) {
-    return write(value, Map.of(), Set.of(), null);
+    return write(value, Map.of(), WriterNotes.NONE);
   }
 
   /**
    * Also refuses a value that holds one of these classes, each of which is given with why.
    *
-   * @param renames those to keep of the record that it replaces
+   * @param kept the notes of the record that it replaces
    */
-  public static byte[] write(
-      Object value,
-      Map<Class<?>, String> refused,
-      Set<Integer> renames,
-      @Nullable CarriedOrder order) {
+  public static byte[] write(Object value, Map<Class<?>, String> refused, WriterNotes kept) {
     if (requireNonNull(value, "value") instanceof byte[] bytes) {
       return bytes.clone();
     }
     try {
       JsonOutput out = JsonOutput.toStore(refused);
-      out.order = order;
       OUTERMOST.get(value.getClass()).write(value, out);
-      if (!renames.isEmpty() && PLAIN.get(value.getClass()).isEmpty()) {
-        renames.forEach(out::addRename);
+      out.omitsGetters |= kept.omitsGetters();
+      if (!kept.renames().isEmpty() && PLAIN.get(value.getClass()).isEmpty()) {
+        kept.renames().forEach(out::addRename);
       }
-      return out.renames.isEmpty() ? out.toArray() : Renames.append(out.toArray(), out.renames);
+      return out.toStored();
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
     }
@@ -181,78 +176,55 @@ public final class Codecs {
    * @throws IllegalArgumentException if that is the value's, and would not get it as it is
    */
   public static byte[] writeInput(@Nullable Object value, @Nullable Class<?> target) {
-    if (value == null || target == null) {
-      return writeWhole(value);
-    } else if (!ApplicationTypes.of(value.getClass()).contains(target)) {
-      byte[] whole = writeWhole(value);
-      byte[] json =
-          value instanceof byte[] || PLAIN.get(value.getClass()).isPresent()
-              ? whole
-              : ForeignInput.fit(whole, value, target);
-      if (!ApplicationTypes.of(target).isEmpty() && !prepare(target)) {
-        ValueJson.requireFieldsOf(target, ValueJson.normalize(json), value);
-      }
-      return json;
+    if (value == null
+        || value instanceof byte[]
+        || (target != value.getClass()
+            && !ApplicationTypes.of(value.getClass()).contains(target))) {
+      return writeReply(value);
     }
-    byte[] json = writeOwnInput(value);
-    if (target != value.getClass()) {
-      ValueJson.requireKeepsItsClass(json, value, target);
-    }
-    return json;
-  }
-
-  private static byte[] writeOwnInput(Object value) {
-    byte[] json;
     try {
       JsonOutput out = new JsonOutput(true);
       BY_CLASS.get(value.getClass()).codec.write(value, out);
-      json = out.toArray();
+      byte[] json = out.toArray();
       return out.mayLackAValue ? orFromAccessors(json, value) : json;
-    } catch (NotStorable butMayArriveWhole) {
-      json = ValueJson.writeCarried(value);
+    } catch (NotStorable e) {
+      throw cannotBePassed(value, e.at(value.getClass().getTypeName()));
     }
-    ValueJson.requireReadsBack(json, value);
-    return json;
   }
 
   /** An accessor may give a default in the place of a null that the command would refuse. */
   private static byte[] orFromAccessors(byte[] ofFields, Object value) {
     try {
-      ValueJson.requireReadsBack(ofFields, value);
+      var _ = readCarried(ofFields, value.getClass());
       return ofFields;
-    } catch (IllegalArgumentException unfit) {
+    } catch (MalformedInput | IllegalStateException unfit) {
       try {
-        byte[] given = writeWhole(value);
-        if (Arrays.equals(given, writeWhole(readCarried(given, value.getClass())))) {
+        byte[] given = writeReply(value);
+        if (Arrays.equals(given, writeReply(readCarried(given, value.getClass())))) {
           return given;
         }
-      } catch (MalformedInput | IllegalStateException alsoUnfit) {
+      } catch (RuntimeException alsoUnfit) {
         unfit.addSuppressed(alsoUnfit);
       }
-      throw unfit;
+      throw cannotBePassed(value, unfit);
     }
   }
 
-  /** Writes what a message's command has returned, for a jar's outcome handler. */
-  public static byte[] writeReply(@Nullable Object value) {
-    byte[] whole = writeWhole(value);
-    return value == null || PLAIN.get(value.getClass()).isPresent()
-        ? whole
-        : ForeignInput.markZoneIds(whole, value);
-  }
-
-  /** As {@link ValueJson#readReply}, but a time that is read as text has no zone ID. */
-  public static <T> T readReply(byte[] json, Class<T> type) {
-    T whole = ValueJson.readReply(json, type);
-    byte[] fitted = ForeignInput.withoutZoneIdsInText(json, whole);
-    return fitted.length == json.length ? whole : ValueJson.readReply(fitted, type);
+  private static IllegalArgumentException cannotBePassed(Object value, RuntimeException why) {
+    return new IllegalArgumentException(
+        "%s would not reach its command as it is (%s). Mend it, or pass the byte[] that tx.toJson(value) gives"
+            .formatted(value.getClass().getTypeName(), why.getMessage()),
+        why);
   }
 
   /**
-   * Writes for a handler that may read another class. It gets what the accessors give, as a client
-   * would, but with every zero, zone ID and carried field.
+   * Writes for a jar's handler that may read another class, such as what a message's command has
+   * returned. It gets what the accessors give, as a client would, but with every zero and carried
+   * field.
+   *
+   * @throws RuntimeException if the value has a time with a region
    */
-  private static byte[] writeWhole(@Nullable Object value) {
+  public static byte[] writeReply(@Nullable Object value) {
     if (value == null || value instanceof byte[]) {
       return writeMessage(value);
     }
@@ -390,7 +362,9 @@ public final class Codecs {
   private RecordCodec record(JavaType type) {
     Class<?> raw = type.getRawClass();
     if (!raw.isRecord() || type.isContainerType() || ApplicationTypes.of(raw).isEmpty()) {
-      throw new NotStorable("has the type " + raw.getName(), cureFor(raw));
+      throw new NotStorable(
+          "has the type " + raw.getName(),
+          replacementFor(raw) + ", or put the byte[] that tx.toJson(value) gives");
     }
     RecordCodec codec = records.get(type);
     if (codec == null) {
@@ -418,7 +392,7 @@ public final class Codecs {
     }
   }
 
-  private static String cureFor(Class<?> type) {
+  static String replacementFor(Class<?> type) {
     if (type.getName().startsWith(Optional.class.getName())) {
       return "Use a @Nullable field";
     } else if (Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type)) {
@@ -428,6 +402,6 @@ public final class Codecs {
     } else if (type.isInterface()) {
       return "Use a sealed interface of records, with @JsonTypeInfo(use = Id.SIMPLE_NAME)";
     }
-    return "Use a Java record, or put the byte[] that tx.toJson(value) gives";
+    return "Use a Java record";
   }
 }

@@ -170,6 +170,7 @@ final class Containers {
         if (entry.getKey() == null) {
           throw new NotStorable("has a map with the key null", "Use another key");
         }
+        out.checkRegion(entry.getKey());
         String name = keys.apply(entry.getKey());
         if (taken != null && !taken.add(name)) {
           throw new NotStorable("would have two entries named " + name, "Use another key");

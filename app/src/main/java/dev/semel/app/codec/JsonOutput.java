@@ -4,15 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import dev.semel.app.json.CarriedOrder;
-import dev.semel.app.json.Renames;
+import dev.semel.app.json.Regions;
+import dev.semel.app.json.WriterNotes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
@@ -46,11 +45,9 @@ final class JsonOutput {
   /** Whether it has a null, or a boolean in another shape, that a command's input may refuse. */
   boolean mayLackAValue;
 
-  /** See {@link Renames}. */
+  // What a stored record notes. See WriterNotes.
+  boolean omitsGetters;
   Set<Integer> renames = Set.of();
-
-  /** What the run has read, or null. */
-  @Nullable CarriedOrder order;
 
   private final Spare spare = SPARE.get();
   private byte[] bytes = spare.bytes;
@@ -83,6 +80,21 @@ final class JsonOutput {
   byte[] toArray() {
     spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
     return Arrays.copyOf(bytes, size - 1);
+  }
+
+  /** Ends the document with its notes. */
+  byte[] toStored() {
+    if (omitsGetters) {
+      bytes[size++ - 1] = ' ';
+    }
+    return renames.isEmpty() ? toArray() : WriterNotes.appendRenames(toArray(), renames);
+  }
+
+  /** Call it for each value that may be a time. Only a reader of the same class gets a region. */
+  void checkRegion(Object value) {
+    if (!isRecord) {
+      Regions.refuse(value);
+    }
   }
 
   /** False for a reply or an effect's body, which nobody reads back. */

@@ -6,10 +6,9 @@ import static java.util.Objects.requireNonNullElseGet;
 import dev.semel.app.codec.RecordCompiler.Compiled;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
-import dev.semel.app.json.Renames;
+import dev.semel.app.json.WriterNotes;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ final class RecordCodec implements ValueCodec {
   private final Class<?> type;
   private RecordFields fields = RecordFields.NONE;
   private boolean isWhole;
-  private boolean carries;
+  private boolean hasAliases;
   private @Nullable Compiled compiled;
 
   /** Every name that a reader takes as one of this record's, with those of its unwrapped parts. */
@@ -42,7 +41,7 @@ final class RecordCodec implements ValueCodec {
   void define(RecordFields vetted) {
     fields = vetted;
     isWhole = vetted.isWhole();
-    carries = hasRest();
+    hasAliases = vetted.all().stream().anyMatch(it -> it.namesRead().size() > 1);
   }
 
   /** Refuses two fields of one name. All the records that this one holds have been defined. */
@@ -142,8 +141,9 @@ final class RecordCodec implements ValueCodec {
     if (!out.refused.isEmpty() && out.refused.containsKey(type)) {
       throw new IllegalStateException(out.refused.get(type));
     }
-    if (carries && out.isStored) {
-      noteRenames(out);
+    out.omitsGetters = true;
+    if (hasAliases && out.isStored) {
+      noteRenames(out.isOutermost() ? null : type, out);
     }
     requireNonNull(compiled).writeFields(record, out);
   }
@@ -153,25 +153,32 @@ final class RecordCodec implements ValueCodec {
     ValueCodec codec = field.codec() instanceof WithReader it ? it.writer() : field.codec();
     return switch (field.role()) {
       case ALWAYS, UNLESS_NULL, WHOLE -> codec;
-      case UNWRAPPED -> ((RecordCodec) codec)::writeFields;
+      case UNWRAPPED -> ((RecordCodec) codec)::writeUnwrapped;
       case REST ->
           (map, out) -> {
             Set<String> taken = new HashSet<>(names);
             if (!out.isStored) {
               taken.add(field.name()); // Its reader would take that field for the whole map.
             }
-            Object ordered = out.order == null ? map : out.order.restore((Map<?, ?>) map);
-            ((Containers.Entries) codec).writeFields(ordered, taken, out);
+            ((Containers.Entries) codec).writeFields(map, taken, out);
           };
       case IGNORED -> (_, _) -> {};
     };
   }
 
-  private void noteRenames(JsonOutput out) {
+  /** Jackson reads an unwrapped part as a nested object, even in the outermost one. */
+  private void writeUnwrapped(Object record, JsonOutput out) {
+    if (hasAliases && out.isStored) {
+      noteRenames(type, out);
+    }
+    writeFields(record, out);
+  }
+
+  private void noteRenames(@Nullable Class<?> nested, JsonOutput out) {
     for (Part field : fields.all()) {
       for (String alias : field.namesRead()) {
         if (!alias.equals(field.name())) {
-          out.addRename(Renames.of(out.isOutermost() ? null : type, alias, field.name()));
+          out.addRename(WriterNotes.rename(nested, alias, field.name()));
         }
       }
     }

@@ -80,7 +80,8 @@ final class RecordCompiler {
 
   private void writeFields(CodeBuilder code) {
     List<Local> locals = fields.all().stream().map(it -> Local.of(it, code)).toList();
-    for (Local local : locals) {
+    List<Local> components = locals.subList(0, fields.components());
+    for (Local local : components) {
       // Jackson writes a reply from the accessors, which may differ from the fields.
       call(code.aload(OUT), JsonOutput.class, "isRecord")
           .ifThenElse(
@@ -88,9 +89,10 @@ final class RecordCompiler {
               other -> generated.invoke(other, local.field.accessor(), it -> it.aload(RECORD)))
           .storeLocal(local.kind, local.slot);
     }
-    // A stored record's carried fields come last, since the first of a field's two names holds.
+    // A stored record's carried fields come last, since earlier releases take the first of a
+    // field's two names.
     List<Local> carried = locals.stream().filter(it -> it.field.role() == Role.REST).toList();
-    for (Local local : locals) {
+    for (Local local : components) {
       if (carried.contains(local)) {
         call(code.aload(OUT), JsonOutput.class, "isStored")
             .ifThen(Opcode.IFEQ, then -> writeNamingPlace(local, then));
@@ -102,8 +104,17 @@ final class RecordCompiler {
       call(code.aload(OUT), JsonOutput.class, "isStored")
           .ifThen(then -> writeNamingPlace(local, then));
     }
+    for (Local getter : locals.subList(fields.components(), locals.size())) {
+      call(code.aload(OUT), JsonOutput.class, "isStored")
+          .ifThen(
+              Opcode.IFEQ,
+              then -> {
+                generated.invoke(then, getter.field.getter(), it -> it.aload(RECORD));
+                writeNamingPlace(getter, then.storeLocal(getter.kind, getter.slot));
+              });
+    }
     call(code.aload(OUT), JsonOutput.class, "isRecord")
-        .ifThen(then -> checkConstructor(locals.subList(0, fields.components()), then))
+        .ifThen(then -> checkConstructor(components, then))
         .return_();
   }
 

@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.semel.app.json.RequiredFields;
+import dev.semel.app.json.ValueJson;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -42,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a Java record writes, as its annotations say.
  *
- * @param all its components in order, and then the fields that its getters add, which nobody reads
+ * @param all its components in order, and then the fields that its getters add, which are not
+ *     stored
  * @param ignored the names that it drops from a stored record
  * @param isWhole whether its one component is its whole JSON, by {@code @JsonValue}
  */
@@ -277,7 +279,9 @@ record RecordFields(
                 Set.of(property.getName()),
                 inclusion(getter.getAnnotation(JsonInclude.class), owner),
                 MethodHandles.lookup().unreflect(getter.getAnnotated()),
-                (value, out) -> out.raw(anyJson(value, mapper)),
+                (value, out) ->
+                    out.raw(
+                        out.isRecord() ? anyJson(value, mapper) : ValueJson.writeCarried(value)),
                 null,
                 true,
                 false));

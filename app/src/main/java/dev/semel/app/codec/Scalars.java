@@ -105,7 +105,10 @@ final class Scalars {
     mapper.configOverride(type).setFormat(format);
     mapper.configure(SerializationFeature.WRITE_DATES_WITH_ZONE_ID, !format.hasPattern());
     String cure = "Remove its @JsonFormat, or round the value to what that keeps";
-    return (value, out) -> out.raw(readBack(value, type, mapper, cure));
+    return (value, out) -> {
+      out.checkRegion(value);
+      out.raw(readBack(value, type, mapper, cure));
+    };
   }
 
   static String digitsOf(Object number) {
@@ -177,6 +180,12 @@ final class Scalars {
             OffsetDateTime.class, OffsetDateTime::parse,
             Duration.class, Duration::parse)
         .forEach((type, parse) -> addReader(all, type, in -> parsed(in.text(), parse)));
+    all.put(
+        ZonedDateTime.class,
+        (it, out) -> {
+          out.checkRegion(it);
+          out.text(DateTimeFormatter.ISO_ZONED_DATE_TIME.format((ZonedDateTime) it));
+        });
     ValueCodec whole = (it, out) -> out.number(((Number) it).longValue());
     List.of(Byte.class, Short.class, Integer.class, Long.class).forEach(it -> all.put(it, whole));
     all.put(String.class, (it, out) -> out.text((String) it));

@@ -20,25 +20,23 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deals with a field that stands under two of its names. An input is refused, as for any repeated
- * field. A record has both if a jar that knew only one name wrote that, and kept the other after
- * it. So the first holds, and a null counts as missing. But if the first is what a missing field
- * reads as, that jar may or may not have set it, and the binding fails. {@link StoredNames} lets an
- * older jar avoid that.
+ * field. A record has both if a jar that knew only one name wrote that, and carried the other. A
+ * null then counts as missing. Two values that differ fail the binding, because a value that the
+ * jar set has the same bytes as its constructor's default. {@link StoredNames} lets an older jar
+ * avoid the second name.
  */
 final class Aliases extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
-
-  private static final Pattern ZERO = Pattern.compile("false|0(\\.0+)?");
 
   private final JsonSource source;
 
@@ -139,54 +137,44 @@ final class Aliases extends BeanDeserializerModifier {
     /** The positions of the fields that give way to one with another of their names. */
     private Set<Integer> overruledIn(TokenBuffer object, DeserializationContext context)
         throws IOException {
-      record Holder(int position, String name, @Nullable String text) {}
+      record Holder(int position, String name, @Nullable List<String> tokens) {}
       Map<String, Holder> holders = new HashMap<>();
       Set<Integer> overruled = new HashSet<>();
       try (JsonParser fields = object.asParserOnFirstToken()) {
         for (int i = 0; fields.nextFieldName() != null; i++) {
-          Holder next = new Holder(i, fields.currentName(), skipValue(fields));
+          Holder next = new Holder(i, fields.currentName(), nextValue(fields));
           String field = fieldNamed(next.name);
           Holder first = holders.putIfAbsent(field, next);
           if (first == null || first.name.equals(next.name)) {
             continue;
           } else if (source != JsonSource.RECORD) {
             throw new JsonParseException(context.getParser(), "Duplicate field");
-          } else if (first.text != null
-              && next.text != null
-              && !first.text.equals(next.text)
-              && mayBeUnset(field, first.text)) {
+          } else if (first.tokens != null
+              && next.tokens != null
+              && !first.tokens.equals(next.tokens)) {
             context.reportInputMismatch(
                 this,
                 "%s and %s name one field and differ, and either may be the newer. Read the record as a Map, and put it back with one of them",
                 first.name,
                 next.name);
           }
-          overruled.add(first.text == null ? first.position : i);
-          holders.put(field, first.text == null ? next : first);
+          overruled.add(first.tokens == null ? first.position : i);
+          holders.put(field, first.tokens == null ? next : first);
         }
       }
       return overruled;
     }
 
-    private boolean mayBeUnset(String field, String text) {
-      BeanDeserializerBase bean = MissingPrimitives.beanOf(_delegatee);
-      SettableBeanProperty property = bean == null ? null : bean.findProperty(field);
-      return text.isEmpty()
-          || (property != null && text.equals(property.getMetadata().getDefaultValue()));
-    }
-
-    /** Returns the value's first token; no text if it is false, zero or empty; or null for null. */
-    private static @Nullable String skipValue(JsonParser fields) throws IOException {
-      JsonToken first = fields.nextToken();
-      String text = fields.getText();
-      int tokens = 0;
-      for (int depth = first.isStructStart() ? 1 : 0; depth > 0; tokens++) {
+    /** The tokens of the value that follows a name, or null for null. */
+    private static @Nullable List<String> nextValue(JsonParser fields) throws IOException {
+      List<String> tokens = new ArrayList<>();
+      int depth = 0;
+      do {
         JsonToken next = fields.nextToken();
         depth += next.isStructStart() ? 1 : next.isStructEnd() ? -1 : 0;
-      }
-      boolean isEmpty =
-          tokens == 1 || (first != JsonToken.VALUE_STRING && ZERO.matcher(text).matches());
-      return first == JsonToken.VALUE_NULL ? null : isEmpty ? "" : text;
+        tokens.add(next + fields.getText());
+      } while (depth > 0);
+      return fields.hasToken(JsonToken.VALUE_NULL) ? null : tokens;
     }
   }
 }

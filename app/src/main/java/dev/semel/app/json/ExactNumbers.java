@@ -22,8 +22,6 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.type.ArrayType;
-import com.fasterxml.jackson.databind.util.Converter;
-import com.fasterxml.jackson.databind.util.StdConverter;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
@@ -146,11 +144,18 @@ final class ExactNumbers extends BeanDeserializerModifier {
         (parsed, text, context) -> {
           // Jackson rounds a float key twice: to a double, and then to a float.
           Object key = parsed instanceof Float ? Float.valueOf(text) : parsed;
-          if (!NumberBounds.fits(key, text)) {
+          if (!NumberBounds.fits(key, text)
+              || (source.requiresFields() && !source.isOwn() && isNotFinite(key))) {
             throw NumberBounds.outOfRange(context.getParser(), type.getRawClass());
           }
           return key;
         });
+  }
+
+  /** NaN passes any check for being too large or too small, so no outsider may give it. */
+  private static boolean isNotFinite(@Nullable Object value) {
+    return (value instanceof Double wide && !Double.isFinite(wide))
+        || (value instanceof Float narrow && !Float.isFinite(narrow));
   }
 
   /** A number that must fit its type. */
@@ -190,7 +195,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
       if (!source.converts()
           && parser.hasToken(JsonToken.VALUE_STRING)
           && !(source.isOwn() && NOT_FINITE.contains(parser.getText()))) {
-        // Jackson takes "NaN" for a number even here, and NaN passes any check for being too large.
+        // Jackson takes "NaN" for a number even here.
         if (!quoted || !JSON_NUMBER.matcher(parser.getText()).matches()) {
           return context.reportInputMismatch(this, "a string is not a number");
         }
@@ -201,6 +206,11 @@ final class ExactNumbers extends BeanDeserializerModifier {
       }
       try {
         Object value = read(parser, context);
+        if (source == JsonSource.EVENT
+            && isNotFinite(value)
+            && parser.hasToken(JsonToken.VALUE_STRING)) {
+          return context.reportInputMismatch(this, "a string is not a number");
+        }
         if (value instanceof Long
             || value instanceof Integer
             || NumberBounds.fits(value, parser.getText())) {
@@ -253,16 +263,13 @@ final class ExactNumbers extends BeanDeserializerModifier {
       if (description.getBeanClass() != BigDecimal.class) {
         return standard;
       }
-      Converter<Object, Object> check =
-          new StdConverter<>() {
-            @Override
-            public Object convert(Object decimal) {
-              if (!NumberBounds.fits((BigDecimal) decimal)) {
-                throw new IllegalArgumentException("a BigDecimal's exponent is out of range");
-              }
-              return decimal;
-            }
-          };
+      CheckOnly check =
+          new CheckOnly(
+              decimal -> {
+                if (!NumberBounds.fits((BigDecimal) decimal)) {
+                  throw new IllegalArgumentException("a BigDecimal's exponent is out of range");
+                }
+              });
       return new StdDelegatingSerializer(check, description.getType(), standard);
     }
   }

@@ -38,7 +38,7 @@ final class HiddenFields extends BeanSerializerModifier {
   }
 
   /** The fields that hold an object's value, but for those that an annotation leaves out. */
-  static Stream<Field> stateOf(SerializationConfig config, BeanDescription description) {
+  private static Stream<Field> stateOf(SerializationConfig config, BeanDescription description) {
     var listed =
         config.getDefaultPropertyIgnorals(description.getBeanClass(), description.getClassInfo());
     Set<String> ignored = new HashSet<>(listed == null ? Set.of() : listed.getIgnored());

@@ -71,8 +71,8 @@ final class Mappers {
         common(source, annotations).addModule(OwnJackson.module(source != JsonSource.RECORD));
     if (source == JsonSource.RECORD) {
       builder.addModule(moduleOf(new StoredNames()));
-    } else if (source.requiresFields() && !source.isOwn()) {
-      builder.addModule(moduleOf(new MissingObjects()));
+    } else if (source == JsonSource.CARRIED) {
+      builder.addModule(new SimpleModule("regions").setSerializerModifier(new Regions()));
     }
     if (source == JsonSource.CARRIED || source == JsonSource.REPLY) {
       builder.addModule(moduleOf(new QuotedAmounts()));
@@ -144,7 +144,7 @@ final class Mappers {
         .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .configure(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, source.refusesUndeclared())
         .configure(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, source.requiresFields())
-        .configure(SerializationFeature.WRITE_DATES_WITH_ZONE_ID, source.isOwn())
+        .configure(SerializationFeature.WRITE_DATES_WITH_ZONE_ID, source == JsonSource.RECORD)
         .configure(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES, !source.isOwn())
         .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);

@@ -141,7 +141,7 @@ public final class RequiredFields extends ValueAnnotations {
   }
 
   /** An input cannot set such a component, so it must not have to. */
-  private static boolean isIgnored(RecordComponent component) {
+  public static boolean isIgnored(RecordComponent component) {
     JsonIgnore ignore = component.getAccessor().getAnnotation(JsonIgnore.class);
     JsonProperty property = component.getAccessor().getAnnotation(JsonProperty.class);
     JsonIgnoreProperties listed =

@@ -10,7 +10,6 @@ import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +21,17 @@ public final class StoredJson {
    *
    * @param lacks the first thing in the record that the value does not hold, and the cure; or null
    * @param narrow the classes in the value that hold less than the record has for them
-   * @param renames the record's {@link Renames} whose fields the value has under their new names
-   * @param carried for {@link CarriedOrder}
+   * @param notes the record's, less the renames whose fields the value has under their old names
    */
-  public record Bound<T>(
-      T value,
-      @Nullable String lacks,
-      Set<Class<?>> narrow,
-      Set<Integer> renames,
-      Set<List<String>> carried) {
-    /** A value that holds all of its record. */
+  public record Bound<T>(T value, @Nullable String lacks, Set<Class<?>> narrow, WriterNotes notes) {
+    /** A value that holds all of its record, and carries no field that its class does not know. */
     public Bound(T value) {
-      this(value, null, Set.of(), Set.of(), Set.of());
+      this(value, null, Set.of(), WriterNotes.NONE);
+    }
+
+    /** Whether a later write of its run must heed this read. */
+    public boolean bindsWrites() {
+      return lacks != null || notes.omitsGetters() || !notes.renames().isEmpty();
     }
   }
 
@@ -57,8 +55,7 @@ public final class StoredJson {
             "%s has only a fallback for one of its values (%s). Declare that constant or subtype"
                 .formatted(type.getName(), misfit.getOriginalMessage()),
             narrow,
-            fallback.renames,
-            fallback.carried);
+            fallback.notes);
       }
     } catch (IOException e) {
       throw ValueJson.doesNotFit(type, e);
@@ -87,11 +84,10 @@ public final class StoredJson {
       throws IOException {
     try (parser) {
       UndeclaredFields undeclared = new UndeclaredFields(JsonSource.RECORD);
-      undeclared.renames = Renames.in(json);
+      undeclared.notes = WriterNotes.in(json);
       T value = reader.withHandler(undeclared).readValue(parser);
-      undeclared.renames.removeAll(undeclared.undone);
-      return new Bound<>(
-          value, undeclared.first(), undeclared.narrow, undeclared.renames, undeclared.carried);
+      undeclared.notes.renames().removeAll(undeclared.undone);
+      return new Bound<>(value, undeclared.first(), undeclared.narrow, undeclared.notes);
     }
   }
 

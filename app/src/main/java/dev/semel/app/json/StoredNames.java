@@ -1,6 +1,5 @@
 package dev.semel.app.json;
 
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonParser;
@@ -9,144 +8,76 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
-import com.fasterxml.jackson.databind.deser.SettableAnyProperty;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks over the names in a stored object before it is bound.
  *
- * <p>A class that carries unknown fields stores its {@link Renames}. A jar that knows only the old
- * name then reads the field under that. Otherwise it would write its own value beside the one that
+ * <p>A record notes its class's renames. A jar that knows only the old name then reads the field
+ * under that. Otherwise it would find the field missing, or write its own value beside the one that
  * it carries, and nobody could tell which of the two holds.
  *
- * <p>It also reports a field with the name of an ignored component, which Jackson drops unseen.
+ * <p>It also reports a field that Jackson drops unseen: one with the name of an ignored member, or
+ * of a getter if the record notes that it holds none.
  */
 final class StoredNames extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
 
   @Override
-  public BeanDeserializerBuilder updateBuilder(
-      DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
-    SettableAnyProperty others = builder.getAnySetter();
-    if (others != null && others.getParameterIndex() >= 0) {
-      builder.setAnySetter(null);
-      builder.setAnySetter(new InOrder(others, null));
-    }
-    return builder;
-  }
-
-  @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
-    if (!description.isRecordType() || description.findJsonValueAccessor() != null) {
+    BeanDeserializerBase bean = MissingPrimitives.beanOf(standard);
+    // Jackson can construct an inner class only if it sees its own deserializer.
+    if (bean == null
+        || description.isNonStaticInnerClass()
+        || description.findJsonValueAccessor() != null) {
       return standard;
     }
-    Names names = new Names(new HashSet<>(), new HashSet<>());
-    boolean carries = false;
-    for (RecordComponent component : description.getBeanClass().getRecordComponents()) {
-      carries |= component.getAccessor().isAnnotationPresent(JsonAnySetter.class);
-      if (component.getAccessor().isAnnotationPresent(JsonIgnore.class)) {
-        names.hidden.add(RequiredFields.nameOf(component));
-      }
-    }
+    Names names = new Names(new HashSet<>(), new HashSet<>(), new HashSet<>());
     for (BeanPropertyDefinition property : description.findProperties()) {
-      names.declared.add(property.getName());
+      boolean isRead = property.couldDeserialize() || bean.hasProperty(property.getName());
+      (isRead ? names.declared : names.getters).add(property.getName());
       names.declared.addAll(Aliases.of(property));
     }
+    if (description.isRecordType()) {
+      for (RecordComponent component : description.getBeanClass().getRecordComponents()) {
+        if (component.getAccessor().isAnnotationPresent(JsonIgnore.class)) {
+          names.hidden.add(RequiredFields.nameOf(component));
+        }
+      }
+    }
     names.hidden.retainAll(description.getIgnoredPropertyNames());
+    names.getters.addAll(description.getIgnoredPropertyNames());
+    names.getters.removeAll(names.declared);
+    names.getters.addAll(names.hidden);
     var listed = description.getClassAnnotations().get(JsonIgnoreProperties.class);
     names.hidden.removeAll(JsonIgnoreProperties.Value.from(listed).getIgnored());
-    return carries || !names.hidden.isEmpty() ? new Wrapped(standard, names) : standard;
-  }
-
-  /** A record's map of other fields. Jackson's loses their order, which {@link Aliases} needs. */
-  private static final class InOrder extends SettableAnyProperty {
-    private static final long serialVersionUID = 1;
-
-    private final SettableAnyProperty standard;
-
-    InOrder(SettableAnyProperty standard, @Nullable JsonDeserializer<Object> values) {
-      super(
-          standard.getProperty(),
-          standard.getProperty().getMember(),
-          standard.getType(),
-          null,
-          values,
-          null);
-      this.standard = standard;
-    }
-
-    @Override
-    public SettableAnyProperty withValueDeserializer(JsonDeserializer<Object> values) {
-      return new InOrder(standard.withValueDeserializer(values), values);
-    }
-
-    @Override
-    public int getParameterIndex() {
-      return standard.getParameterIndex();
-    }
-
-    @Override
-    public Object createParameterObject() {
-      return new LinkedHashMap<>();
-    }
-
-    @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context)
-        throws IOException {
-      UndeclaredFields record = UndeclaredFields.of(context);
-      record.carrying = record.carrying.isEmpty() ? new ArrayList<>() : record.carrying;
-      record.carrying.add(parser.currentName());
-      return standard.deserialize(parser, context);
-    }
-
-    /** Jackson sets them from the last to the first. */
-    @Override
-    @SuppressWarnings("unchecked")
-    protected void _set(Object map, Object name, Object value) {
-      ((LinkedHashMap<Object, Object>) map).putFirst(name, value);
-    }
+    names.getters.removeAll(JsonIgnoreProperties.Value.from(listed).getIgnored());
+    return new Wrapped(standard, names);
   }
 
   /**
-   * The names of one class.
+   * The names of one class. The last two leave out those that it drops by name.
    *
    * @param declared with their aliases
-   * @param hidden those of its ignored components, unless it drops them by name
+   * @param hidden those of its ignored components
+   * @param getters those of all the members that it does not read
    */
-  private record Names(Set<String> declared, Set<String> hidden) implements Wrapped.Rule {
+  private record Names(Set<String> declared, Set<String> hidden, Set<String> getters)
+      implements Wrapped.Rule {
     @Override
     public Object read(JsonDeserializer<?> inner, JsonParser parser, DeserializationContext context)
         throws IOException {
       UndeclaredFields record = UndeclaredFields.of(context);
-      List<String> outer = record.carrying;
-      record.carrying = List.of();
-      Object value = bind(inner, parser, context, record);
-      if (record.carrying.size() > 1) {
-        record.carried.add(record.carrying);
-      }
-      record.carrying = outer;
-      return value;
-    }
-
-    private Object bind(
-        JsonDeserializer<?> inner,
-        JsonParser parser,
-        DeserializationContext context,
-        UndeclaredFields record)
-        throws IOException {
-      if ((hidden.isEmpty() && record.renames.isEmpty()) || !Wrapped.isAtObject(parser)) {
+      Set<String> unread = record.notes.omitsGetters() ? getters : hidden;
+      if ((unread.isEmpty() && record.notes.renames().isEmpty()) || !Wrapped.isAtObject(parser)) {
         return inner.deserialize(parser, context);
       }
       Class<?> nested =
@@ -156,7 +87,7 @@ final class StoredNames extends BeanDeserializerModifier {
       try (JsonParser fields = object.asParserOnFirstToken()) {
         for (String name; (name = fields.nextFieldName()) != null; fields.skipChildren()) {
           absent.remove(name);
-          if (fields.nextToken() != JsonToken.VALUE_NULL && hidden.contains(name)) {
+          if (fields.nextToken() != JsonToken.VALUE_NULL && unread.contains(name)) {
             record.note(inner.handledType(), name);
           }
         }

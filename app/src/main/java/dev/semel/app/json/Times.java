@@ -36,7 +36,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A time, for which a bare number does not say what it counts. */
-record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implements Wrapped.Rule {
+public final class Times implements Wrapped.Rule {
+  /** Continues a sentence that begins with a field for which {@link #lacksUnit} holds. */
+  public static final String UNIT_FAULT =
+      "is a time whose @JsonFormat names no unit. Add with = READ_DATE_TIMESTAMPS_AS_NANOSECONDS for seconds, or without = READ_DATE_TIMESTAMPS_AS_NANOSECONDS for milliseconds";
+
   private static final Set<Class<?>> INSTANTS =
       Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class);
   private static final Set<Class<?>> OTHER_TIMES =
@@ -46,6 +50,31 @@ record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implemen
 
   /** As seconds this is the year 5138, and as milliseconds 1973. */
   private static final double MOST_EPOCH_SECONDS = 1e11;
+
+  private final Class<?> type;
+  private final JsonSource source;
+  private final JsonFormat.Value format;
+
+  Times(Class<?> type, JsonSource source, JsonFormat.Value format) {
+    this.type = type;
+    this.source = source;
+    this.format = format;
+  }
+
+  /** Whether the format has a number read as this type, and does not say what that counts. */
+  public static boolean lacksUnit(Class<?> type, JsonFormat.Value format) {
+    // A duration's pattern is its unit.
+    return (INSTANTS.contains(type) || (type == Duration.class && !format.hasPattern()))
+        && format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) == null
+        && asksForNumbers(format);
+  }
+
+  private static boolean asksForNumbers(JsonFormat.Value format) {
+    return format.getShape().isNumeric()
+        || format.getShape() == JsonFormat.Shape.ARRAY
+        || format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
+        || format.getFeature(Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS) != null;
+  }
 
   static boolean isTime(Class<?> type, JsonSource source) {
     // A record may hold an input that an earlier release took, and must read as it did then.
@@ -75,6 +104,9 @@ record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implemen
           parser.getText(),
           type.getSimpleName());
     }
+    if (numeric && source != JsonSource.RECORD && countsUnknownUnit(parser)) {
+      return context.reportInputMismatch(inner, "the number %s %s", parser.getText(), UNIT_FAULT);
+    }
     if (source != JsonSource.RECORD
         && !format.hasPattern()
         && saysMoreThanItsType(parser.getText().strip())) {
@@ -84,7 +116,7 @@ record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implemen
       if (numeric && !fits(parser)) {
         throw NumberBounds.outOfRange(parser, type);
       }
-      if (numeric && isEpochMillis(parser)) {
+      if (numeric && isStoredMillis(parser)) {
         return inner.deserialize(asSeconds(parser, context), context);
       }
       String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText().strip() : null;
@@ -100,7 +132,7 @@ record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implemen
     }
   }
 
-  /** The target of a message may declare as a plain instant what its sender has with a zone. */
+  /** A later jar may declare as a plain instant what its timer or message has with a zone. */
   private JsonParser withoutZoneId(String text, JsonParser parser, DeserializationContext context)
       throws IOException {
     if (!source.isOwn()
@@ -119,22 +151,20 @@ record Times(Class<?> type, JsonSource source, JsonFormat.Value format) implemen
   private boolean formatSaysWhatItCounts(JsonParser parser) {
     // A duration's pattern is its unit. Any other pattern is for text, whose digits count nothing.
     boolean patternApplies = type == Duration.class || parser.hasToken(JsonToken.VALUE_STRING);
-    return (format.hasPattern() && patternApplies)
-        || format.getShape().isNumeric()
-        || format.getShape() == JsonFormat.Shape.ARRAY
-        || format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
-        || format.getFeature(Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS) != null;
+    return (format.hasPattern() && patternApplies) || asksForNumbers(format);
   }
 
-  /**
-   * Under a numeric shape Jackson may write milliseconds, and reads seconds, which is what most
-   * providers send. Its size tells which a number is, unless the format names the unit.
-   */
-  private boolean isEpochMillis(JsonParser parser) throws IOException {
-    return INSTANTS.contains(type)
+  /** Jackson writes a whole number as milliseconds, and reads it as seconds. */
+  private boolean countsUnknownUnit(JsonParser parser) throws IOException {
+    return lacksUnit(type, format)
         && !(format.hasPattern() && parser.hasToken(JsonToken.VALUE_STRING))
-        && format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) == null
-        && !parser.getText().contains(".")
+        && !parser.getText().contains(".");
+  }
+
+  /** Only a record gets here with no unit, and {@code put} has checked that it reads back so. */
+  private boolean isStoredMillis(JsonParser parser) throws IOException {
+    return INSTANTS.contains(type)
+        && countsUnknownUnit(parser)
         && Math.abs(parser.getValueAsDouble()) >= MOST_EPOCH_SECONDS;
   }
 

@@ -32,17 +32,10 @@ import org.jspecify.annotations.Nullable;
  * <p>In an input Jackson refuses such a field itself, except beside an unwrapped part.
  */
 final class UndeclaredFields extends DeserializationProblemHandler {
-  /** The record's {@link Renames}. */
-  Set<Integer> renames = Set.of();
+  WriterNotes notes = WriterNotes.NONE;
 
-  /** Those by which a field was read under its former name. */
+  /** The renames by which a field was read under its former name. */
   final Set<Integer> undone = new HashSet<>();
-
-  /** The names that each object carries, in their order, if it has several. */
-  final Set<List<String>> carried = new HashSet<>();
-
-  /** Those that the object which is being bound carries. */
-  List<String> carrying = List.of();
 
   /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Set<String> current;
@@ -91,8 +84,8 @@ final class UndeclaredFields extends DeserializationProblemHandler {
   /** The candidate that this field was renamed from, or else its own name. */
   String formerName(@Nullable Class<?> nested, Set<String> candidates, String name) {
     for (String former : candidates) {
-      if (renames.contains(Renames.of(nested, former, name))) {
-        undone.add(Renames.of(nested, former, name));
+      if (notes.renames().contains(WriterNotes.rename(nested, former, name))) {
+        undone.add(WriterNotes.rename(nested, former, name));
         return former;
       }
     }

@@ -8,7 +8,6 @@ import dev.semel.app.stack.HandlerStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +66,8 @@ public final class ValueJson {
       T input = binder.read(json, type, syntax);
       if (input == null) {
         throw new MalformedInput("the body must not be null");
+      } else if (hasNullElement(input)) {
+        throw new MalformedInput("the body's elements must not be null");
       }
       return input;
     } catch (IOException e) {
@@ -76,6 +77,15 @@ public final class ValueJson {
       }
       throw MalformedInput.explaining(e);
     }
+  }
+
+  /**
+   * An array that is a whole input has no place for {@code @Nullable}. Free-form JSON needs none.
+   */
+  private static boolean hasNullElement(Object input) {
+    return input instanceof Object[] array
+        && array.getClass() != Object[].class
+        && Arrays.stream(array).anyMatch(it -> it == null || hasNullElement(it));
   }
 
   /**
@@ -121,68 +131,14 @@ public final class ValueJson {
     return write(value, Mappers.ANSWERS);
   }
 
-  /** Writes for another handler a value that no codec takes. It keeps zeros and zone IDs. */
+  /**
+   * Writes a value that no codec takes, for a handler that may read another class. It keeps zeros.
+   *
+   * @throws UncheckedIOException if it has a time with a region, or cannot be written
+   */
   public static byte[] writeCarried(Object value) {
     HandlerStack.requireRoom();
     return write(value, Mappers.CARRIED);
-  }
-
-  /** Throws an {@link IllegalArgumentException} unless a command reads this JSON as the value. */
-  public static void requireReadsBack(byte[] json, Object value) {
-    requireNoFault(
-        value,
-        () -> {
-          String field = SameValue.difference(value, readCarried(json, value.getClass()));
-          return field == null ? null : field + " would arrive as another value";
-        });
-  }
-
-  /** The same unless a command that takes this supertype reads the JSON as the value's class. */
-  public static void requireKeepsItsClass(byte[] json, Object value, Class<?> supertype) {
-    requireNoFault(
-        value,
-        () -> {
-          Class<?> read = readCarried(json, supertype).getClass();
-          return read == value.getClass() ? null : "it would arrive as a " + read.getName();
-        });
-  }
-
-  /**
-   * The same if a command would run with null for a bean's field that the JSON lacks. Its reader
-   * cannot refuse that, since a bean's own JSON may lack fields.
-   */
-  public static void requireFieldsOf(Class<?> target, byte[] json, Object value) {
-    requireNoFault(
-        value,
-        () -> {
-          String fault = faultIn(() -> readEvent(json, target));
-          return fault.endsWith(" is required")
-                  && faultIn(() -> readCarried(json, target)).isEmpty()
-              ? fault
-              : null;
-        });
-  }
-
-  private static String faultIn(Supplier<?> reading) {
-    try {
-      var _ = reading.get();
-      return "";
-    } catch (MalformedInput | IllegalStateException unread) {
-      return String.valueOf(unread.getMessage());
-    }
-  }
-
-  private static void requireNoFault(Object value, Supplier<@Nullable String> check) {
-    String fault;
-    try {
-      fault = check.get();
-    } catch (MalformedInput | IllegalStateException unread) {
-      fault = unread.getMessage();
-    }
-    if (fault != null) {
-      throw new IllegalArgumentException(
-          "%s cannot be passed to its command: %s".formatted(value.getClass().getName(), fault));
-    }
   }
 
   /** Writes as {@link #write} does, for code outside a handler, which shares this Jackson. */

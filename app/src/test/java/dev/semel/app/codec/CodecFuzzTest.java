@@ -135,8 +135,7 @@ class CodecFuzzTest {
   void jacksonReadsEachValueBackWhole(Class<?> type) throws ReflectiveOperationException {
     for (int i = 0; i < VALUES; i++) {
       Object value = values.of(type, 0);
-      assertThat(StoredJson.read(Codecs.write(value), type))
-          .isEqualTo(new StoredJson.Bound<>(value));
+      assertHoldsAllAs(StoredJson.read(Codecs.write(value), type), value);
     }
   }
 
@@ -154,9 +153,13 @@ class CodecFuzzTest {
   void jacksonWritesTheSameJson(Class<?> type) throws ReflectiveOperationException {
     for (int i = 0; i < VALUES; i++) {
       Object value = values.of(type, 0);
-      assertThat(new String(Codecs.write(value), UTF_8))
+      assertThat(new String(Codecs.write(value), UTF_8).stripTrailing())
           .isEqualTo(new String(ValueJson.write(value), UTF_8));
     }
+  }
+
+  private static void assertHoldsAllAs(StoredJson.Bound<?> read, Object value) {
+    assertThat(read).isEqualTo(new StoredJson.Bound<>(value, null, Set.of(), read.notes()));
   }
 
   record Invoice(
@@ -204,7 +207,7 @@ class CodecFuzzTest {
       try {
         if (record != null) {
           direct++;
-          assertThat(StoredJson.read(json, type)).isEqualTo(new StoredJson.Bound<>(record));
+          assertHoldsAllAs(StoredJson.read(json, type), record);
         }
         if (input != null) {
           assertThat((Object) ValueJson.readInput(json, type)).isEqualTo(input);

@@ -64,7 +64,9 @@ class RecordCompilerTest {
     try (URLClassLoader loader = new URLClassLoader(new URL[] {folder.toUri().toURL()})) {
       Class<?> type = loader.loadClass("Wide");
 
-      assertThat(Codecs.write(Codecs.read(json, type).value())).isEqualTo(json);
+      assertThat(Codecs.write(Codecs.read(json, type).value()))
+          .startsWith(json)
+          .hasSize(json.length + 1);
       assertThat(Codecs.readIfOrdinary(json, type, true) != null).isEqualTo(width <= Long.SIZE);
     }
   }

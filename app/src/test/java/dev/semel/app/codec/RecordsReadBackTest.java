@@ -196,7 +196,7 @@ class RecordsReadBackTest {
   @Test
   void anInstantThatIsWrittenAsMillisecondsReadsBack() {
     Hold hold = new Hold(Instant.parse("2027-01-06T08:41:46.104Z"));
-    assertThat(Codecs.write(hold)).asString(UTF_8).isEqualTo("{\"until\":1799224906104}");
+    assertThat(Codecs.write(hold)).asString(UTF_8).isEqualTo("{\"until\":1799224906104} ");
     assertReadsBack(hold);
     assertThat(read("{\"until\":1799224906}", Hold.class).until())
         .isEqualTo("2027-01-06T08:41:46Z");
@@ -337,7 +337,7 @@ class RecordsReadBackTest {
     assertThatThrownBy(() -> Codecs.write(new Diary(List.of())))
         .hasMessage(
             Visit.class.getName()
-                + ".at cannot be stored, because it has the type java.util.Calendar. Use a type of java.time, such as Instant");
+                + ".at cannot be stored, because it has the type java.util.Calendar. Use a type of java.time, such as Instant, or put the byte[] that tx.toJson(value) gives");
   }
 
   @Test
@@ -483,7 +483,8 @@ class RecordsReadBackTest {
 
   /** In the JSON, ' stands for a quotation mark. */
   private static void assertStoredAs(Object value, String json) {
-    assertThat(Codecs.write(value)).asString(UTF_8).isEqualTo(json.replace('\'', '"'));
+    assertThat(new String(Codecs.write(value), UTF_8).stripTrailing())
+        .isEqualTo(json.replace('\'', '"'));
     assertReadsBack(value);
   }
 

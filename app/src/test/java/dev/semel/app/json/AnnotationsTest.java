@@ -81,7 +81,10 @@ class AnnotationsTest {
       @JsonFormat(pattern = "dd/MM/yyyy") @Nullable LocalDate day,
       @JsonFormat(pattern = "d MMM uuuu HH:mm", locale = "en") @Nullable LocalDateTime local,
       @JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") @Nullable Instant at,
-      @JsonFormat(shape = Shape.NUMBER_INT) @Nullable Instant millis,
+      @JsonFormat(
+              shape = Shape.NUMBER_INT,
+              without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+          @Nullable Instant millis,
       @Nullable Date date,
       @JsonFormat(shape = Shape.STRING) @Nullable BigDecimal amount,
       @JsonFormat(shape = Shape.STRING) @Nullable List<Long> ids) {}

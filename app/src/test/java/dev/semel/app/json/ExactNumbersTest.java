@@ -69,7 +69,10 @@ class ExactNumbersTest {
       @Nullable State state,
       @Nullable Code code,
       @JsonFormat(pattern = "yyyyMMdd") @Nullable LocalDate compact,
-      @JsonFormat(shape = JsonFormat.Shape.NUMBER) @Nullable Duration seconds,
+      @JsonFormat(
+              shape = JsonFormat.Shape.NUMBER,
+              with = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+          @Nullable Duration seconds,
       @JsonFormat(without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
           @Nullable Instant millis) {}
 
@@ -218,7 +221,7 @@ class ExactNumbersTest {
     BigDecimal price = new BigDecimal("4.50");
     assertThat(Codecs.write(new Amount(price, price)))
         .asString(UTF_8)
-        .isEqualTo("{\"euros\":4.50,\"text\":\"4.50\"}");
+        .isEqualTo("{\"euros\":4.50,\"text\":\"4.50\"} ");
     assertThatThrownBy(() -> Codecs.write(new Amount(new BigDecimal("1e1001"), price)))
         .hasMessageContaining("out of range");
   }
@@ -327,7 +330,7 @@ class ExactNumbersTest {
     record Flat(@JsonUnwrapped Rate part) {}
     // The nearest double is half-way between this float and the next.
     float rate = 7.038531E-26f;
-    byte[] json = Codecs.write(new Renamed(rate, new float[] {rate}, Map.of(rate, 1L)));
+    byte[] json = Codecs.writeReply(new Renamed(rate, new float[] {rate}, Map.of(rate, 1L)));
 
     assertThat(ValueJson.write(readBothWays(json, Renamed.class))).isEqualTo(json);
     assertThat(ValueJson.write(ValueJson.readInput(json, Renamed.class))).isEqualTo(json);

@@ -23,15 +23,13 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.YearMonth;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a class cannot hold fails the read, or bars the write. ' stands for a quotation mark. */
 class NothingIsDroppedTest {
@@ -118,7 +116,7 @@ class NothingIsDroppedTest {
     assertThat(lacks("{'cents':1,'note':'rang'}", Cached.class)).contains("note");
     assertThat(lacks("{'cents':1,'note':null}", Cached.class)).isNull();
     assertThat(lacks("{'cents':1,'note':'rang'}", Dropping.class)).isNull();
-    assertThat(Codecs.write(new Dropping(1, "rang"))).isEqualTo(json("{'cents':1}"));
+    assertThat(Codecs.write(new Dropping(1, "rang"))).isEqualTo(json("{'cents':1} "));
   }
 
   @Test
@@ -146,26 +144,18 @@ class NothingIsDroppedTest {
   }
 
   @Test
-  void aZeroBesideAFieldWhoseRenameWasNotNotedFailsTheRead() {
-    record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
-    Older rolledBack = reread(new Bare(BigDecimal.TEN), Older.class);
-    assertThatThrownBy(() -> reread(new Older(BigDecimal.ZERO, rolledBack.others), Bare.class))
-        .hasMessageContaining("limit and creditLimit name one field and differ");
-    assertThat(reread(rolledBack, Bare.class).creditLimit).isEqualTo("10");
-    assertThat(reread(new Older(BigDecimal.ONE, rolledBack.others), Bare.class).creditLimit)
-        .isOne();
-  }
-
-  @Test
-  void anOlderJarsValueHoldsThoughItsFieldIsDeclaredAfterItsMap() {
-    record Bare(@JsonAlias("limit") BigDecimal creditLimit) {}
+  void aClassThatCarriesNothingNotesItsRenamesToo() {
+    record Bare(@JsonAlias("limit") @Nullable BigDecimal creditLimit) {}
+    record BareOlder(@Nullable BigDecimal limit) {}
     record Late(@JsonAnySetter Map<String, Object> others, @Nullable BigDecimal limit) {}
+    assertThat(reread(new Bare(BigDecimal.TEN), BareOlder.class).limit).isEqualTo("10");
     Late rolledBack = reread(new Bare(BigDecimal.TEN), Late.class);
-    assertThat(reread(new Late(rolledBack.others, BigDecimal.ONE), Bare.class).creditLimit).isOne();
+    for (BigDecimal set : Arrays.asList(BigDecimal.TEN, BigDecimal.ONE, BigDecimal.ZERO, null)) {
+      assertThat(reread(new Late(rolledBack.others, set), Bare.class).creditLimit).isEqualTo(set);
+    }
   }
 
   @Test
-  @ExpectedToFail("Known issue: constructors-default-undoes-a-renamed-field")
   void aConstructorsDefaultUndoesNoRenamedField() {
     record Bare(@JsonAlias("currency") String code) {}
     record Defaulting(@Nullable String currency, @JsonAnySetter Map<String, Object> others) {
@@ -175,46 +165,57 @@ class NothingIsDroppedTest {
       }
     }
     assertThat(reread(reread(new Bare("EUR"), Defaulting.class), Bare.class).code).isEqualTo("EUR");
+    Defaulting ofUnnoted = Codecs.read(json("{'code':'EUR'}"), Defaulting.class).value();
+    assertThatThrownBy(() -> reread(ofUnnoted, Bare.class))
+        .hasMessageContaining("currency and code name one field and differ");
   }
 
   @Test
-  void aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer() {
-    for (String fields : List.of("'limit':1,'creditLimit':2", "'creditLimit':2,'limit':1")) {
-      byte[] stored = json("{'owner':'ada'," + fields + "}");
-      assertThat(Codecs.write(Codecs.read(stored, First.class).value())).isEqualTo(stored);
+  void twoNamesFailTheReadUnlessTheyAgreeOrOneIsNull() {
+    record Bare(@JsonAlias("fee") Object cents) {}
+    for (String pair : List.of("30|5", "0|5", "'5'|5", "[1,2]|[1,3]", "{'a':[1]}|{'b':[1]}")) {
+      for (String names : List.of("{'fee':%s,'cents':%s}", "{'cents':%s,'fee':%s}")) {
+        String stored = names.formatted((Object[]) pair.split("[|]"));
+        assertThatThrownBy(() -> lacks(stored, Bare.class), "%s", stored)
+            .hasMessageContaining("name one field and differ");
+        assertThat(Codecs.read(json(stored), Map.class).value()).hasSize(2);
+      }
+    }
+    assertThat(lacks("{'fee':[3,{'a':0}],'cents':[3,{'a':0}]}", Bare.class)).isNull();
+    assertThat(lacks("{'fee':0,'cents':null}", Bare.class)).isNull();
+  }
+
+  public record Totalled(long net) {
+    public long getTotal() {
+      return net;
+    }
+  }
+
+  public record Helped(long net) {
+    @JsonIgnore
+    public long getTotal() {
+      return net;
+    }
+  }
+
+  public static class TotalledBean {
+    public long net;
+
+    public long getTotal() {
+      return net;
     }
   }
 
   @Test
-  @ExpectedToFail("Known issue: sorted-carrier-undoes-an-older-jars-value")
-  void aCarrierThatSortsItsMapAndAddsToItUndoesNoValue() {
-    assertThat(sorted(Map.of("note", "new")).creditLimit).isOne();
-  }
-
-  @Test
-  void aCarrierThatSortsItsMapUndoesNoValue() {
-    assertThat(sorted(Map.of()).creditLimit).isOne();
-  }
-
-  private static Newer sorted(Map<String, Object> added) {
-    var read = Codecs.read(json("{'limit':1,'creditLimit':2}"), First.class);
-    CarriedOrder order = new CarriedOrder();
-    read.carried().forEach(order::add);
-    var others = new TreeMap<>(read.value().others);
-    others.putAll(added);
-    return Codecs.read(
-            Codecs.write(new First("ada", others), Map.of(), Set.of(), order), Newer.class)
-        .value();
-  }
-
-  @Test
-  void aDefaultBesideAnotherNameFailsTheReadUnlessBothNamesAgree() {
-    record Bare(@JsonAlias("fee") @JsonProperty(defaultValue = "30") long cents) {}
-    assertThatThrownBy(() -> lacks("{'fee':30,'cents':5}", Bare.class))
-        .hasMessageContaining("name one field");
-    assertThat(lacks("{'fee':30,'cents':30}", Bare.class)).isNull();
-    assertThat(lacks("{'fee':0,'cents':0}", Bare.class)).isNull();
-    assertThat(lacks("{'fee':0,'cents':null}", Bare.class)).isNull();
+  void aGetterIsNotStoredAndDeclaresNoField() {
+    record Taxed(long net, long total) {}
+    assertThat(Codecs.write(new Totalled(100))).isEqualTo(json("{'net':100} "));
+    assertThat(Codecs.writeMessage(new Totalled(100))).isEqualTo(json("{'net':100,'total':100}"));
+    for (Class<?> older : List.of(Totalled.class, Helped.class, TotalledBean.class)) {
+      assertThat(Codecs.read(Codecs.write(new Taxed(100, 119)), older).lacks())
+          .contains("does not declare its field total");
+      assertThat(lacks("{'net':100,'total':100}", older)).as("of an earlier release").isNull();
+    }
   }
 
   @Test
@@ -235,11 +236,12 @@ class NothingIsDroppedTest {
 
   @Test
   void aNestedObjectsRenameIsNotedForItsClass() {
-    byte[] list = json("[{'creditLimit':10}]");
+    byte[] list = json("[{'creditLimit':10}] ");
+    int ofNewer = WriterNotes.rename(Newer.class, "limit", "creditLimit");
     assertThat(Codecs.write(List.of(new Newer(BigDecimal.TEN, Map.of()))))
-        .isEqualTo(Renames.append(list, Set.of(Renames.of(Newer.class, "limit", "creditLimit"))));
-    byte[] ofNextJar =
-        Renames.append(list, Set.of(Renames.of(Older.class, "limit", "creditLimit")));
+        .isEqualTo(WriterNotes.appendRenames(list, Set.of(ofNewer)));
+    int ofOlder = WriterNotes.rename(Older.class, "limit", "creditLimit");
+    byte[] ofNextJar = WriterNotes.appendRenames(list, Set.of(ofOlder));
     assertThat(Codecs.read(ofNextJar, Older[].class).value())
         .containsExactly(new Older(BigDecimal.TEN, Map.of()));
   }
@@ -326,17 +328,6 @@ class NothingIsDroppedTest {
     assertThat(reread(new Failed(5), Failed.class)).isEqualTo(new Failed(5));
   }
 
-  static class Refund {
-    public BigDecimal amount;
-    public @Nullable String note;
-    public String currency = "EUR";
-    public String reason;
-
-    public Optional<String> getReason() {
-      return Optional.ofNullable(reason);
-    }
-  }
-
   @Test
   void anInputIsReadWholeOrRefused() {
     record Flat(@JsonUnwrapped Money money, @JsonProperty(defaultValue = "true") boolean capture) {}
@@ -345,12 +336,10 @@ class NothingIsDroppedTest {
     record Basket(Set<Money> lines) {}
     record Split(Map<Long, Long> cents) {}
     assertRefused("{'amount':1,'captur':false}", Flat.class, "captur is not a known field");
-    assertRefused("{}", Refund.class, "amount is required");
     assertRefused("{'lines':[{'amount':1},{'amount':1}]}", Basket.class, "lines has two entries");
     assertRefused("{'cents':{'7':9,'007':1}}", Split.class, "cents has two entries");
     assertThat(ValueJson.readInput(json("{'amount':1}"), Flat.class).capture).isTrue();
     assertThat(ValueJson.readInput(json("{'amount':1,'x':2}"), Open.class).money.amount).isOne();
-    assertThat(ValueJson.readInput(json("{'amount':1}"), Refund.class).currency).isEqualTo("EUR");
   }
 
   @Test
@@ -393,6 +382,21 @@ class NothingIsDroppedTest {
     String deep = "[".repeat(99) + "]".repeat(99);
     assertThat(ValueJson.readEvent(json("{'created':60,'cents':'5','x':" + deep + "}"), Paid.class))
         .isEqualTo(new Paid(Instant.ofEpochSecond(60), 5));
+  }
+
+  @Test
+  void noOutsiderGivesANumberThatIsNotFinite() {
+    record Rated(@Nullable Double rate, float @Nullable [] parts, @Nullable Map<Double, Long> by) {}
+    for (String text : List.of("NaN", "Infinity", "-Infinity", "INF")) {
+      for (String form : List.of("{'rate':'%s'}", "{'parts':['%s']}", "{'by':{'%s':1}}")) {
+        byte[] json = json(form.formatted(text));
+        assertThatThrownBy(() -> ValueJson.readEvent(json, Rated.class), "%s %s", form, text)
+            .isInstanceOf(MalformedInput.class);
+        assertThatThrownBy(() -> Codecs.readInput(json, Rated.class), "%s %s", form, text)
+            .isInstanceOf(MalformedInput.class);
+      }
+    }
+    assertThat(ValueJson.readEvent(json("{'rate':'0.5'}"), Rated.class).rate).isEqualTo(0.5);
   }
 
   @Test

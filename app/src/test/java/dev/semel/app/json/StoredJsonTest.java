@@ -151,7 +151,7 @@ class StoredJsonTest {
   @Test
   void aRecordThatTwoJarsWroteUnderTwoNamesHasTheValueThatWasSet() {
     assertThat(read("{'pence':null,'cents':5}", Money.class).value().cents()).isEqualTo(5);
-    assertThat(read("{'pence':7,'cents':5}", Money.class).value().cents()).isEqualTo(7);
+    assertThat(read("{'pence':7,'cents':null}", Money.class).value().cents()).isEqualTo(7);
   }
 
   record Narrow(
