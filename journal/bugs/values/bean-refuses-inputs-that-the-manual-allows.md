@@ -1,6 +1,6 @@
 # A bean refused inputs that the manual allows
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested from outside.
 

@@ -1,6 +1,6 @@
 # A bean's idle field made an old name required
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested from outside.
 

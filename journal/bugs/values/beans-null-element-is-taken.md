@@ -1,6 +1,6 @@
 # A null element of a bean's list was taken
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -18,4 +18,6 @@ The finished bean does not show which nulls came from the input.
 
 **Left to try.** The last row, with the annotations of all of a property's members, type variables followed to their arguments, and a sender's check that reports null elements. Jackson knows no annotations on types, so Semel would have to resolve them itself. Beans that take nulls today would need an upgrade step.
 
-**Test.** `BeanInputsTest.aBeanTakesNoNullElement`. It is expected to fail.
+**Fix.** A command takes no bean, and its jar is refused. An array that is a whole input took null elements too, and now gets 400. See [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
+
+**Test.** `InputClassesTest.soItIsWhereverItHides` and `anInputThatIsAnArrayTakesNoNullElement`.

@@ -1,6 +1,6 @@
 # A constructor's default can undo a renamed field
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -15,4 +15,6 @@ The newer class renamed a field and dropped its `@JsonAnySetter` map, although t
 | Failing the read whenever two names differ | It [shut records that released builds had stored and read rightly](upgrade-strands-a-record-with-two-names.md) |
 | Noting the renames of every class with an alias (considered, not built) | It would protect only records written from then on, and change what `get` gives as `byte[]` for each such class |
 
-**Test.** `NothingIsDroppedTest.aConstructorsDefaultUndoesNoRenamedField`. It is expected to fail.
+**Fix.** Both rows of the table together. Every class notes its renames, so the older jar finds EUR. In a record with no note, the two values fail the read. See [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
+
+**Test.** `NothingIsDroppedTest.aConstructorsDefaultUndoesNoRenamedField`, and `AlternatingJarsTest`.

@@ -1,6 +1,6 @@
 # A field that a creator renames ran as null
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -18,4 +18,6 @@ Both attempts guessed which field a parameter fills, and only the creator's code
 
 **Left to try.** Only the first row, with an upgrade step: mark a parameter that has a default `@Nullable`. That breaks programs which every release runs rightly. Meanwhile `@JsonSetter(nulls = Nulls.FAIL)` on the parameter refuses such an input, as `jacksonsAnnotationClosesTheGapsOfACreator` shows.
 
-**Test.** `BeanInputsTest.aBeanNeedsAFieldThatItsCreatorRenames`. It is expected to fail.
+**Fix.** A command takes no bean, and its jar is refused. So is a record with a creator that is not its canonical constructor, which had the same gap. See [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
+
+**Test.** `InputClassesTest.aRecordThatIsReadAsABeanIsRefused`.

@@ -1,6 +1,6 @@
 # A getter's text stripped a time's zone
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested from outside.
 

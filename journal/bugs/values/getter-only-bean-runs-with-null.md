@@ -1,6 +1,6 @@
 # A bean with only getters ran with null
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -16,4 +16,6 @@ A bean had private fields, getters and no setters. An input that lacked a field 
 
 **Left to try.** No rule spares the one class and checks the other. Both could be refused, with an upgrade step: mark what may be absent `@Nullable`. That breaks programs which every release runs rightly.
 
-**Tests.** In `BeanInputsTest`, `aBeanNeedsAFieldThatHasOnlyAGetter` and `aBeanNeedsAFieldThatHasOnlyASetter` are expected to fail.
+**Fix.** A command takes no bean, and its jar is refused. See [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
+
+**Test.** `InputClassesTest.aBeanIsRefusedWithEveryOtherFault`.

@@ -1,6 +1,6 @@
 # A subclass arrived as its superclass
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model, testing from outside.
 

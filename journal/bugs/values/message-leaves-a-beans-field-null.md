@@ -1,6 +1,6 @@
 # A message that lacked a field of its command's bean ran with null
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model, testing from outside.
 

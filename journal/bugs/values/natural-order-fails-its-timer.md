@@ -1,6 +1,6 @@
 # A set in its natural order failed its timer
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested from outside.
 

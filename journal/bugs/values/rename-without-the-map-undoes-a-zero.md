@@ -1,6 +1,6 @@
 # A rename that was not recorded could undo a zero
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** the model that fixed the other case.
 

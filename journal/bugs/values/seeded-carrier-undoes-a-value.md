@@ -1,6 +1,6 @@
 # A map that began with defaults undid an older jar's value
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested ca80ad7e from outside. No release had it.
 

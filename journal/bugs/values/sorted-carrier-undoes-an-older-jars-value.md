@@ -1,6 +1,6 @@
 # A class that reorders its other fields can undo an older jar's value
 
-Status: open.
+Status: fixed.
 
 **Found by** the model that fixed [the undone zero](rename-without-the-map-undoes-a-zero.md), in a unit test.
 
@@ -22,4 +22,6 @@ After a rename that was not noted, and a rollback, the older jar writes `{"limit
 
 **Left to try.** Identity and sets of names together passed the seeded case too, but would need a bound on their notes. The readers of plain maps could note their keys, which would slow every such read, and reorder maps that handlers have sorted on purpose.
 
-**Tests.** The kit's `CarriedOrderTest`, four of whose tests are expected to fail. In `NothingIsDroppedTest`: `aCarrierKeepsTheOrderThatTellsWhichNameIsTheNewer`, `aCarrierThatSortsItsMapUndoesNoValue`, and `aCarrierThatSortsItsMapAndAddsToItUndoesNoValue`, which is expected to fail.
+**Fix.** The order means nothing now: two values that differ fail the read. Every class notes its renames, so an older jar writes no second name. See [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
+
+**Test.** `TwoNamesTest.twoValuesFailTheReadHoweverACarrierHasOrderedThem`, and `AlternatingJarsTest`.

@@ -1,6 +1,6 @@
 # A reply's time that was read as text ended in its zone ID
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model, testing from outside.
 

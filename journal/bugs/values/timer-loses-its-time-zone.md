@@ -10,4 +10,4 @@ A time in Europe/Berlin arrived with a fixed offset, so 7 of 12 monthly timers w
 
 **Fix.** So does whatever goes from a jar to a jar. Workers and the built-in outbox still get plain ISO 8601.
 
-**Test.** `CarriedTimesTest.aTimeKeepsItsZone`. The engine's `CarriedValuesTest` covers a primary and a worker.
+**Test.** `CarriedTimesTest.aTimeKeepsItsRegionInItsOwnClass`. The engine's `CarriedValuesTest` covers a primary and a worker.

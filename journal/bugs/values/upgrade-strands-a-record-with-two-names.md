@@ -1,6 +1,6 @@
 # An upgrade stranded a record with two names for a field
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested from outside.
 

@@ -1,6 +1,6 @@
 # A zone ID stayed in a text that its class parsed or checked
 
-Status: fixed.
+Status: obsolete since [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
 
 **Found by** a model that tested from outside.
 

@@ -1,6 +1,6 @@
 # A time that was also read as text kept its zone ID there
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -19,4 +19,6 @@ Two fields held one time. The one that was read as text ended in `[Europe/Paris]
 
 **Left to try.** Every attempt has inferred from the finished object what each token became. The reader could instead note the tokens that it binds as times, and the IDs of all others be dropped. But an alias, a type ID or an unwrapped part makes Jackson buffer tokens, which lose their offsets, so each would need an identity of its own. This has not been built.
 
-**Tests.** In the kit's `CarriedTimesTest`, `oneTimeMayBeReadAsATimeAndAsText` passes. `soItMayIfBothFieldsAreRenamed` and `soItMayAsAMapsKeyAndItsValue` are expected to fail.
+**Fix.** No zone ID is dropped any more. A time with a region goes only to a command of its own class, and otherwise its writer fails. See [Refuse a value that needs a guess](../../decisions/values/no-guessed-values.md).
+
+**Test.** `CarriedTimesTest.aRegionForAnotherClassFailsItsWriter` and `soItDoesWhereverItStands`.

@@ -1,6 +1,6 @@
 # One set of rules for what Semel carries
 
-Status: in force.
+Status: partly replaced by [Refuse a value that needs a guess](no-guessed-values.md).
 
 Timers, messages and replies were written for outsiders, and read as clients' inputs. Events were read as answers. With no fault, false became true, times lost their zones, and flows stuck.
 
