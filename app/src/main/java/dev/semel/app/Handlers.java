@@ -105,19 +105,36 @@ public final class Handlers {
   private final Map<String, QueryHandler> queries = new HashMap<>();
   private final Map<String, OutcomeHandler> outcomes = new HashMap<>();
 
+  private final List<String> inputFaults = new ArrayList<>();
+
+  /**
+   * Runs the application's {@code register}.
+   *
+   * @throws IllegalArgumentException naming all its {@link #inputFaults}, if it has any
+   */
   public Handlers(Application application, Settings settings, Set<String> allDestinations) {
+    this(application, settings, allDestinations, true);
+  }
+
+  /** For a report on an application, which goes on past its {@link #inputFaults}. */
+  public static Handlers toInspect(
+      Application application, Settings settings, Set<String> allDestinations) {
+    return new Handlers(application, settings, allDestinations, false);
+  }
+
+  private Handlers(
+      Application application, Settings settings, Set<String> allDestinations, boolean isToRun) {
     app = application.name();
     this.settings = settings;
     worker = application instanceof Worker remote ? remote : null;
     HandlerStack.requireRoom(); // Its class must not be initialised on a handler's stack.
-    List<String> faults = new ArrayList<>();
     application.register(
         new Registry() {
           @Override
           public <I> void command(
               String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
             InputShapes.faultsOf(handler instanceof Binding own ? own.input() : input)
-                .forEach(it -> faults.add("the command %s of %s: %s".formatted(name, app, it)));
+                .forEach(it -> inputFaults.add("the command %s of %s: %s".formatted(name, app, it)));
             ValueJson.expectInput(input);
             add(
                 commands,
@@ -142,9 +159,18 @@ public final class Handlers {
           }
         },
         settings);
-    if (!faults.isEmpty()) {
-      throw new RefusedInputs(faults);
+    if (isToRun && !inputFaults.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", inputFaults));
     }
+  }
+
+  /** What is wrong with the classes that its commands take, each with the command and the cure. */
+  public List<String> inputFaults() {
+    return Collections.unmodifiableList(inputFaults);
+  }
+
+  public Set<String> commandNames() {
+    return Collections.unmodifiableSet(commands.keySet());
   }
 
   /** Binds a command's input, and gives it to its handler. */

@@ -27,6 +27,8 @@ class CarriedValuesTest {
   private final TestGroup group = new TestGroup(1);
   private final HeldWorker worker = new HeldWorker("remote");
   private final Renewal renewal = new Renewal(DUE, null);
+  private final Renewal withOffset = new Renewal(DUE.withFixedOffsetZone(), null);
+  private Renewal reply = renewal;
   private final List<Object> arrived = new ArrayList<>();
 
   private final Application app =
@@ -51,7 +53,7 @@ class CarriedValuesTest {
               Renewal.class,
               (_, got) -> {
                 arrived.add(got);
-                return renewal;
+                return reply;
               });
           registry.outcome("taken", (_, outcome) -> arrived.add(outcome.body(Renewal.class)));
           registry.command(
@@ -75,9 +77,21 @@ class CarriedValuesTest {
 
   @Test
   void aTimerAMessageAndAReplyArriveEqual() {
+    reply = withOffset;
     group.ask(group.command("start", "\"shop\""));
     group.runSeconds(2);
-    assertThat(arrived).containsExactly(renewal, renewal, renewal);
+    assertThat(arrived).containsExactlyInAnyOrder(renewal, renewal, withOffset);
+  }
+
+  @Test
+  void aReplyWithARegionKeepsItsMessageWaitingUntilItHasNone() {
+    group.ask(group.command("start", "\"shop\""));
+    group.runSeconds(2);
+    assertThat(arrived).containsOnly(renewal);
+
+    reply = withOffset;
+    group.runSeconds(30);
+    assertThat(arrived).containsOnlyOnce(withOffset);
   }
 
   @Test
@@ -89,7 +103,7 @@ class CarriedValuesTest {
         List.of(),
         tx -> {
           tx.emit(Effect.send("shop", "cy", "take", renewal).then("taken"));
-          return renewal;
+          return 0;
         });
     group.runSeconds(1);
     var outcome = (Worker.OfOutcome) worker.asked.remove().question().task();

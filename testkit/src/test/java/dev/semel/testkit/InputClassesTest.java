@@ -1,5 +1,7 @@
 package dev.semel.testkit;
 
+import dev.semel.app.Handlers;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -17,7 +19,6 @@ import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
-import dev.semel.app.RefusedInputs;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -191,9 +192,11 @@ class InputClassesTest {
   }
 
   private static List<String> faultsOf(Class<?>... inputs) {
-    RefusedInputs refusal =
-        catchThrowableOfType(RefusedInputs.class, () -> new Sandbox(taking(inputs)));
-    return refusal == null ? List.of() : refusal.faults();
+    List<String> faults = Handlers.toInspect(taking(inputs), Settings.NONE, Set.of()).inputFaults();
+    assertThatThrownBy(() -> new Sandbox(taking(inputs)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessage(String.join("; ", faults));
+    return faults;
   }
 
   private static Application taking(Class<?>... inputs) {

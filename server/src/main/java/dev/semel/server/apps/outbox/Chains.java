@@ -120,9 +120,11 @@ final class Chains {
         records
             .get(record, OutcomeReport.class)
             .orElseThrow(() -> Refusal.notFound("this key has no effect named " + name));
-    return report.base64() == null
-        ? records.get(record, byte[].class).orElseThrow()
-        : report.shown();
+    if (report.base64() != null) {
+      return report.shown();
+    }
+    // A body that an earlier release stored is passed on unchanged.
+    return report.body() == null ? report : records.get(record, byte[].class).orElseThrow();
   }
 
   static void cancel(Transaction tx, String name) {
