@@ -793,40 +793,31 @@
 
 | Page | Status |
 |---|---|
-| [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | open |
-| [A class that reorders its other fields can undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | open |
-| [A constructor's default can undo a renamed field](values/constructors-default-undoes-a-renamed-field.md) | open |
-| [A field that a creator renames ran as null](values/creators-missing-field-runs-as-null.md) | open |
-| [A null element of a bean's list was taken](values/beans-null-element-is-taken.md) | open |
-| [A time that was also read as text kept its zone ID there](values/zone-leaks-into-text-beside-its-time.md) | open |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
-| [A bean refused inputs that the manual allows](values/bean-refuses-inputs-that-the-manual-allows.md) | fixed |
-| [A bean's idle field made an old name required](values/beans-idle-field-makes-an-old-name-required.md) | fixed |
+| [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
 | [A class that knows neither name dropped a rename's note](values/rename-note-is-lost-by-a-carrier.md) | fixed |
+| [A class that reorders its other fields can undo an older jar's value](values/sorted-carrier-undoes-an-older-jars-value.md) | fixed |
 | [A client's `metadata.order` set the field `order`](values/clients-metadata-sets-a-declared-field.md) | fixed |
 | [A command could not read an object of its own input class](values/own-input-class-strands-timer-and-message.md) | fixed |
 | [A confirmed record could never be read](values/confirmed-record-cannot-be-read.md) | fixed |
 | [A constructor for euros no longer read 25.50](values/euros-as-a-number-are-refused.md) | fixed |
+| [A constructor's default can undo a renamed field](values/constructors-default-undoes-a-renamed-field.md) | fixed |
 | [A copy through a narrower class drops fields](values/copy-through-a-narrower-class.md) | fixed |
 | [A deep input stranded a timer and a message](values/deep-input-strands-timer-and-message.md) | fixed |
 | [A deep record was stored, and could not be read](values/deep-record-is-stored-and-cannot-be-read.md) | fixed |
 | [A default subtype froze its record](values/default-subtype-freezes-its-record.md) | fixed |
-| [A field that JSON never fills was required](values/beans-unread-field-fails-another-class.md) | fixed |
-| [A field that was declared after `others` lost its update](values/field-after-others-loses-its-update.md) | fixed |
+| [A field that a creator renames ran as null](values/creators-missing-field-runs-as-null.md) | fixed |
 | [A field's annotation hid its setter's](values/fields-annotation-hides-the-setters.md) | fixed |
 | [A field's own ignored accessor passed for a helper](values/ignored-own-getter-fails-the-put.md) | fixed |
 | [A float was rounded twice](values/float-is-rounded-twice.md) | fixed |
 | [A format dropped a stored time's zone](values/format-drops-a-zone.md) | fixed |
 | [A format hid a changed number](values/format-hides-a-changed-number.md) | fixed |
 | [A forwarded input bypassed its accessors](values/forwarded-input-bypasses-its-accessors.md) | fixed |
-| [A getter's text stripped a time's zone](values/derived-text-strips-a-times-zone.md) | fixed |
 | [A helper method changed what a record stored](values/helper-method-changes-a-record.md) | fixed |
 | [A jar's JsonNode was stored without its content](values/json-tree-loses-its-content.md) | fixed |
 | [A kept field shadowed its alias](values/kept-field-shadows-its-alias.md) | fixed |
 | [A list of sealed values lost their types](values/list-of-sealed-values-loses-types.md) | fixed |
-| [A map that began with defaults undid an older jar's value](values/seeded-carrier-undoes-a-value.md) | fixed |
-| [A message that lacked a field of its command's bean ran with null](values/message-leaves-a-beans-field-null.md) | fixed |
 | [A message turned false into true](values/message-turns-false-into-true.md) | fixed |
 | [A message's 1 or "true" ran as a boolean](values/messages-number-runs-as-a-boolean.md) | fixed |
 | [A message's sorted set lost its comparator](values/message-loses-its-comparator.md) | fixed |
@@ -834,33 +825,32 @@
 | [A narrower array or key rewrote a code](values/narrower-array-or-key-rewrites-a-code.md) | fixed |
 | [A narrower type dropped a part of a stored value](values/narrower-type-drops-data.md) | fixed |
 | [A node ignored Jackson's databind annotations](values/naming-annotation-ignored.md) | fixed |
+| [A null element of a bean's list was taken](values/beans-null-element-is-taken.md) | fixed |
 | [A null read back as zero](values/null-reads-back-as-empty.md) | fixed |
 | [A number passed for a boolean, a letter or a calendar](values/number-passes-for-another-type.md) | fixed |
 | [A number picked an enum's constant by position](values/number-picks-an-enum-by-position.md) | fixed |
+| [A numeric time's unit was guessed from its size](values/numeric-time-guesses-its-unit.md) | fixed |
 | [A pattern changed a time's region](values/pattern-drops-a-times-region.md) | fixed |
 | [A pattern moved a stored date](values/pattern-moves-a-stored-date.md) | fixed |
 | [A payout read back as a charge](values/payout-reads-back-as-a-charge.md) | fixed |
 | [A plain field hid a lost comparator](values/comparator-is-lost-in-a-plain-field.md) | fixed |
 | [A removed field freezes a list's elements](values/removed-field-freezes-a-list.md) | fixed |
 | [A removed field slowed a large put](values/removed-field-slows-a-large-put.md) | fixed |
-| [A rename that was not recorded could undo a zero](values/rename-without-the-map-undoes-a-zero.md) | fixed |
+| [A renamed field that an older jar had cleared came back](values/cleared-field-comes-back.md) | fixed |
 | [A reply's amount could be read by the wrong constructor](values/own-input-arrives-a-hundredfold.md) | fixed |
-| [A reply's time that was read as text ended in its zone ID](values/tidy-message-is-stuck-and-zone-leaks.md) | fixed |
 | [A rollback and a rename undid a zero](values/rollback-and-rename-undo-a-zero.md) | fixed |
 | [A sealed reply stranded its outcome](values/sealed-reply-strands-its-outcome.md) | fixed |
 | [A second constructor changed a stored amount](values/second-constructor-changes-a-stored-amount.md) | fixed |
-| [A set in its natural order failed its timer](values/natural-order-fails-its-timer.md) | fixed |
 | [A sorted record read back in another order](values/sorted-record-reads-back-in-another-order.md) | fixed |
 | [A string for an array got 500](values/string-for-an-array-gets-500.md) | fixed |
-| [A subclass arrived as its superclass](values/input-of-a-subtype-is-not-checked.md) | fixed |
 | [A time lost its date](values/input-time-loses-its-date.md) | fixed |
+| [A time that was also read as text kept its zone ID there](values/zone-leaks-into-text-beside-its-time.md) | fixed |
 | [A timer lost its time zone](values/timer-loses-its-time-zone.md) | fixed |
 | [A wide class hung its first put](values/wide-class-hangs-its-first-put.md) | fixed |
-| [A worker's message left a bean's field null](values/workers-message-leaves-a-beans-field-null.md) | fixed |
-| [A zone ID stayed in a text that its class parsed or checked](values/zone-id-leaks-into-checked-text.md) | fixed |
 | [An amount that was written as text was refused as input](values/amount-as-text-is-refused.md) | fixed |
 | [An array's elements lost their fields](values/array-elements-lose-their-fields.md) | fixed |
 | [An enum's creator overwrote a newer constant](values/enum-fallback-overwrites-a-newer-constant.md) | fixed |
+| [An event could give NaN as an amount](values/event-takes-nan.md) | fixed |
 | [An event with a nested null was refused](values/event-with-a-nested-null-is-refused.md) | fixed |
 | [An event without an amount was taken](values/event-without-an-amount-is-taken.md) | fixed |
 | [An ignored component dropped a stored field](values/ignored-component-drops-a-stored-field.md) | fixed |
@@ -869,11 +859,11 @@
 | [An input passed over `@Nullable`](values/input-passes-over-nullable.md) | fixed |
 | [An object that replaces another takes its unknown fields](values/swapped-object-takes-anothers-fields.md) | fixed |
 | [An object with hidden fields was stored as {}](values/hidden-fields-stored-as-nothing.md) | fixed |
+| [An older class's getter overwrote a newer field](values/getter-overwrites-a-newer-field.md) | fixed |
 | [An older jar dropped an element of a set](values/set-merges-newer-elements.md) | fixed |
 | [An older jar overwrote an enum's new constant with the default](values/older-jar-overwrites-an-enum.md) | fixed |
 | [An older jar stored a fallback over a newer jar's value](values/older-jar-stores-a-fallback.md) | fixed |
 | [An older jar's move to another record drops the newer fields](values/moves-drop-newer-fields.md) | fixed |
-| [An upgrade stranded a record with two names for a field](values/upgrade-strands-a-record-with-two-names.md) | fixed |
 | [Effects gained a type ID unannounced](values/effects-gain-a-type-id.md) | fixed |
 | [Field names of refused commands filled the heap](values/long-field-names-fill-the-heap.md) | fixed |
 | [Inputs lost fields in silence](values/inputs-lose-fields-in-silence.md) | fixed |
@@ -888,15 +878,22 @@
 | [TypeScript refused every number from 1e21 up](values/typescript-refuses-a-large-double.md) | fixed |
 | [`@JsonRootName` was ignored](values/root-name-ignored.md) | fixed |
 | [A `java.sql.Time` under a format with no pattern failed its `put`](values/sql-time-under-a-shape-fails-the-put.md) | obsolete |
+| [A bean refused inputs that the manual allows](values/bean-refuses-inputs-that-the-manual-allows.md) | obsolete |
+| [A bean's idle field made an old name required](values/beans-idle-field-makes-an-old-name-required.md) | obsolete |
 | [A collection's own fields were lost](values/collection-subclass-loses-its-fields.md) | obsolete |
 | [A copy counted the fields that it left out](values/copies-count-hidden-fields.md) | obsolete |
 | [A copy that was read back showed the fields that it left out](values/copy-read-back-shows-hidden-fields.md) | obsolete |
+| [A field that JSON never fills was required](values/beans-unread-field-fails-another-class.md) | obsolete |
+| [A field that was declared after `others` lost its update](values/field-after-others-loses-its-update.md) | obsolete |
 | [A getter of the time failed every `put`](values/getter-of-the-time-fails-every-put.md) | obsolete |
+| [A getter's text stripped a time's zone](values/derived-text-strips-a-times-zone.md) | obsolete |
 | [A helper method hid a lost field](values/helper-getter-hides-a-lost-field.md) | obsolete |
 | [A helper method made a put quadratic](values/helper-getter-makes-a-put-quadratic.md) | obsolete |
 | [A kept field went astray](values/kept-field-goes-astray.md) | obsolete |
 | [A large map could not shrink](values/shrinking-a-map-hangs-its-put.md) | obsolete |
 | [A lazy migration ran at every command](values/migration-runs-again-and-again.md) | obsolete |
+| [A map that began with defaults undid an older jar's value](values/seeded-carrier-undoes-a-value.md) | obsolete |
+| [A message that lacked a field of its command's bean ran with null](values/message-leaves-a-beans-field-null.md) | obsolete |
 | [A migration from a record's bytes repeated](values/migration-from-bytes-repeats.md) | obsolete |
 | [A migration through an alias or a setter repeated](values/migration-through-an-alias-repeats.md) | obsolete |
 | [A moved element still lost its field](values/moved-element-still-loses-its-field.md) | obsolete |
@@ -909,17 +906,24 @@
 | [A read as a map dropped the kept fields](values/map-read-drops-kept-fields.md) | obsolete |
 | [A record that was read as two types moved without its fields](values/read-as-two-types-drops-moved-fields.md) | obsolete |
 | [A removed field moved into a summary](values/removed-field-moves-into-a-summary.md) | obsolete |
+| [A rename that was not recorded could undo a zero](values/rename-without-the-map-undoes-a-zero.md) | obsolete |
+| [A reply's time that was read as text ended in its zone ID](values/tidy-message-is-stuck-and-zone-leaks.md) | obsolete |
 | [A second read dropped the kept fields](values/second-read-drops-kept-fields.md) | obsolete |
+| [A set in its natural order failed its timer](values/natural-order-fails-its-timer.md) | obsolete |
 | [A setter's format overrode the field's](values/setters-format-overrides-the-fields.md) | obsolete |
 | [A shared object lost a field](values/shared-object-loses-a-field.md) | obsolete |
+| [A subclass arrived as its superclass](values/input-of-a-subtype-is-not-checked.md) | obsolete |
 | [A value of the JDK's was not read back](values/jdk-value-is-not-read-back.md) | obsolete |
 | [A view beside another read could not be copied](values/view-beside-another-read-cannot-be-copied.md) | obsolete |
+| [A worker's message left a bean's field null](values/workers-message-leaves-a-beans-field-null.md) | obsolete |
+| [A zone ID stayed in a text that its class parsed or checked](values/zone-id-leaks-into-checked-text.md) | obsolete |
 | [An early put copied fields that the run read later](values/early-put-copies-fields-read-later.md) | obsolete |
 | [An equals method hid a lost field](values/equals-by-id-hides-a-lost-field.md) | obsolete |
 | [An ignored helper dropped its field](values/ignored-helper-drops-its-field.md) | obsolete |
 | [An older jar dropped a newer jar's null](values/older-jar-drops-a-null.md) | obsolete |
 | [An older jar dropped the fields that it did not know](values/older-jar-drops-fields.md) | obsolete |
 | [An older jar dropped unknown fields beside @JsonUnwrapped](values/unwrapped-class-drops-fields.md) | obsolete |
+| [An upgrade stranded a record with two names for a field](values/upgrade-strands-a-record-with-two-names.md) | obsolete |
 | [Annotations excused changes that they did not ask for](values/read-back-misjudges-accessors.md) | obsolete |
 | [Copies fetched unknown fields that they never needed](values/copies-fetch-unknown-fields.md) | obsolete |
 | [Equal JSON hid a changed record](values/equal-json-hid-a-changed-record.md) | obsolete |

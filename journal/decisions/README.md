@@ -218,7 +218,8 @@
 | [Binding records directly, for the second time](values/binding-directly.md) | in force |
 | [Binding values for less](values/binding-for-less.md) | in force |
 | [Compiling each record's codec](values/compiled-codecs.md) | in force |
-| [One set of rules for what Semel carries](values/one-set-of-rules.md) | in force |
+| [Refuse a value that needs a guess](values/no-guessed-values.md) | in force |
 | [One binder, and one bound on numbers](values/one-binder.md) | partly replaced |
+| [One set of rules for what Semel carries](values/one-set-of-rules.md) | partly replaced |
 | [Values that changed silently](values/values-that-changed.md) | partly replaced |
 | [Binding plain records without Jackson](values/binding-without-jackson.md) | replaced |

@@ -134,7 +134,8 @@ public final class Handlers {
           public <I> void command(
               String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
             InputShapes.faultsOf(handler instanceof Binding own ? own.input() : input)
-                .forEach(it -> inputFaults.add("the command %s of %s: %s".formatted(name, app, it)));
+                .forEach(
+                    it -> inputFaults.add("the command %s of %s: %s".formatted(name, app, it)));
             ValueJson.expectInput(input);
             add(
                 commands,
