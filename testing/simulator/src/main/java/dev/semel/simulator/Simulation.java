@@ -154,7 +154,7 @@ public final class Simulation {
             new ImportedLogs(world, cluster, logs),
             new Linearizability(),
             new PromptRefusal(world),
-            new ExactlyOnce(shape.groupSize(), hasPassed, world::now),
+            new ExactlyOnce(shape.groupSize(), hasPassed),
             new NothingSentAgain(),
             new OldViewsRejected(world, logs),
             new NothingInvented(),

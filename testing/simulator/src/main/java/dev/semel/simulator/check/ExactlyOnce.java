@@ -23,28 +23,17 @@ import org.jspecify.annotations.Nullable;
  * In the end it acts on every one that committed, unless it refuses or an operator closes it.
  */
 public final class ExactlyOnce implements Checker {
-  /** A clock that is fast by more than the margin and at most the tolerance passes for right. */
-  private static final long TOLERANCE_MILLIS = 5_000;
-
-  private static final long MARGIN_MILLIS = FakeServices.KEY_LIFETIME.toMillis() / 10;
-
   private final Map<Integer, EmittedEffect> owed = new LinkedHashMap<>();
   private final Map<Integer, ObservedCall> acted = new HashMap<>();
 
   private final Set<Integer> rejected = new HashSet<>();
   private final CancelledIntents cancelled;
   private final int members;
-  private final LongSupplier now;
 
   private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
   private final Set<Integer> wrongClocks = new HashSet<>();
-  private long greatestLeadMillis;
 
-  /** For each intent that such a clock may have dated, until when its key can pass for young. */
-  private final Map<Integer, Long> youngUntilNanos = new HashMap<>();
-
-  public ExactlyOnce(int members, LongPredicate hasPassed, LongSupplier now) {
-    this.now = now;
+  public ExactlyOnce(int members, LongPredicate hasPassed) {
     this.members = members;
     cancelled = new CancelledIntents(hasPassed);
   }
@@ -65,12 +54,7 @@ public final class ExactlyOnce implements Checker {
       case Event.Deciding(int intent, GroupRequest.DiscardEffect _) -> excuse(intent);
       case Event.Rejected(ObservedCall call, int _) -> rejected.add(call.intent());
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
-      case Event.ClockJumped(int node, long errorMillis) -> {
-        wrongClocks.add(node);
-        if (errorMillis > MARGIN_MILLIS && errorMillis <= TOLERANCE_MILLIS) {
-          greatestLeadMillis = Math.max(greatestLeadMillis, errorMillis);
-        }
-      }
+      case Event.ClockJumped(int node, long _) -> wrongClocks.add(node);
       default -> {}
     }
   }
@@ -94,22 +78,13 @@ public final class ExactlyOnce implements Checker {
   private void onActed(ObservedCall call) {
     owed.remove(call.intent());
     ObservedCall first = acted.putIfAbsent(call.intent(), call);
-    if (first == null && greatestLeadMillis > 0) {
-      long youngNanos = FakeServices.KEY_LIFETIME.plusMillis(greatestLeadMillis).toNanos();
-      youngUntilNanos.put(call.intent(), now.getAsLong() + youngNanos);
-    } else if (first != null && !mayHaveMisjudgedKey(first, call)) {
+    if (first != null && !mayHaveMisjudgedKey(call)) {
       throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
     }
   }
 
-  /**
-   * An idempotency key's age is measured by most of its group's clocks. For a lifetime as short as
-   * the simulator's, P3 needs them all, since a later primary goes by an earlier one's date.
-   */
-  private boolean mayHaveMisjudgedKey(ObservedCall first, ObservedCall repeat) {
-    return repeat.provider() == Provider.CARDS
-        && (2 * wrongClocks.size() >= members
-            || (now.getAsLong() < youngUntilNanos.getOrDefault(repeat.intent(), 0L)
-                && repeat.view() > first.view()));
+  /** An idempotency key's age is measured by most of its group's clocks. */
+  private boolean mayHaveMisjudgedKey(ObservedCall repeat) {
+    return repeat.provider() == Provider.CARDS && 2 * wrongClocks.size() >= members;
   }
 }

@@ -202,6 +202,20 @@ public final class Machine implements FakeClient.NodeEndpoint {
     cluster.history.record(new Event.ClockJumped(node, millis));
   }
 
+  /**
+   * Stops its process and both of its clocks, as the pause of a virtual machine does. Nothing on it
+   * can tell, and its wall clock is slow afterwards. Returns false if no process was running.
+   */
+  public boolean standStill(long millis) {
+    if (process == null || process.fakeProcess().isPaused()) {
+      return false;
+    }
+    world.reached(Rare.MACHINE_STOOD_STILL);
+    process.standStill(millis * World.MILLI);
+    setWallError(wallErrorMillis - millis);
+    return true;
+  }
+
   boolean hasPower() {
     return powered;
   }

@@ -70,6 +70,20 @@ final class FaultContext {
     return !spared.contains(machine) && !machine.isDestroyed();
   }
 
+  /** Stops a machine with both of its clocks. Its wall clock may be corrected a while later. */
+  void standStill(Machine machine, long millis) {
+    if (mayHarm(machine) && machine.standStill(millis)) {
+      boolean isCorrected = prng.nextBoolean();
+      after(
+          millis * World.MILLI + prng.millis(0, 500),
+          () -> {
+            if (isCorrected) {
+              machine.setWallError(0);
+            }
+          });
+    }
+  }
+
   /** Splits these machines from the rest for a while. */
   void split(List<Machine> side, long nanos) {
     after(nanos, cluster.network().add(Hazard.cut(between(side))));

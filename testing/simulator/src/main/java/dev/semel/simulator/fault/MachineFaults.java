@@ -1,5 +1,6 @@
 package dev.semel.simulator.fault;
 
+import dev.semel.simulator.world.World;
 import dev.semel.host.Host;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
@@ -18,6 +19,7 @@ record MachineFaults(FaultContext context) {
         new Fault("cut power of all", this::cutPowerOfAll),
         new Fault("stop inside a disk call", this::trap),
         new Fault("pause", this::pause),
+        new Fault("stand still", this::standStill),
         new Fault("slow processors", victim -> some(victim).forEach(this::slowProcessor)),
         new Fault("hand over and restart", this::rollingRestart),
         new Fault("jump the clock", this::jumpClock),
@@ -61,6 +63,14 @@ record MachineFaults(FaultContext context) {
       process.pause(nanos);
       context.after(nanos, () -> {});
     }
+  }
+
+  /** Virtual machines of one host stand still together. */
+  private void standStill(Machine victim) {
+    long millis = context.span() / World.MILLI;
+    context
+        .around(victim, context.prng.oneOf(1, 1, 2))
+        .forEach(machine -> context.standStill(machine, millis));
   }
 
   private void slowProcessor(Machine victim) {

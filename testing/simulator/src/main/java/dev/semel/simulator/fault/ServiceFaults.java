@@ -51,6 +51,7 @@ final class ServiceFaults {
         new Fault("leave a service to the old primary", this::leaveTo),
         new Fault("pause with calls queued", this::pauseWithCallsQueued),
         new Fault("pause just before a write", this::pauseBeforeAWrite),
+        new Fault("stand still with a keyed call queued", _ -> standStillWithACallQueued()),
         new Fault("fill the disks in an outage", _ -> fillDisksBehindABacklog()),
         new Fault("restart a service", _ -> services.restart(provider())),
         new Fault("restore a receiver", _ -> forOne(this::mayRestore, this::restore)),
@@ -180,6 +181,15 @@ final class ServiceFaults {
             context.after(nanos, () -> {});
           }
         });
+  }
+
+  /** A successor repeats the call, and its key may lapse before the machine wakes. */
+  private void standStillWithACallQueued() {
+    long leadNanos = prng.millis(200, 400);
+    services.whenKeyedCallWaits(
+        node -> context.standStill(context.cluster.machine(node), prng.between(2_000, 8_000)));
+    burstBefore(leadNanos);
+    context.after(leadNanos, () -> services.whenKeyedCallWaits(null));
   }
 
   /** The call is written when the node wakes, long after its deadline. */

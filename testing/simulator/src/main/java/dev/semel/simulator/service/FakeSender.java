@@ -1,5 +1,6 @@
 package dev.semel.simulator.service;
 
+import dev.semel.simulator.world.FakeProcess;
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.CallStop;
@@ -34,14 +35,16 @@ final class FakeSender implements Sender {
   private final History history;
   private final FakeServices services;
   private final int node;
+  private final FakeProcess process;
   private final Executor loop;
 
-  FakeSender(World world, History history, FakeServices services, int node, Executor loop) {
+  FakeSender(World world, History history, FakeServices services, int node, FakeProcess process, Executor loop) {
     this.world = world;
     this.prng = world.prng();
     this.history = history;
     this.services = services;
     this.node = node;
+    this.process = process;
     this.loop = loop;
   }
 
@@ -66,6 +69,9 @@ final class FakeSender implements Sender {
     long queuedNanos =
         exchange.suffers(CallFault.SLOW_CONNECTION) ? prng.millis(50, 400) : prng.millis(0.01, 2);
     world.after(queuedNanos, () -> loop.execute(write));
+    if (call.provider() == Provider.CARDS) {
+      services.onKeyedCallQueued(node);
+    }
   }
 
   /** A proxy keeps a copy of a call that has taken nothing, and delivers that later. */

@@ -1,5 +1,7 @@
 package dev.semel.simulator.service;
 
+import dev.semel.simulator.world.FakeProcess;
+import java.util.function.IntConsumer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.Sender;
@@ -38,6 +40,7 @@ public final class FakeServices {
   private final Map<Provider, ThirdParty> thirdParties = new EnumMap<>(Provider.class);
   private final List<ServiceTrouble> troubles = new ArrayList<>();
   private final Map<Integer, Runnable> beforeWrite = new HashMap<>();
+  private @Nullable IntConsumer whenKeyedCallWaits;
   private int calls;
 
   public FakeServices(World world, History history, Catalogues catalogues) {
@@ -68,8 +71,8 @@ public final class FakeServices {
   }
 
   /** The sender of one of a node's loops. */
-  public Sender sender(int node, Executor loop) {
-    return new FakeSender(world, history, this, node, loop);
+  public Sender sender(int node, FakeProcess process, Executor loop) {
+    return new FakeSender(world, history, this, node, process, loop);
   }
 
   /** The destinations that refuse every connection from a node. */
@@ -97,6 +100,19 @@ public final class FakeServices {
 
   public @Nullable Runnable takeBeforeWrite(int node) {
     return beforeWrite.remove(node);
+  }
+
+  /** Runs once with the node that next has a keyed call in its sender's queue. Null disarms it. */
+  public void whenKeyedCallWaits(@Nullable IntConsumer action) {
+    whenKeyedCallWaits = action;
+  }
+
+  void onKeyedCallQueued(int node) {
+    IntConsumer action = whenKeyedCallWaits;
+    if (action != null) {
+      whenKeyedCallWaits = null;
+      world.after(0, () -> action.accept(node));
+    }
   }
 
   public void begin(ServiceTrouble trouble) {

@@ -30,6 +30,10 @@ public final class FakeProcess {
   private Runnable onStuck = () -> {};
   private boolean alive = true;
   private long pausedUntilNanos;
+
+  /** For how long its clock has stood still in all, the rest of a present standstill included. */
+  private long stoodNanos;
+
   private long slowTaskNanos;
   private long slowUntilNanos;
   private long cpuNanos;
@@ -66,7 +70,7 @@ public final class FakeProcess {
   }
 
   public long nanos() {
-    return clockOriginNanos + Math.max(world.now(), chargedUntilNanos);
+    return clockOriginNanos + Math.max(world.now(), chargedUntilNanos) - stoodNanos;
   }
 
   /** While this process is slow and runs a task, a handler's run in it takes as long as a task. */
@@ -99,6 +103,17 @@ public final class FakeProcess {
   /** Freezes every thread. The clock runs on, and work piles up. */
   public void pause(long nanos) {
     pausedUntilNanos = Math.max(pausedUntilNanos, world.now() + nanos);
+  }
+
+  /** Freezes every thread and the clock. The process must not be paused already. */
+  public void standStill(long nanos) {
+    pause(nanos);
+    stoodNanos += nanos;
+  }
+
+  /** Rises with each {@linkplain #standStill standstill}. */
+  public long stoodNanos() {
+    return stoodNanos;
   }
 
   /** Gives one thread a task that keeps it waiting for so long, while the others run on. */
@@ -180,7 +195,16 @@ public final class FakeProcess {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-      world.after(delayNanos, () -> execute(task));
+      long stoodBefore = stoodNanos;
+      world.after(
+          delayNanos,
+          () -> {
+            if (stoodNanos == stoodBefore) {
+              execute(task);
+            } else {
+              schedule(stoodNanos - stoodBefore, task);
+            }
+          });
     }
 
     @Override

@@ -76,7 +76,7 @@ class CheckersTest {
 
   @Test
   void anEffectIsOwedUntilItHappensAndThenMayNotHappenAgain() {
-    Checker checker = new ExactlyOnce(3, _ -> false, () -> 0);
+    Checker checker = new ExactlyOnce(3, _ -> false);
     checker.observe(committed(command(null)));
     assertThat(checker.unfinished()).contains("PAYMENT");
 

@@ -77,32 +77,15 @@ class EffectCheckersTest {
   }
 
   @Test
-  void oneClockExcusesAKeyedRepeatOnlyIfItPassedForRightAndPostdatedAnEarlierViewsCall() {
-    Event slightlyFast = new Event.ClockJumped(1, 2_000);
+  void noMinorityOfWrongClocksExcusesAKeyedRepeat() {
     Event repeat = new Event.Acted(new ObservedCall(2, Provider.CARDS, ID, 6, 1), 201, true);
-    List.of(slightlyFast, CHARGED, repeat)
-        .forEach(new ExactlyOnce(5, _ -> false, () -> 0)::observe);
-
-    for (Event[] history :
-        new Event[][] {
-          {slightlyFast, CHARGED, CHARGED},
-          {CHARGED, slightlyFast, repeat},
-          {new Event.ClockJumped(1, 6_000), CHARGED, repeat},
-          {new Event.ClockJumped(1, -2_000), CHARGED, repeat}
-        }) {
-      rejects(new ExactlyOnce(5, _ -> false, () -> 0), "at most once", history);
+    for (long errorMillis : new long[] {2_000, 6_000, -2_000}) {
+      Event first = new Event.ClockJumped(1, errorMillis);
+      Event second = new Event.ClockJumped(2, errorMillis);
+      rejects(new ExactlyOnce(5, _ -> false), "at most once", first, second, CHARGED, repeat);
+      rejects(new ExactlyOnce(5, _ -> false), "at most once", CHARGED, first, second, repeat);
+      rejects(new ExactlyOnce(5, _ -> false), "at most once", first, CHARGED, CHARGED);
     }
-  }
-
-  @Test
-  void aFastClockExcusesNoRepeatThatIsLaterThanItsLeadExplains() {
-    AtomicLong now = new AtomicLong();
-    Checker checker = new ExactlyOnce(5, _ -> false, now::get);
-    List.of(new Event.ClockJumped(1, 2_000), CHARGED).forEach(checker::observe);
-    now.set(FakeServices.KEY_LIFETIME.plusSeconds(2).toNanos());
-
-    Event repeat = new Event.Acted(new ObservedCall(2, Provider.CARDS, ID, 6, 1), 201, true);
-    rejects(checker, "at most once", repeat);
   }
 
   @Test
@@ -137,7 +120,7 @@ class EffectCheckersTest {
   @Test
   void aResolveThatWasRefusedDoesNotExcuseAnEffectThatNeverHappened() {
     assertExcusedOnlyWhileItMayApply(
-        new ExactlyOnce(3, _ -> false, () -> 0),
+        new ExactlyOnce(3, _ -> false),
         new GroupRequest.ResolveEffect(ID, Resolution.GIVEN_UP.answer(), null, 0));
   }
 

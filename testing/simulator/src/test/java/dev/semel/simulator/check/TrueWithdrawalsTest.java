@@ -74,7 +74,7 @@ class TrueWithdrawalsTest {
 
   @Test
   void aDiscardExcusesOnlyAnEffectThatAHandlerHasCancelled() {
-    Checker once = new ExactlyOnce(3, _ -> false, () -> 0);
+    Checker once = new ExactlyOnce(3, _ -> false);
     Event discard =
         new Event.Deciding(
             NAMED.number(), new GroupRequest.DiscardEffect(CALL.id(), State.OUTCOME_PENDING));
