@@ -6,9 +6,7 @@
 
 | Page | Status |
 |---|---|
-| [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | open |
 | [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | open |
-| [A machine that wakes can make a call before it has heard the time](applications/woken-machine-calls-before-it-hears.md) | open |
 | [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
 | [A rollback after an upgrade can take a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | open |
 | [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | open |
@@ -17,7 +15,7 @@
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
-| [One clock that jumps ahead hides the time for a second](applications/jumping-clock-hides-the-time.md) | open |
+| [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -37,6 +35,7 @@
 | [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | fixed |
 | [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
+| [A machine that wakes can make a call before it has heard the time](applications/woken-machine-calls-before-it-hears.md) | fixed |
 | [A mended worker was shut out for half a minute](applications/mended-worker-is-shut-out-for-half-a-minute.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
 | [A misspelt setting started a node with no jars and no warning](applications/bad-setting-starts-a-node-in-silence.md) | fixed |
@@ -93,6 +92,7 @@
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
+| [One clock that jumps ahead hides the time for a second](applications/jumping-clock-hides-the-time.md) | fixed |
 | [One key's timers held up the others](applications/one-keys-timers-hold-up-the-others.md) | fixed |
 | [One slow clock in a bare majority let a call start after its deadline](applications/slow-clock-lets-a-late-call-start.md) | fixed |
 | [One slow message shut its command's other runs out of its key](applications/slow-message-locks-out-its-key.md) | fixed |
@@ -197,7 +197,6 @@
 
 | Page | Status |
 |---|---|
-| [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | open |
 | [A dead or older node bars repeats of equal keyed calls](effects/absent-node-bars-keyed-repeats.md) | open |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
 | [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | open |
@@ -208,6 +207,7 @@
 | [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
+| [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | accepted |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
 | [A Stripe object with no ID was unknown](effects/stripe-object-without-an-id-is-unknown.md) | fixed |
 | [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | fixed |
@@ -369,6 +369,7 @@
 | [OAuth tokens were renewed late, and an expired one was used](effects/tokens-are-renewed-late.md) | fixed |
 | [Old equal calls took no turns once their key was used again](effects/reused-key-lets-repeats-overtake.md) | fixed |
 | [One Retry-After on a report stopped all effects to a receiver](effects/one-retry-after-stops-a-receiver.md) | fixed |
+| [One clock that was a little fast doubled a call with a short-lived key](effects/short-key-lifetime-pays-twice.md) | fixed |
 | [One forbidden call starved a destination with OAuth](effects/one-forbidden-call-starves-an-oauth-destination.md) | fixed |
 | [One overdue call held every keyed call after a full restart](effects/one-deadline-holds-keyed-calls-after-a-restart.md) | fixed |
 | [One repeat sent equal calls twice](effects/one-repeat-sends-equal-calls-twice.md) | fixed |

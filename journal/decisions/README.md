@@ -16,12 +16,12 @@
 | [One jar at a time](applications/deploying-a-jar.md) | in force |
 | [Pacing slow runs at a worker](applications/pacing-slow-runs.md) | in force |
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
-| [Timers](applications/timers.md) | in force |
 | [Webhooks](applications/webhooks.md) | in force |
 | [Every handler on the loop](applications/handlers-on-the-loop.md) | partly replaced |
 | [Guarding handlers by public means](applications/guard-by-public-means.md) | partly replaced |
 | [Handlers that hang](applications/handlers-that-hang.md) | partly replaced |
 | [Leaving a stuck handler behind](applications/handlers-left-behind.md) | partly replaced |
+| [Timers](applications/timers.md) | partly replaced |
 
 ## Cluster
 
@@ -74,6 +74,7 @@
 | [No default verdicts](effects/no-default-verdicts.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
 | [One test before a call](effects/one-test-before-a-call.md) | in force |
+| [Only a fresh answer says that a time has not passed](effects/fresh-clocks.md) | in force |
 | [Sharing a declared rate in a cluster of any size](effects/sharing-a-rate.md) | in force |
 | [The backlog in its pages, and retries in the due index](effects/backlog-and-retries-on-the-index.md) | in force |
 | [Turns among keys, and one count of failures](effects/turns-among-keys.md) | in force |

@@ -1,6 +1,6 @@
 # A call with a deadline waits while a bare majority's clocks disagree
 
-Status: open.
+Status: accepted as a limit.
 
 **Found by** seed 363703615247, which broke "progress with a connected majority". Three of five members were up, and one had a wrong clock. A call with a deadline got no attempt for 90 s.
 
@@ -19,4 +19,6 @@ Status: open.
 
 Sending makes a late call in the second run, and withdrawing loses a timely one in the first. The monotonic times in heartbeats are the same in both runs too. Only a third clock tells them apart. With three members of five up, the second case [is the same](two-paused-machines-send-a-late-call.md).
 
-**Test.** `MemberClocksTest.absentMembersVouchForTheRightClocksOfABareMajority` and `theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead`. `aDeadlineIsJudgedThoughTheAbsentMembersWereNeverHeard` and `aDeadlineIsJudgedThoughAClockHasJumpedAheadSinceTheyLeft` are expected to fail.
+**Both fixes are undone** by [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md). Vouching needed the doubts whose gaps twice doubled a charge. A wrong clock now counts as one of the two faults, so the call waits whenever a bare majority's clocks differ on its deadline.
+
+**Test.** `TimedRoundsTest.aBareMajorityWithAWrongClockKnowsOnlyARangeThatHoldsTheTime`.

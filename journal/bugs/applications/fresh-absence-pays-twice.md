@@ -15,3 +15,5 @@ Status: fixed.
 **Not chosen.** Counting the very next heartbeat: one of a member that died during the standstill may be read last. A node that has heard nobody since it woke is [another bug](woken-machine-calls-before-it-hears.md).
 
 **Tests.** In `MemberClocksTest`, `membersThatLeftAsAStandstillBeganNoLongerCountAsHeard` and `aBackupsClockThatJumpsAheadHidesTheTimeForOneSecond`.
+
+**Since then,** [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md) has replaced that fix. These runs are now cases of `TimedRoundsTest`.

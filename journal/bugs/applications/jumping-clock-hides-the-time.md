@@ -1,6 +1,6 @@
 # One clock that jumps ahead hides the time for a second
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested [the fix for a standstill](fresh-absence-pays-twice.md) from outside. It is that fix's cost.
 
@@ -14,4 +14,6 @@ When one member's clock leaves the others behind by over 5 s, timers and calls w
 
 **Why the fix stays.** Without it a keyed call acted twice.
 
-**Tests.** In `MemberClocksTest`, `aBackupsClockThatJumpsAheadDelaysNothing` and `oneThatGoesOnJumpingAheadHidesItNoLonger` are expected to fail.
+**Fix.** [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md). A jump now costs one round trip, for which a command waits and is not refused. Timers do not wait at all.
+
+**Tests.** `PausedPrimaryScriptsTest.aClockThatKeepsJumpingAheadRefusesNoCommandThatAsksForTheTime`, and `TimedRoundsTest.aBackupsClockThatGoesOnJumpingAheadCostsOneRoundEachTime`.

@@ -13,3 +13,5 @@ A backup whose clock was 6 s slow died, and the primary's machine then stood sti
 **Fix.** That change is undone, so a jump casts doubt on every peer that is behind it.
 
 **Tests.** `MemberClocksTest.aStandstillIsNoticedThoughAMemberThatLeftWithItWasAlreadySlow`. Beside it, `aStandstillIsNoticedThoughAPeersQueuedHeartbeatsShowNoSingleJump` passes with either rule.
+
+**Since then,** [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md) has replaced that fix. These runs are now cases of `TimedRoundsTest`.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A clock that jumps ahead after the members have left now always [makes calls with deadlines wait](deadline-waits-for-the-clocks.md), while no majority of the heard clocks agrees. Two tests expected vouching after such a jump. Their readings are those of a shared standstill, so their clocks now jump before the members leave, and the other order has a test that is expected to fail.
 
 **Test.** `MemberClocksTest.theyDoNotVouchForBackupsThatSharedThePrimarysStandstill`.
+
+**Since then,** [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md) has replaced that fix. These runs are now cases of `TimedRoundsTest`.

@@ -1,6 +1,6 @@
 # A machine that wakes can make a call before it has heard the time
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested [a fix](fresh-absence-pays-twice.md) on real processes.
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Left to try.** That model agreed with the two runs for deadlines, but not for keys. A node could connect, then confirm its view with a majority, and only then write. That would cost a round trip for each new connection, and leave only the pause that outlasts a connection too.
 
-**Test.** `MemberClocksTest.aMachineThatHasStoodStillStartsNoOverdueCallBeforeItHearsAPeer` is expected to fail.
+**Fix.** What was left to try: [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md). The two runs above remain as an assumption, but the pause must now outlast the call's connection too.
+
+**Tests.** The first three scripts of `PausedPrimaryScriptsTest`, which all wrote the call before the fix, and the simulator's two faults that stop both clocks. Planted mistakes 92a to 92c.

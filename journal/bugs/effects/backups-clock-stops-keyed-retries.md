@@ -1,6 +1,6 @@
 # A backup's wrong clock stops keyed retries
 
-Status: open.
+Status: accepted as a limit.
 
 **Found by** a model that did not write the code, testing real processes from outside. One node of three was down, and the backup's clock was off by more than `key-lifetime`. After one 503 a call was never retried if that clock was fast, and unknown if it was slow. No release had this bug.
 
@@ -22,4 +22,6 @@ Status: open.
 
 Most wall clocks are right whenever a call could start, so a retry in the second run would break the promise. A backup that jumps ahead has the same twin, with a primary that was right and is not yet corrected.
 
-**Test.** `WrongClockTest.aLoneBackupsWrongClockStopsNoRetry` and `MemberClocksTest.theyVouchForThePrimaryAloneWhileAFastClockKeepsItsLead`. `WrongClockTest.mendingThatClockStopsNoRetry` is expected to fail.
+**Both fixes are undone** by [Only a fresh answer says that a time has not passed](../../decisions/effects/fresh-clocks.md). A wrong clock now counts as one of the two faults. While a bare majority's clocks differ on whether a key has lapsed, its retry waits, and says why. It goes on when a fast clock is mended or a member returns. It becomes unknown if a slow clock had dated the key.
+
+**Tests.** In `WrongClockTest`, `aLoneBackupsWrongClockStopsOnlyARetryInDoubt` and the two after it.

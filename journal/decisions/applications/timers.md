@@ -1,6 +1,6 @@
 # Timers
 
-Status: in force.
+Status: partly replaced by [Only a fresh answer says that a time has not passed](../effects/fresh-clocks.md).
 
 ## The problem
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.api.Application;
 import dev.semel.base.ThreadAbandoned;
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.effect.Terms;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
@@ -490,20 +489,9 @@ final class TestGroup {
     }
 
     @Override
-    public boolean isOverdue(Terms terms) {
-      return terms.isOverdue(wallMillis + Math.max(0, loneBackupErrorMillis));
-    }
-
-    @Override
     public AgreedTime agreedTime() {
-      if (loneBackupErrorMillis != 0) {
-        long earliest = wallMillis + Math.min(0, loneBackupErrorMillis);
-        return new AgreedTime(
-            earliest, AgreedTime.UNKNOWN, AgreedTime.UNKNOWN, Math.abs(loneBackupErrorMillis));
-      }
-      return clocksDisagree
-          ? new AgreedTime(wallMillis - 3_600_000, AgreedTime.UNKNOWN)
-          : new AgreedTime(wallMillis, wallMillis);
+      long error = clocksDisagree ? -3_600_000 : loneBackupErrorMillis;
+      return new AgreedTime(wallMillis + Math.min(0, error), wallMillis + Math.max(0, error));
     }
 
     @Override

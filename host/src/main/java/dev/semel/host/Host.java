@@ -304,6 +304,11 @@ public final class Host implements AutoCloseable {
     return store.groupBytes();
   }
 
+  /** See {@link MemberClocks#passedMillis}. */
+  public long passedMillis() {
+    return cluster.clocks().passedMillis();
+  }
+
   /** See {@link MemberClocks#likeliestMillis}. */
   public long likeliestMillis() {
     return cluster.clocks().likeliestMillis();

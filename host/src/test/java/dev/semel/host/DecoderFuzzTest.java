@@ -78,6 +78,7 @@ class DecoderFuzzTest {
             new Message.Prepare(VIEW, 40, VIEW - 1, -7, ENTRIES, 39, 1000),
             new Message.Prepare(VIEW, 42, VIEW, -1, List.of(), 42, 1001),
             new Message.PrepareOk(VIEW, 42, 1001),
+            new Message.PrepareOk(VIEW, 42, 1001, 1_800_000_000_000L),
             new Message.PrepareNack(VIEW, end, 1001),
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),

@@ -193,7 +193,7 @@ public final class DestinationQueue {
     if (fence == null) {
       // A mark in the row itself saves a third party's effect a second entry, and its commit.
       mark = !begun && driver.mayMark(nowNanos) ? dispatcher.markAtOnce(decided, nowNanos) : null;
-      row = row.withNonce(Nonce.at(destinationState.time().earliestMillis()));
+      row = row.withNonce(Nonce.at(ports.agreedTime().earliestMillis()));
       row = mark == null ? row : row.with(mark);
     }
     log.entry().emit(number, row);

@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +75,6 @@ final class OpenDisk implements Closeable {
     FolderFingerprint.begin(folder.log());
     origin = FolderFingerprint.read(folder.log());
     storeFolder = StoreFolder.open(folder.store(), settings, tablePerGroup);
-    storeFolder.startErasing(ports::wallMillis, erasureDelay);
     store = ports.store(storeFolder.store());
     files = new FileDisk(folder.log());
     log =
@@ -107,6 +107,11 @@ final class OpenDisk implements Closeable {
             renewing.set(false);
           });
     }
+  }
+
+  /** See {@link StoreFolder#startErasing}. */
+  void startErasing(LongSupplier wallMillis, Duration delay) {
+    storeFolder.startErasing(wallMillis, delay);
   }
 
   /**

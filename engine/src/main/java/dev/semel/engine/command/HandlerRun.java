@@ -252,7 +252,9 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       return new NeedsRow(parked.signal);
     }
     if (lackedTime) {
-      return new Threw(new NotReady("the clocks of this group's nodes disagree"));
+      return restarts.takeWaitForClocks()
+          ? new NeedsRow(timers.whenClocksAreRead())
+          : new Threw(new NotReady("the clocks of this group's nodes disagree"));
     } else if (rows.areTooLarge()) {
       return new Threw(
           new OverLimit(
@@ -282,6 +284,10 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   public Object runAt(Worker worker, Worker.Task task) {
     allowEveryDestination();
+    // A worker is told the time whether or not its handler will ask.
+    if (timers.presentMillis() == AgreedTime.UNKNOWN && restarts.takeWaitForClocks()) {
+      throw new Parked(timers.whenClocksAreRead());
+    }
     List<String> kept = parent == null ? List.of() : KeptNames.of(parent).recordNames();
     return primary.runsAt(worker).run(task, this, restarts.visit(), kept);
   }

@@ -38,6 +38,14 @@ final class Restarts {
   private WorkerRuns.@Nullable Visit visit;
 
   private long wholeKeyBucket;
+  private boolean hasAwaitedClocks;
+
+  /** Whether a run that lacks the time may wait for the members' clocks. One may, once. */
+  boolean takeWaitForClocks() {
+    boolean may = !hasAwaitedClocks;
+    hasAwaitedClocks = true;
+    return may;
+  }
 
   /** The bucket until which every record of the key has been pinned for these runs, or 0. */
   long wholeKeyBucket() {

@@ -191,21 +191,23 @@ public final class Timers {
     for (DueQueue queue : List.of(table.waiting(), table.stuck())) {
       dueMillis = queue.size() == 0 ? dueMillis : Math.min(dueMillis, queue.floor());
     }
-    long nowMillis = ports.agreedTime().latestMillis();
+    long nowMillis = ports.agreedTime().earliestMillis();
     return nowMillis == AgreedTime.UNKNOWN ? 0 : dueMillis - nowMillis - WAKE_EARLY_MILLIS;
   }
 
   public TimerStatus status() {
     AgreedTime time = ports.agreedTime();
-    DueRow first = table.waiting().peek(time.reachedMillis());
-    boolean isKnown = time.presentMillis() != AgreedTime.UNKNOWN;
+    DueRow first = table.waiting().peek(time.earliestMillis());
+    long ownMillis = ports.wallMillis();
+    long presentMillis = time.presentMillis(ownMillis);
+    boolean isKnown = presentMillis != AgreedTime.UNKNOWN;
     return new TimerStatus(
         table.size(),
         table.stuck().size() + table.firstRuns().deferred(),
-        first == null ? 0 : time.reachedMillis() - first.due(),
+        first == null ? 0 : time.earliestMillis() - first.due(),
         TimerPause.of(log.groupFields()),
         !isKnown,
-        isKnown ? ports.wallMillis() - time.presentMillis() : 0);
+        isKnown ? ownMillis - presentMillis : 0);
   }
 
   private boolean hasNext() {

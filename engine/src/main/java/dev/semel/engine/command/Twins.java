@@ -90,7 +90,7 @@ record Twins(
    * time has.
    */
   boolean mayPeriodDiffer() {
-    long nowMillis = Math.max(ports.wallMillis(), ports.agreedTime().latestMillis());
+    long nowMillis = Math.max(ports.wallMillis(), ports.agreedTime().earliestMillis());
     long apart = Math.ceilDiv(Math.abs(nowMillis - outbox.doubts().partingMillis()), 1000);
     long period = Math.max(1, TimerRoots.periodSeconds(limits, outbox));
     return log.groupFields().number(GroupField.ROOT_PERIOD) != period

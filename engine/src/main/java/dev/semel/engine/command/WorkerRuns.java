@@ -258,7 +258,7 @@ final class WorkerRuns {
   }
 
   private long nowMillis() {
-    return ports.agreedTime().presentMillis();
+    return ports.presentMillis();
   }
 
   private static byte @Nullable [] valueOf(Transaction tx, String name) {

@@ -10,6 +10,7 @@ import dev.semel.format.entry.FullRestart;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.AgreedTime;
+import dev.semel.primary.port.Confirmations;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
@@ -67,20 +68,42 @@ public final class TimerWriter {
     ByteReader end = new ByteReader(log.groupFields().bytes(GroupField.RESTART_END));
     isRestartEndLogged = end.hasMore() && end.varint() == restart.op();
     AgreedTime time = ports.agreedTime();
-    reachedMillis = time.reachedMillis();
-    restartEndMillis = isRestartEndLogged ? end.varint() : time.latestMillis();
+    reachedMillis = time.earliestMillis();
+    restartEndMillis = isRestartEndLogged ? end.varint() : noEarlierThanNow(time);
     loggedOffsets = PinOffsets.decode(log.groupFields().bytes(GroupField.PIN_OFFSETS));
     offsets = loggedOffsets;
   }
 
-  /** See {@link AgreedTime#reachedMillis}. It changes only at a tick. */
+  /** See {@link AgreedTime#earliestMillis}. It changes only at a tick. */
   public long reachedMillis() {
     return reachedMillis;
   }
 
   /** See {@link AgreedTime#presentMillis}. */
   public long presentMillis() {
-    return ports.agreedTime().presentMillis();
+    return ports.presentMillis();
+  }
+
+  /** Returns a signal for when a round that begins after this call has shown the clocks. */
+  public RowRef whenClocksAreRead() {
+    RowRef signal = pending.newSignal();
+    Confirmations confirmations = ports.confirmations();
+    long nowNanos = ports.nanos();
+    // A later task asks, because the caller has yet to wait for the signal.
+    ports.execute(() -> raiseOnceConfirmed(confirmations, nowNanos, signal));
+    return signal;
+  }
+
+  private void raiseOnceConfirmed(Confirmations confirmations, long nanos, RowRef signal) {
+    if (confirmations.isConfirmedAfter(
+        nanos, () -> raiseOnceConfirmed(confirmations, nanos, signal))) {
+      pending.raise(signal);
+    }
+  }
+
+  /** It is known whenever a timer can fire. */
+  private static long noEarlierThanNow(AgreedTime time) {
+    return Math.max(time.earliestMillis(), time.latestMillis());
   }
 
   /**
@@ -114,18 +137,19 @@ public final class TimerWriter {
 
   public void tick() {
     AgreedTime time = ports.agreedTime();
-    reachedMillis = time.reachedMillis();
+    reachedMillis = time.earliestMillis();
+    long presentMillis = time.presentMillis(ports.wallMillis());
     if (table.size() > 0 && loggedOffsets.equals(PinOffsets.NONE)) {
       // Timers that a build of level 6 set are taken to have been set by the present clocks.
-      if (offsets.equals(PinOffsets.NONE) && time.presentMillis() != AgreedTime.UNKNOWN) {
-        noteOffset(time.presentMillis());
+      if (offsets.equals(PinOffsets.NONE) && presentMillis != AgreedTime.UNKNOWN) {
+        noteOffset(presentMillis);
       }
       if (!ports.shortOfRoom()) {
         logOffsets();
       }
     }
     if (restartEndMillis == AgreedTime.UNKNOWN) {
-      restartEndMillis = time.latestMillis();
+      restartEndMillis = noEarlierThanNow(time);
     } else if (!isRestartEndLogged && restart.op() != 0 && table.size() > 0) {
       isRestartEndLogged = true;
       byte[] end = new ByteWriter().varint(restart.op()).varint(restartEndMillis).toArray();
@@ -133,10 +157,10 @@ public final class TimerWriter {
     }
     // An operator releases a restored cluster's destinations only once the old one has stopped.
     if (twinsEndMillis() == Long.MAX_VALUE
-        && time.presentMillis() != AgreedTime.UNKNOWN
+        && presentMillis != AgreedTime.UNKNOWN
         && outbox.report().stream().allMatch(destination -> destination.hold() == null)) {
       log.setGroupFields(
-          log.groupFields().with(GroupField.TWINS_END, time.presentMillis() + TWINS_MARGIN_MILLIS));
+          log.groupFields().with(GroupField.TWINS_END, presentMillis + TWINS_MARGIN_MILLIS));
     }
   }
 

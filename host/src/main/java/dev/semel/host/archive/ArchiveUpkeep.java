@@ -127,7 +127,7 @@ final class ArchiveUpkeep {
 
   /** Goes by a time that most of these members' clocks have reached, and waits if there is none. */
   void pruneIfDue(long nowNanos, Members members) {
-    long now = cluster.clocks().agreedAmong(members).reachedMillis();
+    long now = cluster.clocks().passedAmong(members);
     if (cluster.leadsHere(0) && now != AgreedTime.UNKNOWN && !pruning && prunes.take(nowNanos)) {
       pruning = true;
       tasks.run(

@@ -152,7 +152,7 @@ public final class Archiver {
   }
 
   long agreedMillis(Members members) {
-    return cluster.clocks().agreedAmong(members).latestMillis();
+    return cluster.clocks().passedAmong(members);
   }
 
   void consider(ArchiveUpkeep.Candidate candidate, KnownArchive known) {

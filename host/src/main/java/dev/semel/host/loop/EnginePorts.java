@@ -1,12 +1,12 @@
 package dev.semel.host.loop;
 
-import dev.semel.format.effect.Terms;
 import dev.semel.host.relay.GroupRelay;
 import dev.semel.host.relay.OpenClaims;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Parcel;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.ArchiveProgress;
+import dev.semel.primary.port.Confirmations;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Sender;
@@ -14,7 +14,6 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -28,7 +27,7 @@ record EnginePorts(
     LongSupplier nanoClock,
     LongSupplier wallClock,
     Supplier<AgreedTime> agreedClock,
-    LongPredicate mayHavePassed,
+    Supplier<Confirmations> viewConfirmations,
     KnownCluster cluster,
     Executor readers,
     GroupExecutor executor,
@@ -61,8 +60,8 @@ record EnginePorts(
   }
 
   @Override
-  public boolean isOverdue(Terms terms) {
-    return terms.hasDeadline() && mayHavePassed.test(terms.notAfterMillis());
+  public Confirmations confirmations() {
+    return viewConfirmations.get();
   }
 
   @Override

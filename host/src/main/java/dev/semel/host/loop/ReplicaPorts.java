@@ -1,5 +1,6 @@
 package dev.semel.host.loop;
 
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
@@ -37,6 +38,15 @@ record ReplicaPorts(
   @Override
   public long sharedNanos() {
     return executor.loopNanos();
+  }
+
+  @Override
+  public long wallMillisFor(Member primary) {
+    ClusterHealth health = cluster.health();
+    return Math.min(health.featureLevelOf(cluster.self), health.featureLevelOf(primary))
+            < FeatureLevel.FEWER_CHOICES
+        ? Message.PrepareOk.NO_CLOCK
+        : Math.max(1, cluster.clocks().ownMillis());
   }
 
   @Override

@@ -10,6 +10,9 @@ interface ClientConnection {
   /** Whether the server has accepted the TCP connection, and it has not closed since. */
   boolean isConnected();
 
+  /** The {@link System#nanoTime} at which its handshakes had ended. */
+  long openedNanos();
+
   /** Whether it can take another request now. */
   boolean hasRoom();
 
@@ -34,6 +37,9 @@ interface ClientConnection {
   interface Pool {
     /** It has become usable, or was full and no longer is. */
     void onRoom(ClientConnection connection);
+
+    /** See {@link Exchange#mayUse}. The pool has asked for the first request of a write. */
+    boolean mayUse(Exchange exchange, ClientConnection connection);
 
     /** A response has arrived. */
     void onStatus(ClientConnection connection, int status);

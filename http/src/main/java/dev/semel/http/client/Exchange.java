@@ -93,6 +93,15 @@ public abstract class Exchange implements ResponseHandler {
     return false;
   }
 
+  /**
+   * Whether a request with a deadline may be written on a connection that opened at this {@link
+   * System#nanoTime}. If not, it waits beside that connection for up to 2 s, and is asked again
+   * after {@code again} has run on any thread.
+   */
+  protected boolean mayUse(long openedNanos, Runnable again) {
+    return true;
+  }
+
   /** Where the response's body goes. It is called at most once, when the head has come. */
   protected Body newBody() {
     return new Body();

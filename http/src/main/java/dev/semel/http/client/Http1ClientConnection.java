@@ -86,6 +86,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private boolean heldBack;
 
   private boolean ready;
+  private long openedNanos;
   private boolean retired;
   private boolean closed;
 
@@ -138,6 +139,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       return;
     }
     ready = true;
+    openedNanos = System.nanoTime();
     idle.restart();
     pool.onRoom(this);
   }
@@ -145,6 +147,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   public boolean isConnected() {
     return channel.isActive();
+  }
+
+  @Override
+  public long openedNanos() {
+    return openedNanos;
   }
 
   @Override

@@ -58,6 +58,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
 
   private boolean hasSettings;
   private boolean opened;
+  private long openedNanos;
   private long maxStreams = Long.MAX_VALUE;
 
   /** The highest stream on which any part of a response has come. */
@@ -107,6 +108,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     if (closed) {
       return;
     }
+    openedNanos = hasSettings ? openedNanos : System.nanoTime();
     hasSettings = true;
     Long limit = settings.maxConcurrentStreams();
     if (limit != null) {
@@ -134,6 +136,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   @Override
   public void ping(long number) {
     writer.ping(false, number);
+  }
+
+  @Override
+  public long openedNanos() {
+    return openedNanos;
   }
 
   @Override
@@ -220,9 +227,10 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     }
   }
 
-  private static boolean isInTime(@Nullable Exchange exchange) {
+  private boolean isInTime(@Nullable Exchange exchange) {
     return exchange != null
         && exchange.hasDeadline()
+        && pool.mayUse(exchange, this)
         && !exchange.isCalledOff()
         && !exchange.isLate();
   }

@@ -58,6 +58,7 @@ public final class HttpClient implements AutoCloseable {
   private final Addresses addresses;
   private final Connector connector;
   private final TimeoutAlarm queueAlarm;
+  private final HeldRequests held;
   private final ClientConnection.Pool pool = new Events();
 
   /** Requests that are not written yet, oldest first. */
@@ -98,6 +99,7 @@ public final class HttpClient implements AutoCloseable {
     this.addresses = new Addresses(loop, this.origin, options);
     this.connector = new Connector(loop, this.origin, options, addresses);
     this.queueAlarm = new TimeoutAlarm(loop, this::expireQueued);
+    this.held = new HeldRequests(loop, new Returns());
   }
 
   /** Throws the {@link IllegalArgumentException} that the constructor would for this URL. */
@@ -208,6 +210,7 @@ public final class HttpClient implements AutoCloseable {
     closed = true;
     queueAlarm.cancel();
     String why = "the client was closed";
+    held.failAll(Kind.CLOSED, why);
     failQueued(exchange -> true, Kind.CLOSED, why);
     List.copyOf(connections).forEach(connection -> connection.close(Kind.CLOSED, why));
   }
@@ -245,6 +248,12 @@ public final class HttpClient implements AutoCloseable {
       ClientConnection connection = candidates.getLast();
       if (connection.hasRoom() && queue.getFirst().hasDeadline() && connection.isStale()) {
         connection.retire();
+      } else if (connection.hasRoom() && !held.mayUse(queue.getFirst(), connection)) {
+        held.add(queue.remove(), connection);
+        if (!options.http2) {
+          // It is kept for that request, which might otherwise find only newer ones each time.
+          candidates.removeLast();
+        }
       } else if (connection.hasRoom()) {
         lingerEndNanos = System.nanoTime() + options.linger.toNanos();
         connection.send(queue);
@@ -404,7 +413,32 @@ public final class HttpClient implements AutoCloseable {
     return taken;
   }
 
+  private final class Returns implements HeldRequests.Owner {
+    @Override
+    public void takeBack(ClientConnection connection) {
+      if (!options.http2 && connection.hasRoom()) {
+        candidates.add(connection);
+      }
+    }
+
+    @Override
+    public void takeBack(Exchange exchange) {
+      queue.addFirst(exchange);
+      queueAlarm.cover(exchange.timeoutAtNanos());
+    }
+
+    @Override
+    public void dispatch() {
+      HttpClient.this.dispatch();
+    }
+  }
+
   private final class Events implements ClientConnection.Pool {
+    @Override
+    public boolean mayUse(Exchange exchange, ClientConnection connection) {
+      return held.mayUse(exchange, connection);
+    }
+
     @Override
     public void onRoom(ClientConnection connection) {
       if (connecting.contains(connection) || slowToConnect.contains(connection)) {

@@ -38,7 +38,6 @@ public final class DestinationState {
   private final AddressState address;
   private final LastReplies lastReplies = new LastReplies();
   private final StoppedCalls stoppedCalls = new StoppedCalls();
-  private final OutsideTime time;
   private DestinationRecord record;
   private long recordOp;
   private long stuckOp;
@@ -74,7 +73,6 @@ public final class DestinationState {
     this.record = record;
     this.channel = channel;
     this.keyScope = channel.address();
-    this.time = new OutsideTime(ports);
     // The view that logged a lift may have ended before the archive had it.
     boolean isLifted = record.fields().number(DestinationField.VIEW_LIFT) != 0;
     liftOp = isLifted && record.restore().isPending() ? log.tipOp() : 0;
@@ -82,10 +80,6 @@ public final class DestinationState {
 
   public StoppedCalls stoppedCalls() {
     return stoppedCalls;
-  }
-
-  public OutsideTime time() {
-    return time;
   }
 
   public DestinationRecord record() {

@@ -165,13 +165,16 @@ public record RestartCheck(
         : mark;
   }
 
-  /** A fifth of the lifetime is left for the call's retries and for clock error. */
+  /**
+   * False once the key has surely grown too old; the call itself waits while it may have. A fifth
+   * of the lifetime is left for the call's retries and for clock error.
+   */
   private boolean isKeyRemembered(EffectRow effect) {
     long lifetimeMillis = destinationState.record().keyLifetimeMillis();
     long ageMillis =
         restart.wallMillis() == 0
             ? 0
-            : destinationState.time().likelyMillis() - restart.sinceMillis(effect, releasedOp());
+            : ports.agreedTime().earliestMillis() - restart.sinceMillis(effect, releasedOp());
     return !areKeysTooOld() && ageMillis < lifetimeMillis - lifetimeMillis / 5;
   }
 }

@@ -9,10 +9,10 @@ import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.OutsideTime;
 import dev.semel.outbox.effect.RestartCheck;
-import dev.semel.outbox.effect.SteadySpread;
+import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.port.CallStop;
+import dev.semel.primary.port.Confirmations;
 import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
@@ -33,12 +33,16 @@ import org.jspecify.annotations.Nullable;
  * <p>An effect is <i>marked</i> in the log before it is sent, so a later primary that finds the
  * mark knows that the call may have been made. The mark is lifted only while every attempt has
  * certainly done nothing. The service cannot reject a deposed primary either, so each call has a
- * deadline that runs from the last time a majority confirmed the view.
+ * deadline that runs from the last time a majority confirmed the view. This machine's clocks may
+ * both have stood still since then, so the call also needs a round that began after its connection
+ * opened.
  */
 public final class ThirdPartyProtocol implements CallProtocol {
 
   /** Encoding a call takes no longer than this on a busy machine. */
   private static final long ENCODING_MILLIS = 100;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   /**
    * After an attempt in doubt, a refusal may only mean that the earlier attempt is still running.
@@ -51,12 +55,15 @@ public final class ThirdPartyProtocol implements CallProtocol {
    */
   private static final Set<Integer> MAY_BE_RUNNING = Set.of(408, 409, 499);
 
+  private static final String CLOCKS_DISAGREE =
+      "the clocks of the group's nodes do not show that its key is still young;"
+          + " set them, or start the absent nodes";
+
   private final PrimaryPorts ports;
   private final PrimaryLog primaryLog;
 
   private final GroupClock clock;
-  private final OutsideTime time;
-  private final SteadySpread spread;
+  private final Confirmations confirmations;
   private final RestartCheck restartCheck;
   private final LongSupplier signingTime;
   private final DestinationState destinationState;
@@ -86,10 +93,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
     this.primaryLog = primaryLog;
 
     this.clock = clock;
-    this.time = destinationState.time();
-    this.spread = new SteadySpread(time, clock.millis());
+    this.confirmations = ports.confirmations();
     this.restartCheck = restartCheck;
-    this.signingTime = time::likelyMillis;
+    this.signingTime = () -> ports.agreedTime().nearest(ports.wallMillis());
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();
     this.destination = channel.destination();
@@ -127,17 +133,15 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public boolean maySend(long nowNanos) {
     return isConfirmedWithin(SEND_WINDOW_MILLIS / 2, nowNanos, ports.wallMillis())
-        && time.isSettled();
+        && ports.agreedTime().isKnown();
   }
 
   @Override
   public EffectProgress.Marked mark() {
     long lifetimeMillis = destination.keyLifetime().toMillis();
     String address = destinationState.keyScope();
-    long clockMillis = clock.millis();
-    spread.onMark(clockMillis);
     return new EffectProgress.Marked(
-        time.earliestMillis(), clockMillis, address, lifetimeMillis, false, 0, 0);
+        ports.agreedTime().earliestMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
   }
 
   @Override
@@ -162,23 +166,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect, CallStop stop) {
-    long madeNanos = ports.nanos();
-    long madeWallMillis = ports.wallMillis();
-    long keyMillis =
-        isInScope(markOf(effect)) && !mayKeyBeOlder(effect) ? keyMillisLeft(effect) : 0;
-    long account = destinationState.account();
-    effect.onCalled(madeNanos);
-    Terms terms = termsAfterAPause(effect);
-    Deadline deadline =
-        () -> {
-          long nowNanos = ports.nanos();
-          long nowMillis = ports.wallMillis();
-          effect.onCalled(nowNanos);
-          return !isConfirmedWithin(SEND_WINDOW_MILLIS, nowNanos, nowMillis)
-              || (terms != null && ports.isOverdue(terms))
-              || destination.account().getAsLong() != account
-              || longerMillis(nowNanos - madeNanos, nowMillis - madeWallMillis) >= keyMillis;
-        };
+    long keyEndMillis = keyEndMillis(effect);
     return new EffectCall.ThirdParty(
         effect.sequence,
         // The mark decides, so that a repeat goes exactly where the first attempt went.
@@ -186,8 +174,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
         effect.body,
         effect.shape,
         effect.row().idempotencyKey(effect.id()),
-        deadline,
-        stop,
+        new CallDeadline(effect, keyEndMillis),
+        // A retry that waits for the clocks is stopped, since a late one counts as a failure.
+        keyEndMillis == NEVER
+            ? stop
+            : sequence -> stop.stops(sequence) || mayHavePassed(keyEndMillis),
         signingTime);
   }
 
@@ -203,20 +194,21 @@ public final class ThirdPartyProtocol implements CallProtocol {
         : new Terms("", Math.max(terms.notAfterMillis(), terms.notAfterMillis() + ENCODING_MILLIS));
   }
 
-  /** If so, a repeat waits until a majority's clocks show that its key is young enough. */
-  private boolean mayKeyBeOlder(OpenEffect effect) {
-    if (!effect.isInDoubt() || destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
-      return false;
-    }
-    long spreadMillis = steadySpreadMillis(effect);
-    long nowMillis = spreadMillis == 0 ? time.likelyMillis() : time.earliestMillis() + spreadMillis;
-    return ports.isOverdue(new Terms("", nowMillis + keyMillisLeft(effect)));
+  /**
+   * The wall time until which the key is sure to stop a second action, or {@link #NEVER} if no
+   * earlier attempt can have used it. A successor's attempt would have kept this view from being
+   * confirmed on the call's connection.
+   */
+  private long keyEndMillis(OpenEffect effect) {
+    return destination.kind() == DestinationKind.IDEMPOTENCY_KEY
+            && (effect.isInDoubt() || restartCheck.mayHaveSent(effect))
+            && effect.row().progress() instanceof EffectProgress.Marked mark
+        ? mark.wallMillis() + lifetimeMillis(mark) - lifetimeMillis(mark) / 10
+        : NEVER;
   }
 
-  /** It is 0 for a key whose age does not count from this mark's making. */
-  private long steadySpreadMillis(OpenEffect effect) {
-    long millis = spread.millisFor(markOf(effect));
-    return millis == 0 || restartCheck.covers(effect.row()) ? 0 : millis;
+  private boolean mayHavePassed(long wallMillis) {
+    return wallMillis != NEVER && ports.agreedTime().mayHavePassed(wallMillis);
   }
 
   @Override
@@ -224,7 +216,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
     return switch (result) {
       case Result.Response response -> judgeResponse(effect, response);
       case Result.Unsent(String why, boolean forGood) ->
-          forGood ? new Unknown(why) : new Again(why, false, 0);
+          forGood
+              ? new Unknown(why)
+              : new Again(mayHavePassed(keyEndMillis(effect)) ? CLOCKS_DISAGREE : why, false, 0);
       case Result.Failed failed when failed.maybeTaken() ->
           doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
       case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
@@ -358,24 +352,29 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   /**
-   * For how much longer the service is sure to remember the effect's key, with a tenth of the
-   * lifetime as a margin. The key's age is the greater of the wall clock's and the group clock's.
-   * If the wall clock has fallen behind the group clock by the margin, the key counts as expired.
+   * For how much longer the service can be relied on for the effect's key at most, with a tenth of
+   * the lifetime as a margin. The key's age is the greater of the wall clocks' and the group
+   * clock's. If most wall clocks have fallen behind the group clock by the margin, the key counts
+   * as expired.
    */
   private long keyMillisLeft(OpenEffect effect) {
     if (destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
-      return Long.MAX_VALUE;
+      return NEVER;
     }
     EffectProgress.Marked mark = markOf(effect);
-    long lifetime =
-        mark.keyLifetimeMillis() > 0
-            ? mark.keyLifetimeMillis()
-            : destinationState.record().keyLifetimeMillis();
-    boolean mayBeOlder = effect.isInDoubt() && steadySpreadMillis(effect) == 0;
-    long byWall = (mayBeOlder ? time.likelyMillis() : time.earliestMillis()) - mark.wallMillis();
+    long lifetime = lifetimeMillis(mark);
+    AgreedTime time = ports.agreedTime();
     long byGroup = clock.elapsedSince(mark.clockMillis());
-    long left = lifetime - Math.max(byWall, byGroup);
-    return byWall > byGroup - lifetime / 10 ? left - lifetime / 10 : 0;
+    long age = Math.max(time.earliestMillis() - mark.wallMillis(), byGroup);
+    return time.mayHavePassed(mark.wallMillis() + byGroup - lifetime / 10)
+        ? lifetime - lifetime / 10 - age
+        : 0;
+  }
+
+  private long lifetimeMillis(EffectProgress.Marked mark) {
+    return mark.keyLifetimeMillis() > 0
+        ? mark.keyLifetimeMillis()
+        : destinationState.record().keyLifetimeMillis();
   }
 
   private boolean isConfirmedWithin(long millis, long nowNanos, long nowMillis) {
@@ -390,5 +389,41 @@ public final class ThirdPartyProtocol implements CallProtocol {
    */
   private static long longerMillis(long nanos, long wallMillis) {
     return Math.max(TimeUnit.NANOSECONDS.toMillis(nanos), wallMillis);
+  }
+
+  /** The last checks before one call's first byte. */
+  private final class CallDeadline implements Deadline {
+    private final long madeNanos = ports.nanos();
+    private final long madeWallMillis = ports.wallMillis();
+    private final long account = destinationState.account();
+    private final OpenEffect effect;
+    private final long keyMillis;
+    private final long keyEndMillis;
+    private final @Nullable Terms terms;
+
+    CallDeadline(OpenEffect effect, long keyEndMillis) {
+      this.effect = effect;
+      this.keyMillis = isInScope(markOf(effect)) ? keyMillisLeft(effect) : 0;
+      this.keyEndMillis = keyEndMillis;
+      this.terms = termsAfterAPause(effect);
+      effect.onCalled(madeNanos);
+    }
+
+    @Override
+    public boolean mayUse(long openedNanos, Runnable again) {
+      return confirmations.isConfirmedAfter(openedNanos, again);
+    }
+
+    @Override
+    public boolean hasPassed() {
+      long nowNanos = ports.nanos();
+      long nowMillis = ports.wallMillis();
+      effect.onCalled(nowNanos);
+      return !isConfirmedWithin(SEND_WINDOW_MILLIS, nowNanos, nowMillis)
+          || (terms != null && ports.isOverdue(terms))
+          || destination.account().getAsLong() != account
+          || longerMillis(nowNanos - madeNanos, nowMillis - madeWallMillis) >= keyMillis
+          || mayHavePassed(keyEndMillis);
+    }
   }
 }

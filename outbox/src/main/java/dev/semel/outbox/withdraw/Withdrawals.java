@@ -87,7 +87,7 @@ public record Withdrawals(
     long nowMillis =
         deadlines.size() == 0 || !log.hasRoom()
             ? AgreedTime.UNKNOWN
-            : ports.agreedTime().deadlinesMillis();
+            : ports.agreedTime().earliestMillis();
     DueRow row = nowMillis == AgreedTime.UNKNOWN ? null : deadlines.take(nowMillis - 1);
     return row == null ? 0 : new ByteReader(row.id()).varint();
   }

@@ -1,30 +1,40 @@
 package dev.semel.primary.port;
 
 /**
- * The wall time by the clocks of a group's members, of which fewer than half may be wrong.
+ * The range in which the wall time lies, by the clocks of a group's members, of which fewer than
+ * half may be wrong. Either end may be {@link #UNKNOWN}.
  *
- * @param reachedMillis a time that a majority's clocks have passed, so that what is due by then is
- *     not early; or {@link #UNKNOWN}. It lags by the age of their last heartbeats.
- * @param presentMillis the time from which to count a delay; or {@link #UNKNOWN}
- * @param vouchedMillis if the present is unknown, a time that those clocks have passed for which
- *     the absent members vouch; or {@link #UNKNOWN}
- * @param spreadMillis how far apart the clocks are, if a majority is heard and disagrees; else 0
+ * @param earliestMillis a time that a majority's clocks have really shown, so that what is due by
+ *     then is not early. It lags by the age of their last heartbeats.
+ * @param latestMillis a time that a majority's clocks have not passed, by their echoes of the last
+ *     confirmation round and this node's monotonic clock since. It is early if this machine has
+ *     stood still since that round, which only {@link Confirmations} can rule out.
  */
-public record AgreedTime(
-    long reachedMillis, long presentMillis, long vouchedMillis, long spreadMillis) {
+public record AgreedTime(long earliestMillis, long latestMillis) {
   public static final long UNKNOWN = 0;
 
-  public AgreedTime(long reachedMillis, long presentMillis) {
-    this(reachedMillis, presentMillis, UNKNOWN, 0);
+  /** Clocks that are this close count as agreeing. */
+  public static final long TOLERANCE_MILLIS = 5_000;
+
+  public boolean isKnown() {
+    return earliestMillis != UNKNOWN && latestMillis != UNKNOWN;
   }
 
-  /** The time before which every deadline has passed, or {@link #UNKNOWN}. */
-  public long deadlinesMillis() {
-    return Math.max(reachedMillis, vouchedMillis);
+  /** Whether the true time may be past this one. Only a known range says that it is not. */
+  public boolean mayHavePassed(long millis) {
+    return latestMillis == UNKNOWN || latestMillis > millis;
   }
 
-  /** The later of the two, for uses in which a time that lags would do harm. */
-  public long latestMillis() {
-    return Math.max(reachedMillis, presentMillis);
+  /** The time in the range that is nearest to a clock's reading. An unknown end bounds nothing. */
+  public long nearest(long ownMillis) {
+    long millis = Math.max(ownMillis, earliestMillis);
+    return latestMillis == UNKNOWN ? millis : Math.min(millis, latestMillis);
+  }
+
+  /** The same, if the range is narrow enough to count a delay from; or {@link #UNKNOWN}. */
+  public long presentMillis(long ownMillis) {
+    return isKnown() && latestMillis - earliestMillis <= TOLERANCE_MILLIS
+        ? nearest(ownMillis)
+        : UNKNOWN;
   }
 }

@@ -22,13 +22,24 @@ public interface PrimaryPorts {
 
   long wallMillis();
 
+  /** From any thread. It is cheap enough to ask for each call. */
   default AgreedTime agreedTime() {
     return new AgreedTime(wallMillis(), wallMillis());
   }
 
-  /** Whether it may be too late to start a call. Only {@link #agreedTime} can show that it is. */
+  /** See {@link AgreedTime#presentMillis}. */
+  default long presentMillis() {
+    return agreedTime().presentMillis(wallMillis());
+  }
+
+  /** From any thread: whether it may be too late to start a call. */
   default boolean isOverdue(Terms terms) {
-    return terms.isOverdue(wallMillis());
+    return terms.hasDeadline() && agreedTime().mayHavePassed(terms.notAfterMillis());
+  }
+
+  /** Those of the view that the primary leads now. They never speak for a later one. */
+  default Confirmations confirmations() {
+    return (_, _) -> true;
   }
 
   /** Whether a node belongs to the cluster, and is not being heard. */

@@ -180,7 +180,7 @@ public final class DecisionLog {
 
   /** Adds an {@link Erasure} to the open entry. A family's requests of one second share a row. */
   public void requestErasure(byte[] family) {
-    long agreedMillis = ports.agreedTime().reachedMillis();
+    long agreedMillis = ports.agreedTime().earliestMillis();
     long nowMillis = agreedMillis == AgreedTime.UNKNOWN ? ports.wallMillis() : agreedMillis;
     long wallMillis = Math.max(0, nowMillis) / 1000 * 1000;
     entry()
@@ -386,9 +386,10 @@ public final class DecisionLog {
   /** What turns the group's clock, which now has this reading, into the wall time of an entry. */
   public long clockZeroMillis(long clockMillis) {
     AgreedTime time = ports.agreedTime();
-    return time.presentMillis() != AgreedTime.UNKNOWN
-        ? time.presentMillis() - clockMillis
-        : Math.max(time.reachedMillis() - clockMillis, wallLessClockMillis);
+    long presentMillis = time.presentMillis(ports.wallMillis());
+    return presentMillis != AgreedTime.UNKNOWN
+        ? presentMillis - clockMillis
+        : Math.max(time.earliestMillis() - clockMillis, wallLessClockMillis);
   }
 
   /** Sends the answers that have become certain. */

@@ -9,6 +9,7 @@ import dev.semel.http.client.Exchange;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.CallStop;
+import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
@@ -37,6 +38,8 @@ class EffectExchange extends Exchange {
   /** Null for a fenced receiver. */
   private final @Nullable String idempotencyKey;
 
+  private final @Nullable Deadline deadline;
+
   private ArrivingBodies.@Nullable Arriving reply;
 
   EffectExchange(Head head, String target, EffectCall call, CallListener listener) {
@@ -63,6 +66,7 @@ class EffectExchange extends Exchange {
     this.stop = call.stop();
     this.acknowledged = call instanceof EffectCall.Fenced it ? it.acknowledged() : 0;
     this.idempotencyKey = call instanceof EffectCall.ThirdParty it ? it.idempotencyKey() : null;
+    this.deadline = call instanceof EffectCall.ThirdParty it ? it.deadline() : null;
   }
 
   @Override
@@ -80,6 +84,11 @@ class EffectExchange extends Exchange {
   protected boolean isCalledOff() {
     stopped = stop.stops(sequence);
     return stopped;
+  }
+
+  @Override
+  protected boolean mayUse(long openedNanos, Runnable again) {
+    return deadline == null || deadline.mayUse(openedNanos, again);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.Result;
@@ -26,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.zip.GZIPOutputStream;
@@ -194,6 +196,35 @@ class ProviderSenderTest {
     assertThat(meaning(rig.send(rig.channel(7, 1, ""), late))).isEqualTo("did nothing");
     assertThat(meaning(rig.send("/timely"))).isEqualTo("HTTP 200");
     assertThat(rig.requests).extracting(HttpRequest::path).containsExactly("/timely");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void aCallIsNotSentBeforeItsDeadlineAllowsItsConnection(String http) throws IOException {
+    rig.start(KEYED, "url = '" + rig.serve(OK) + "'", "http = '" + http + "'");
+    long beganNanos = System.nanoTime();
+    List<Long> asked = new CopyOnWriteArrayList<>();
+    Deadline deadline =
+        new Deadline() {
+          @Override
+          public boolean hasPassed() {
+            return asked.size() < 2;
+          }
+
+          @Override
+          public boolean mayUse(long openedNanos, Runnable again) {
+            asked.add(openedNanos);
+            if (asked.size() == 1) {
+              again.run();
+            }
+            return asked.size() > 1;
+          }
+        };
+    EffectCall call = new EffectCall.ThirdParty(1, "/", new byte[0], "key", deadline);
+
+    assertThat(meaning(rig.send(rig.channel(7, 1, ""), call))).isEqualTo("HTTP 200");
+    assertThat(asked).containsOnly(asked.getFirst());
+    assertThat(asked.getFirst() - beganNanos).isBetween(0L, System.nanoTime() - beganNanos);
   }
 
   @Test

@@ -171,7 +171,11 @@ final class ScriptedCluster {
             shape,
             () ->
                 new Engine(
-                    List.of(new Ballast(), new Shop(catalogues), new MapAuthority()),
+                    List.of(
+                        new Ballast(),
+                        new Shop(catalogues),
+                        new Dialler(catalogues),
+                        new MapAuthority()),
                     Map.of(),
                     destinations,
                     Limits.DEFAULT),

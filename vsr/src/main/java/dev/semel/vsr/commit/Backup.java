@@ -153,9 +153,11 @@ public final class Backup implements Role {
   public void proceed() {
     long op = Math.min(matchedOp, state.log.durableOp());
     if (state.isViewDurable() && (op > acknowledgedOp || round > echoedRound)) {
+      long wallMillis =
+          round > echoedRound ? state.host.wallMillisFor(state.primary()) : PrepareOk.NO_CLOCK;
       acknowledgedOp = op;
       echoedRound = round;
-      state.host.send(state.primary(), new PrepareOk(state.view(), op, round));
+      state.host.send(state.primary(), new PrepareOk(state.view(), op, round, wallMillis));
     }
     if (state.isCopy() && !primaryAnswered) {
       if (recoveryRequests.take(state.now())) {

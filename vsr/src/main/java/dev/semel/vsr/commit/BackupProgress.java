@@ -35,6 +35,11 @@ final class BackupProgress {
   private final long firstOp;
 
   private long echoedRound;
+
+  // The latest round whose echo brought a clock, and that clock.
+  private long timedRound;
+  private long timedMillis;
+
   private long heardNanos;
   private boolean answered;
 
@@ -92,6 +97,10 @@ final class BackupProgress {
 
   long echoedRound() {
     return echoedRound;
+  }
+
+  long clockSince(long round) {
+    return timedRound >= round ? timedMillis : PrepareOk.NO_CLOCK;
   }
 
   long heardNanos() {
@@ -177,6 +186,10 @@ final class BackupProgress {
     progressNanos = ok.op() > acknowledgedOp ? heardNanos : progressNanos;
     acknowledgedOp = Math.max(acknowledgedOp, ok.op());
     echoedRound = Math.max(echoedRound, ok.round());
+    if (ok.wallMillis() != PrepareOk.NO_CLOCK && ok.round() > timedRound) {
+      timedRound = ok.round();
+      timedMillis = ok.wallMillis();
+    }
     if (outOfReach && state.log.canServeAfter(acknowledgedOp)) {
       resume(acknowledgedOp);
     }

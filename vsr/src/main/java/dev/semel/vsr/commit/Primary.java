@@ -10,6 +10,7 @@ import dev.semel.vsr.message.Message.FetchSnapshot;
 import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.Sleep;
+import dev.semel.vsr.port.Echoes;
 import dev.semel.vsr.port.PrimaryLog;
 import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaEvent.LeadEnded;
@@ -28,7 +29,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Normal operation at the primary, from its view-start entry to the end of its view. */
-public final class Primary implements Role, PrimaryLog {
+public final class Primary implements Role, PrimaryLog, Echoes {
   private static final long NEVER = Long.MAX_VALUE;
 
   /**
@@ -166,6 +167,23 @@ public final class Primary implements Role, PrimaryLog {
   @Override
   public long confirmedRound() {
     return confirmedRound;
+  }
+
+  @Override
+  public long roundAboutToStart() {
+    return roundWanted ? round + 1 : 0;
+  }
+
+  @Override
+  public boolean hasEchoed(Member backup, long sinceRound) {
+    BackupProgress progress = progressOf(backup);
+    return progress != null && progress.echoedRound() >= sinceRound;
+  }
+
+  @Override
+  public long clockSince(Member backup, long sinceRound) {
+    BackupProgress progress = progressOf(backup);
+    return progress == null ? PrepareOk.NO_CLOCK : progress.clockSince(sinceRound);
   }
 
   @Override

@@ -40,8 +40,16 @@ public sealed interface Message {
   /**
    * The backup durably holds the primary's log through {@code op}, and was still in this view when
    * it received {@code round}.
+   *
+   * @param wallMillis its clock at some moment after that, or {@link #NO_CLOCK}
    */
-  record PrepareOk(long view, long op, long round) implements Message {}
+  record PrepareOk(long view, long op, long round, long wallMillis) implements Message {
+    public static final long NO_CLOCK = 0;
+
+    public PrepareOk(long view, long op, long round) {
+      this(view, op, round, NO_CLOCK);
+    }
+  }
 
   /**
    * The primary has nothing to do, and starts no round after this one until it has. Its log ends at

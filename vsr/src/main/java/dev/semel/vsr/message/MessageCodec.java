@@ -52,7 +52,8 @@ public final class MessageCodec {
     DIVERGED,
     COPY_REPORT,
     FORKED,
-    SLEEP;
+    SLEEP,
+    TIMED_PREPARE_OK;
 
     ByteWriter start(ByteWriter out) {
       return out.int8(ordinal());
@@ -81,6 +82,8 @@ public final class MessageCodec {
               .int64(m.previousHash())
               .varint(m.commit())
               .varint(m.round());
+      case PrepareOk m when m.wallMillis() != PrepareOk.NO_CLOCK ->
+          Tag.TIMED_PREPARE_OK.start(out).varint(m.op()).varint(m.round()).varint(m.wallMillis());
       case PrepareOk m -> Tag.PREPARE_OK.start(out).varint(m.op()).varint(m.round());
       case PrepareNack m -> writeEnd(m.end(), Tag.PREPARE_NACK.start(out)).varint(m.round());
       case StartViewChange m -> Tag.START_VIEW_CHANGE.start(out).varint(m.wanted());
@@ -121,6 +124,7 @@ public final class MessageCodec {
           new Prepare(
               view, in.varint(), in.varint(), in.int64(), List.of(), in.varint(), in.varint());
       case PREPARE_OK -> new PrepareOk(view, in.varint(), in.varint());
+      case TIMED_PREPARE_OK -> new PrepareOk(view, in.varint(), in.varint(), in.varint());
       case PREPARE_NACK -> new PrepareNack(view, readEnd(in), in.varint());
       case START_VIEW_CHANGE -> new StartViewChange(view, in.varint());
       case ANNOUNCE -> new Announce(view, in.varint32());

@@ -24,6 +24,11 @@ public interface ReplicaHost {
     return nowNanos();
   }
 
+  /** The wall clock for an echo to this primary, or 0 if its release cannot read one there. */
+  default long wallMillisFor(Member primary) {
+    return Message.PrepareOk.NO_CLOCK;
+  }
+
   /** How a member's node looks from here. The replica asks about itself too. */
   Health healthOf(Member member);
 

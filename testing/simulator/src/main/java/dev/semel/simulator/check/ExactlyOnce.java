@@ -7,7 +7,6 @@ import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
-import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.semel.simulator.fault;
 
-import dev.semel.simulator.world.World;
 import dev.semel.host.Host;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

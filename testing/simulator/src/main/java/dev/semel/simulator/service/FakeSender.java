@@ -1,9 +1,9 @@
 package dev.semel.simulator.service;
 
-import dev.semel.simulator.world.FakeProcess;
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.CallStop;
+import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
@@ -14,10 +14,13 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.FakeProcess;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.World;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 final class FakeSender implements Sender {
   private static final long COPY_NANOS = 200 * World.MILLI;
 
+  /** How long a call waits for leave to use its connection. */
+  private static final long HELD_NANOS = 2 * World.SECOND;
+
+  /** A connection to a third party. None outlasts a standstill of its machine, as P3 assumes. */
+  private record Connection(long openedNanos, long stoodNanos) {}
+
   private final World world;
   private final Prng prng;
   private final History history;
@@ -37,8 +46,15 @@ final class FakeSender implements Sender {
   private final int node;
   private final FakeProcess process;
   private final Executor loop;
+  private final Map<Provider, Connection> connections = new EnumMap<>(Provider.class);
 
-  FakeSender(World world, History history, FakeServices services, int node, FakeProcess process, Executor loop) {
+  FakeSender(
+      World world,
+      History history,
+      FakeServices services,
+      int node,
+      FakeProcess process,
+      Executor loop) {
     this.world = world;
     this.prng = world.prng();
     this.history = history;
@@ -66,9 +82,13 @@ final class FakeSender implements Sender {
             case EffectCall.ThirdParty sent -> writeToThirdParty(channel, call, sent, exchange);
           }
         };
+    Runnable start =
+        effect instanceof EffectCall.ThirdParty sent
+            ? new Held(call.provider(), sent.deadline(), exchange, write)::start
+            : write;
     long queuedNanos =
         exchange.suffers(CallFault.SLOW_CONNECTION) ? prng.millis(50, 400) : prng.millis(0.01, 2);
-    world.after(queuedNanos, () -> loop.execute(write));
+    world.after(queuedNanos, () -> loop.execute(start));
     if (call.provider() == Provider.CARDS) {
       services.onKeyedCallQueued(node);
     }
@@ -178,6 +198,52 @@ final class FakeSender implements Sender {
     history.record(new Event.ClosedReported(channel, sent));
     Exchange<Result.OfFence> exchange = new Exchange<>(channel, Result.OfFence.class, then);
     exchange.write(receiver -> receiver.onClosed(channel, sent, acceptedAbove, exchange::reply));
+  }
+
+  /** A third party's call, until it may use its connection. */
+  private final class Held {
+    private final Provider provider;
+    private final Deadline deadline;
+    private final Exchange<Result.OfSend> exchange;
+    private final Runnable write;
+    private @Nullable Connection connection;
+    private boolean isOver;
+
+    Held(Provider provider, Deadline deadline, Exchange<Result.OfSend> exchange, Runnable write) {
+      this.provider = provider;
+      this.deadline = deadline;
+      this.exchange = exchange;
+      this.write = write;
+    }
+
+    void start() {
+      connection = prng.chance(0.1) ? null : connections.get(provider);
+      ask();
+      if (!isOver) {
+        world.reached(Rare.CALL_AWAITED_A_ROUND);
+        world.after(HELD_NANOS, () -> loop.execute(this::giveUp));
+      }
+    }
+
+    private void ask() {
+      if (isOver) {
+        return;
+      } else if (connection == null || connection.stoodNanos != process.stoodNanos()) {
+        connection = new Connection(process.nanos(), process.stoodNanos());
+        connections.put(provider, connection);
+      }
+      if (deadline.mayUse(connection.openedNanos, () -> loop.execute(this::ask))) {
+        isOver = true;
+        write.run();
+      }
+    }
+
+    private void giveUp() {
+      if (!isOver) {
+        isOver = true;
+        exchange.fail(0, "no round came for its connection", /* maybeTaken= */ false);
+      }
+    }
   }
 
   /** One call on its way. The caller hears the first of its reply and its timeout. */

@@ -1,7 +1,5 @@
 package dev.semel.simulator.service;
 
-import dev.semel.simulator.world.FakeProcess;
-import java.util.function.IntConsumer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.Sender;
@@ -10,6 +8,7 @@ import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.FakeProcess;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The outside services, and the faults on the routes from the nodes to them. */

@@ -19,13 +19,11 @@ import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.history.Resolution;
-import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** As {@link CheckersTest}, for false outcomes, operators, leases and restored receivers. */

@@ -1,0 +1,221 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.world.World.MILLI;
+import static dev.semel.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.format.FeatureLevel;
+import dev.semel.host.port.HostSettings;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.server.admin.MapAuthority;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.service.CallFault;
+import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.service.ServiceTrouble;
+import dev.semel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A primary of five whose machine stands still, or whose clocks are wrong. Keys last 3 s. */
+class PausedPrimaryScriptsTest {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private ScriptedCluster semel;
+  private int group;
+  private Machine primary;
+  private List<Machine> backups;
+  private int commands;
+  private int messages;
+
+  /** The true time of each call that has left for a third party. */
+  private final List<Long> writtenNanos = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  void aWokenMachineDoesNotSendACallThatItsSuccessorHasMade(int level) {
+    start(level);
+    semel.services.whenKeyedCallWaits(_ -> primary.standStill(20_000));
+    call(Provider.CARDS, 0);
+    semel.run(15 * SECOND);
+    List<Long> bySuccessor = List.copyOf(writtenNanos);
+    semel.run(15 * SECOND);
+
+    assertThat(bySuccessor).isNotEmpty();
+    assertThat(writtenNanos).isEqualTo(bySuccessor);
+  }
+
+  /** The two that are left cannot change the view, so they confirm it when the primary wakes. */
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  void norOneWhoseKeyHasLapsedThoughItsViewHasLasted(int level) {
+    start(level);
+    trouble(CallFault.LOST_REPLY);
+    call(Provider.CARDS, 0);
+    semel.await("the first attempt", () -> writtenNanos.size() == 1);
+    standStillAtTheNextCallAsTwoBackupsDie();
+    semel.run(30 * SECOND);
+
+    assertThat(writtenNanos).hasSize(1);
+    primary = semel.primary(group);
+    assertThat(ScriptedCluster.status(primary, group).orElseThrow().report().destinations())
+        .anyMatch(it -> it.unknown() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  void norOneThatIsPastItsDeadline(int level) {
+    start(level);
+    standStillAtTheNextCallAsTwoBackupsDie();
+    call(Provider.CARDS, 10_000);
+    semel.run(25 * SECOND);
+    assertThat(writtenNanos).isEmpty();
+
+    primary = semel.primary(group);
+    call(Provider.CARDS, 0);
+    semel.await("a call with no deadline goes on", () -> !writtenNanos.isEmpty());
+  }
+
+  /** The two that have died were heard a moment ago, by the primary's monotonic clock. */
+  @Test
+  void aWokenMachineTellsNoOldTimeOnceItHasReadAHeartbeat() {
+    start(FeatureLevel.HIGHEST);
+    semel.run(50 * SECOND);
+    backups.subList(2, 4).forEach(Machine::cutPower);
+    primary.standStill(20_000);
+    semel.run(20_020 * MILLI);
+
+    assertThat(command("now", "0"))
+        .isInstanceOfSatisfying(
+            GroupReply.Failure.class, it -> assertThat(it.detail()).contains("clocks"));
+  }
+
+  @Test
+  void aKeyThatAFastPrimaryDatedIsNotSentAgainOnceItHasLapsed() {
+    start(FeatureLevel.HIGHEST);
+    primary.setWallError(2_000);
+    semel.run(SECOND);
+    trouble(CallFault.LOST_REPLY);
+    call(Provider.CARDS, 0);
+    semel.await("the first attempt", () -> writtenNanos.size() == 1);
+    // The group's own clock stands still while it has no primary.
+    primary.kill();
+    backups.forEach(it -> it.process().pause(3_100 * MILLI));
+    semel.run(10 * SECOND);
+
+    assertThat(writtenNanos).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  void aSleepingGroupTellsTheTimeAtOnce(int level) {
+    start(level);
+    semel.run(50 * SECOND);
+    long messagesBefore = messages;
+    semel.run(2 * SECOND);
+    assertThat(messages).isEqualTo(messagesBefore);
+
+    assertTellsTheTime();
+  }
+
+  @Test
+  void aClockThatKeepsJumpingAheadRefusesNoCommandThatAsksForTheTime() {
+    start(FeatureLevel.HIGHEST);
+    for (Machine jumping : List.of(backups.getFirst(), primary)) {
+      for (int jump = 1; jump <= 100; jump++) {
+        jumping.setWallError(jump * 6_000L);
+        semel.run(jump % 7 * 20 * MILLI);
+        assertTellsTheTime();
+      }
+    }
+  }
+
+  @Test
+  void aBareMajorityWithAWrongClockRefusesThatCommandUntilTheClockIsMended() {
+    start(FeatureLevel.HIGHEST);
+    backups.subList(2, 4).forEach(Machine::kill);
+    backups.getFirst().setWallError(DAY_MILLIS);
+    semel.run(20 * SECOND);
+    assertThat(((GroupReply.Failure) command("now", "0")).detail()).contains("clocks");
+
+    semel.run(20 * SECOND);
+    backups.getFirst().setWallError(0);
+    semel.run(200 * MILLI);
+    assertTellsTheTime();
+  }
+
+  /** Its heartbeats go on, so only its silence in the new view shows that it may yet call. */
+  @Test
+  void noOperatorRepeatsACallWhileTheLoopThatWasToWriteItHangs() {
+    start(FeatureLevel.HIGHEST);
+    semel.services.beforeNextWrite(primary.node(), () -> primary.process().stallLoops(40 * SECOND));
+    var effect = ((GroupReply.Done) call(Provider.SMS, 0)).effects().getFirst();
+    semel.run(30 * SECOND);
+    Machine successor =
+        backups.stream()
+            .filter(it -> ScriptedCluster.status(it, group).orElseThrow().report() != null)
+            .findAny()
+            .orElseThrow();
+
+    assertThat(semel.ask(successor, group, new GroupRequest.RepeatEffect(effect, 0)))
+        .isInstanceOfSatisfying(
+            GroupReply.Failure.class,
+            it -> assertThat(it.detail()).contains("nodes [" + primary.node() + "] led this"));
+  }
+
+  private void start(int level) {
+    var declared =
+        List.of(FakeServices.declare(Provider.CARDS), FakeServices.declare(Provider.SMS));
+    semel =
+        new ScriptedCluster(5, 2, 1, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
+    // The map's group is read every second, and so never sleeps.
+    group = 1 - MapAuthority.groupIn(semel.cluster.machine(1).data().map());
+    primary = semel.primary(group);
+    backups = semel.cluster.machines().stream().filter(it -> !it.equals(primary)).toList();
+    semel.history.add(
+        event -> {
+          if (event instanceof Event.Written) {
+            writtenNanos.add(semel.world.now());
+          } else if (event instanceof Event.MessageSent sent && sent.group() == group) {
+            messages++;
+          }
+        });
+  }
+
+  private void standStillAtTheNextCallAsTwoBackupsDie() {
+    semel.services.whenKeyedCallWaits(
+        _ -> {
+          backups.subList(2, 4).forEach(Machine::cutPower);
+          primary.standStill(20_000);
+        });
+  }
+
+  private void trouble(CallFault fault) {
+    semel.services.begin(new ServiceTrouble(Provider.CARDS, ServiceTrouble.ANY_NODE, fault, 1));
+  }
+
+  private void assertTellsTheTime() {
+    long beforeMillis = Machine.WALL_ORIGIN_MILLIS + semel.world.now() / World.MILLI;
+    GroupReply reply = command("now", "0");
+    assertThat(reply).isInstanceOf(GroupReply.Done.class);
+    assertThat(Long.parseLong(new String(((GroupReply.Done) reply).body(), UTF_8)))
+        .isBetween(beforeMillis, beforeMillis + 100);
+  }
+
+  private GroupReply call(Provider provider, long patienceMillis) {
+    return command(
+        "call", "{\"provider\":\"%s\",\"patienceMillis\":%d}".formatted(provider, patienceMillis));
+  }
+
+  private GroupReply command(String name, String json) {
+    byte[] body = json.getBytes(UTF_8);
+    return semel.ask(
+        primary, group, new GroupRequest.Command("dialler", "key", name, "" + commands++, body, 0));
+  }
+}
