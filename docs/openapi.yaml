@@ -1028,13 +1028,13 @@ components:
           additionalProperties: { type: string }
         body: { description: Sent as JSON. }
         text: { type: string, description: "Sent as it is, in place of body." }
-        idempotencyKey:
+        once:
           type: string
           minLength: 1
           maxLength: 255
           description: >-
-            The key that an idempotency-key destination gets, in place of one that Semel draws.
-            Effects with one key are one action to the provider.
+            Names an action that this key emits only once. The transact gets 409 if the name is taken.
+            A call in a then or an otherwise also needs a name, and is skipped if it is taken by then.
         name: { type: string, description: "Keeps its outcome, and lets it be cancelled." }
         notAfter: { type: string, format: date-time, description: It is cancelled if it is still open after this time. }
         then: { type: array, items: { $ref: "#/components/schemas/TransactEffect" } }

@@ -197,15 +197,7 @@
 
 | Page | Status |
 |---|---|
-| [A dead or older node bars repeats of equal keyed calls](effects/absent-node-bars-keyed-repeats.md) | open |
-| [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | open |
-| [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | open |
-| [A repeat is taken after an equal call's unreported success](effects/repeat-follows-an-unreported-success.md) | open |
-| [A repeat reads an old key's replay as a success](effects/repeated-replay-of-an-old-key-reads-as-done.md) | open |
 | [After a power cut, a refusal that is no known decline waits for an operator](effects/bare-refusal-waits-for-a-release.md) | open |
-| [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | open |
-| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | open |
-| [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | open |
 | [Trials in an outage leave at-most-once effects unknown](effects/trials-become-unknown.md) | open |
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | accepted |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
@@ -394,13 +386,22 @@
 | [With an archive, a claim that could get no answer took 12 s to fail](effects/upgrade-with-an-archive-delays-calls.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
 | [`discard-refusals` forgot refusals before it listed them](effects/discard-refusals-forgets-before-it-lists.md) | fixed |
+| [A dead or older node bars repeats of equal keyed calls](effects/absent-node-bars-keyed-repeats.md) | obsolete |
+| [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | obsolete |
+| [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | obsolete |
 | [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | obsolete |
+| [A repeat is taken after an equal call was resolved as succeeded](effects/repeat-follows-a-resolved-success.md) | obsolete |
+| [A repeat is taken after an equal call's unreported success](effects/repeat-follows-an-unreported-success.md) | obsolete |
+| [A repeat reads an old key's replay as a success](effects/repeated-replay-of-an-old-key-reads-as-done.md) | obsolete |
 | [A restart in an outage ended the slow-down](effects/restart-in-an-outage-ends-the-slow-down.md) | obsolete |
 | [A run of untried effects that all fail held up the backlog behind it](effects/untried-failures-hold-up-a-backlog.md) | obsolete |
 | [A short outage starved a provider with steady errors](effects/short-outage-slows-calls-for-a-minute.md) | obsolete |
 | [A third party's answers that suddenly grew passed the memory budget](effects/answers-suddenly-grow.md) | obsolete |
+| [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | obsolete |
 | [An interrupted `recover keep` could not be run again](effects/interrupted-keep-cannot-be-rerun.md) | obsolete |
+| [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | obsolete |
 | [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | obsolete |
+| [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | obsolete |
 | [One effect that always failed switched off the slow-down at a rate limit](effects/one-bad-effect-floods-a-rate-limit.md) | obsolete |
 | [Retries that needed a new mark took more than half of `concurrency`](effects/retries-take-over-half-the-concurrency.md) | obsolete |
 
@@ -533,7 +534,6 @@
 
 | Page | Status |
 |---|---|
-| [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | open |
 | [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | open |
 | [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | open |
 | [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | open |
@@ -670,6 +670,7 @@
 | [A backup from 8faf95b sent its effects before it could doubt them](restore/level-2-backup-sends-before-its-jump.md) | obsolete |
 | [A backup from the middle of a restore shared that restore's timeline](restore/copy-of-a-jump-shares-its-timeline.md) | obsolete |
 | [A backup's uncommitted entries charged a card twice](restore/restored-tail-charges-twice.md) | obsolete |
+| [A call gets another's answer if the archive has lost the claim on their key](restore/lost-claim-gives-another-calls-answer.md) | obsolete |
 | [A copy that had left a group kept the older copies from being restored](restore/left-in-the-lost-history.md) | obsolete |
 | [A node that was left out of a restore brought back the lost map](restore/left-out-node-brings-back-the-lost-map.md) | obsolete |
 | [A node that was left out of a second restore undid it](restore/left-out-node-undoes-a-second-restore.md) | obsolete |

@@ -62,15 +62,13 @@
 | Page | Status |
 |---|---|
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
-| [A chosen key is judged as of its effect's emission](effects/keys-as-of-emission.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [A preset knows its operations](effects/presets-know-operations.md) | in force |
 | [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
+| [An action belongs to one key, and is emitted once](effects/emitting-an-action-once.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
-| [Claiming chosen keys, and knowing whose they are](effects/claiming-chosen-keys.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
-| [Doubt belongs to the action](effects/doubt-belongs-to-the-action.md) | in force |
 | [No default verdicts](effects/no-default-verdicts.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
 | [One test before a call](effects/one-test-before-a-call.md) | in force |
@@ -86,7 +84,10 @@
 | [Stuck effects, limited services and large backlogs](effects/stuck-effects-and-limits.md) | partly replaced |
 | [What a third party's reply means](effects/replies-of-third-parties.md) | partly replaced |
 | [A backlog larger than memory](effects/spill.md) | replaced |
+| [A chosen key is judged as of its effect's emission](effects/keys-as-of-emission.md) | replaced |
+| [Claiming chosen keys, and knowing whose they are](effects/claiming-chosen-keys.md) | replaced |
 | [Closing 200,000 inherited effects](effects/closing-a-large-take-over.md) | replaced |
+| [Doubt belongs to the action](effects/doubt-belongs-to-the-action.md) | replaced |
 | [One scheduler for retries and backlog](effects/one-scheduler.md) | replaced |
 
 ## Load

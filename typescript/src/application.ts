@@ -43,6 +43,7 @@ interface Question {
   eventId?: string;
   now?: number;
   records: Record<string, unknown>;
+  emitted?: string[];
 }
 
 interface Handler {
@@ -106,7 +107,8 @@ export class Application {
   /** Gives the answer to one line of a primary's request. `serve` calls it, and so can a test. */
   answer(line: string): string {
     const question = parseJson(line) as Question;
-    const tx = new Run(this.name, question.key, question.eventId, question.records, question.now, (kind, name) => {
+    const { key, eventId, records, emitted = [], now } = question;
+    const tx = new Run(this.name, key, eventId, records, emitted, now, (kind, name) => {
       if (!this.#handlers.has(`${kind} ${name}`)) throw new Error(this.#lacks(kind, name));
     });
     let ending: string;
@@ -117,6 +119,7 @@ export class Application {
     }
     tx.end();
     if (tx.lackedTime) ending = '"failure":{"kind":"time"}';
+    if (tx.asked.size > 0) ending += `,"asked":${JSON.stringify([...tx.asked])}`;
     return `{"read":${JSON.stringify([...tx.read])},${ending}}`;
   }
 

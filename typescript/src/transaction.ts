@@ -23,6 +23,11 @@ export interface Call extends Effect {
   body?: unknown;
   /** Sent as it is, in place of `body`. */
   text?: string;
+  /**
+   * Names its action, which this key emits only once. A second emission fails its run, with 409 for a command. Only a
+   * withdrawal frees the name, so a new try after a decline needs a new one.
+   */
+  once?: string;
   /** Lets the key's handlers cancel it. */
   name?: string;
   /** It is cancelled if it is still open after this time. */
@@ -62,6 +67,8 @@ export interface Transaction extends Records {
   /** Has a call made after this transaction commits. Effects are unordered. */
   call(call: Call): void;
   send(message: Message): void;
+  /** Whether this key has emitted a call under this `once` name, so that emitting another would fail the run. */
+  hasEmitted(once: string): boolean;
   /** Asks that the calls which this key has emitted so far under a name are not sent. */
   cancel(name: string): void;
   /** Has a command run on this key once, and not before that time. It replaces the key's timer of this name. */
@@ -76,6 +83,8 @@ const LONG_AGO = new Date(0);
 /** @internal One run's transaction. It copies each value when it gets it, so that later changes do not count. */
 export class Run implements Transaction {
   readonly read = new Set<string>();
+  /** The `once` names of which it has asked whether earlier runs emitted them. */
+  readonly asked = new Set<string>();
   /** Whether the handler asked for the time while the group's clocks disagree. */
   lackedTime = false;
 
@@ -84,6 +93,7 @@ export class Run implements Transaction {
   readonly #lifetimes = new Map<string, string>();
   readonly #timers = new Map<string, string | undefined>();
   readonly #effects: string[] = [];
+  readonly #onceNames = new Set<string>();
   readonly #cancelled = new Set<string>();
   #purges = false;
   #hasEnded = false;
@@ -93,6 +103,7 @@ export class Run implements Transaction {
     readonly key: string,
     readonly eventId: string | undefined,
     private readonly stored: Readonly<Record<string, unknown>>,
+    private readonly emitted: readonly string[],
     private readonly nowMillis: number | undefined,
     private readonly requireHandler: (kind: "command" | "outcome", name: string) => void,
   ) {}
@@ -133,6 +144,14 @@ export class Run implements Transaction {
 
   call({ handler, context, ...call }: Call): void {
     this.#emit({ call, handler, context });
+    if (call.once !== undefined) this.#onceNames.add(call.once);
+  }
+
+  hasEmitted(once: string): boolean {
+    this.#use(once);
+    if (this.#onceNames.has(once)) return true;
+    this.asked.add(once);
+    return this.emitted.includes(once);
   }
 
   send({ handler, context, input = {}, ...target }: Message): void {

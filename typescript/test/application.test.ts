@@ -42,6 +42,17 @@ test("a cancel covers only the calls before it", () => {
   assert.deepEqual([effects[0].call.notAfter, effects[1].call.notAfter], ["1970-01-01T00:00:00.000Z", undefined]);
 });
 
+test("hasEmitted knows the primary's names and this run's, and lists what it asked", () => {
+  const app = appWith((tx) => {
+    tx.call({ destination: "bank", once: "own" });
+    return ["own", "taken", "free"].map((name) => tx.hasEmitted(name));
+  });
+  const answer = JSON.parse(app.answer(JSON.stringify({ ...QUESTION, emitted: ["taken"] })));
+  assert.deepEqual(answer.reply, [true, true, false]);
+  assert.deepEqual(answer.asked, ["taken", "free"]);
+  assert.equal(answer.transact.effects[0].call.once, "own");
+});
+
 test("mistakes fail the run, and name the cure", () => {
   const mistakes: [(tx: Transaction) => unknown, RegExp][] = [
     [(tx) => tx.put("a", { at: new Date() }), /the field at is a Date/],

@@ -1,6 +1,6 @@
 # A dead or older node bars repeats of equal keyed calls
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** a model that tested from outside.
 

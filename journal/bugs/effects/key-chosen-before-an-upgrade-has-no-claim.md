@@ -1,6 +1,6 @@
 # A key that was chosen before an upgrade has no claim
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** a model that did not write the code, testing real processes from outside. After an upgrade from 2521bc68, a refund under a charge's key read as succeeded.
 

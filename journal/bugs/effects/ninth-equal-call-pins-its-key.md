@@ -1,6 +1,6 @@
 # More than eight cancelled equal calls are unknown though none has acted
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** a model that read the code, and then shown in a test. Nine equal calls with one chosen key reach nobody, and are cancelled. Nothing is sent, but they need an operator.
 

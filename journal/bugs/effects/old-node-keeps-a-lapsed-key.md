@@ -1,6 +1,6 @@
 # A node of an earlier release keeps a lapsed key taken
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** a model that tested [a fix](new-group-forgets-its-claims.md) from outside. It is that fix's cost, and the bug that it mended was a double action.
 

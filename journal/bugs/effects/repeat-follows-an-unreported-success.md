@@ -1,6 +1,6 @@
 # A repeat is taken after an equal call's unreported success
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** the model that made [a repeat heed an equal call's success](one-repeat-sends-equal-calls-twice.md), by reading.
 

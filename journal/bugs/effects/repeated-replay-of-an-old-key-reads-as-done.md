@@ -1,6 +1,6 @@
 # A repeat reads an old key's replay as a success
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** a model that tested from outside.
 

@@ -1,6 +1,6 @@
 # An effect can be given up while a ninth equal call runs
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** the model that made [giving up wait for equal calls](resolve-ignores-an-equal-call.md), by reading.
 

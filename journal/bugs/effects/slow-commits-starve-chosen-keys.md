@@ -1,6 +1,6 @@
 # Calls with chosen keys never left groups whose commits were very slow
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by** the simulator's seed 5000396, one of 753 new seeds at 9776fe94. It has not been shown on real processes.
 

@@ -1,6 +1,6 @@
 # A call gets another's answer if the archive has lost the claim on their key
 
-Status: open.
+Status: obsolete. Chosen keys are gone: [an action is emitted once](../../decisions/effects/emitting-an-action-once.md).
 
 **Found by.** A model, testing from outside, on real processes.
 

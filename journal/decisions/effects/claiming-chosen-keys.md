@@ -1,6 +1,6 @@
 # Claiming chosen keys, and knowing whose they are
 
-Status: in force.
+Status: replaced by [An action belongs to one key, and is emitted once](emitting-an-action-once.md).
 
 ## Two calls with one key
 

@@ -1,6 +1,6 @@
 # Doubt belongs to the action
 
-Status: in force.
+Status: replaced by [An action belongs to one key, and is emitted once](emitting-an-action-once.md).
 
 **Problem.** Effects with one chosen key are one action, but each judged it by its own attempts. One was [retried past the key's life](../../bugs/effects/shared-key-is-retried-past-its-lifetime.md), and one [withdrawn though paid](../../bugs/effects/shared-key-is-withdrawn-though-paid.md).
 

@@ -1,6 +1,6 @@
 # A chosen key is judged as of its effect's emission
 
-Status: in force.
+Status: replaced by [An action belongs to one key, and is emitted once](emitting-an-action-once.md).
 
 **Problem.** An effect asked about its key with the present time and the present settings. So a [long wait](../../bugs/effects/waiting-effect-outlasts-a-later-claim.md) or a [rename](../../bugs/effects/paid-key-is-withdrawn-after-a-rename.md) hid what another effect had done. The simulator had missed these, since no two equal calls shared a key there.
 

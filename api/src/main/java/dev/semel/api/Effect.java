@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadline see {@link #notAfter}
  * @param method see {@link #method(String)}
  * @param headers see {@link #header}
+ * @param onceName see {@link #once}
  */
 public record Effect(
     String destination,
@@ -33,7 +34,8 @@ public record Effect(
     @Nullable String name,
     @Nullable Instant deadline,
     @Nullable String method,
-    Map<String, String> headers) {
+    Map<String, String> headers,
+    @Nullable String onceName) {
 
   public Effect {
     Objects.requireNonNull(destination, "destination");
@@ -42,6 +44,9 @@ public record Effect(
     Objects.requireNonNull(path, "path");
     if (targetKey == null) {
       EffectPaths.check(path);
+    } else if (onceName != null) {
+      throw new IllegalArgumentException(
+          "a message takes no once; put it on the call that its command emits");
     } else if (name != null || deadline != null) {
       throw new IllegalArgumentException(
           "a message cannot be cancelled; send another that undoes it, or let its command check the time");
@@ -53,7 +58,7 @@ public record Effect(
 
   public Effect(
       String destination, String path, Object body, @Nullable String handler, String context) {
-    this(destination, path, body, handler, context, null, null, null, null, Map.of());
+    this(destination, path, body, handler, context, null, null, null, null, Map.of(), null);
   }
 
   /** A call whose outcome nothing depends on. */
@@ -77,7 +82,8 @@ public record Effect(
         null,
         null,
         null,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** The same call, with its outcome going to the named outcome handler, and an empty context. */
@@ -90,6 +96,22 @@ public record Effect(
     Draft draft = new Draft(this);
     draft.handler = Objects.requireNonNull(handler, "handler");
     draft.context = context;
+    return draft.toEffect();
+  }
+
+  /**
+   * The same call, as the one emission of an action such as {@code "refund-" + order.id()}. If this
+   * key has emitted the name already, the run fails with a {@link Refusal#conflict}, even if the
+   * handler catches what {@code emit} throws. Ask {@link Transaction#hasEmitted} first to avoid
+   * that.
+   *
+   * <p>The name stays taken while the call is open, and then for as long as an idempotency record.
+   * Only a {@linkplain Outcome#withdrawn withdrawal} frees it, so a new try after a decline needs a
+   * new name. Names belong to one key of one application, whatever the destination.
+   */
+  public Effect once(String actionName) {
+    Draft draft = new Draft(this);
+    draft.onceName = Objects.requireNonNull(actionName, "name");
     return draft.toEffect();
   }
 
@@ -143,6 +165,7 @@ public record Effect(
     @Nullable Instant deadline;
     @Nullable String method;
     Map<String, String> headers;
+    @Nullable String onceName;
 
     Draft(Effect from) {
       this.from = from;
@@ -153,6 +176,7 @@ public record Effect(
       deadline = from.deadline;
       method = from.method;
       headers = from.headers;
+      onceName = from.onceName;
     }
 
     Effect toEffect() {
@@ -166,7 +190,8 @@ public record Effect(
           name,
           deadline,
           method,
-          headers);
+          headers,
+          onceName);
     }
   }
 }

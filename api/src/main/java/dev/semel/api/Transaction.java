@@ -46,6 +46,14 @@ public interface Transaction extends Records {
   void emit(Effect effect);
 
   /**
+   * Whether this key has emitted a call under this {@link Effect#once} name, so that emitting
+   * another would fail the run. It does not say how that call has ended.
+   */
+  default boolean hasEmitted(String onceName) {
+    throw new UnsupportedOperationException("this class has no hasEmitted; test with Sandbox");
+  }
+
+  /**
    * Asks that the effects which this key has emitted so far {@linkplain Effect#named under a name}
    * are not sent. One that has certainly not acted is {@linkplain Outcome#withdrawn withdrawn}. Any
    * other goes on to its service's answer, so its outcome handler must be ready to undo a success.

@@ -28,8 +28,10 @@ public record Decision<R>(
    *
    * @param target null for a call. A message's destination is the target's application, and its
    *     path is the command.
+   * @param onceName null unless it is the one emission of a named action
    */
-  public record Emitted(String destination, Intent intent, @Nullable AppKey target) {}
+  public record Emitted(
+      String destination, Intent intent, @Nullable AppKey target, @Nullable String onceName) {}
 
   /**
    * A record that the handler has read or written.

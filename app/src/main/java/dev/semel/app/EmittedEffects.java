@@ -38,6 +38,10 @@ final class EmittedEffects {
     return cancelled;
   }
 
+  boolean has(String onceName) {
+    return emitted.stream().anyMatch(it -> onceName.equals(it.onceName()));
+  }
+
   void add(Effect effect, byte[] json, @Nullable Shape shape, String key) {
     int most = HandlerLimits.EFFECTS_PER_HANDLER;
     if (emitted.size() == most) {
@@ -56,7 +60,7 @@ final class EmittedEffects {
             + intent.body().length);
     AppKey target = effect.targetKey() == null ? null : MessageRules.targetOf(effect, body.length);
     run.spend(target == null ? 0 : target.prefix().length);
-    emitted.add(new Emitted(effect.destination(), intent, target));
+    emitted.add(new Emitted(effect.destination(), intent, target, effect.onceName()));
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
@@ -73,7 +77,10 @@ final class EmittedEffects {
         emitted.set(
             i,
             new Emitted(
-                emitted.get(i).destination(), intent.with(new Terms(name, Terms.LONG_AGO)), null));
+                emitted.get(i).destination(),
+                intent.with(new Terms(name, Terms.LONG_AGO)),
+                null,
+                emitted.get(i).onceName()));
       }
     }
     if (cancelled.contains(name)) {

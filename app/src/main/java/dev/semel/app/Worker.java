@@ -32,12 +32,15 @@ public interface Worker extends Application {
    * One run that a worker is asked for.
    *
    * @param records some of the key's records. The worker takes every other to be absent.
+   * @param emitted some of the once names that the key has emitted. The worker takes every other to
+   *     be free.
    * @param nowMillis 0 while the group's clocks disagree
    */
   record Question(
       Task task,
       String key,
       Map<String, byte[]> records,
+      List<String> emitted,
       long nowMillis,
       Optional<String> eventId) {}
 
@@ -46,10 +49,15 @@ public interface Worker extends Application {
   /**
    * How a run has ended. It counts only if each record that it has read is as it saw it.
    *
+   * @param asked the once names that it has asked about, which must be as it saw them too
    * @param destinations those that a command can lead to
    * @param decide makes the run's changes and returns its reply, or throws as its handler did
    */
-  record Ran(List<String> read, List<String> destinations, Function<Transaction, Object> decide)
+  record Ran(
+      List<String> read,
+      List<String> asked,
+      List<String> destinations,
+      Function<Transaction, Object> decide)
       implements Reply {}
 
   /** The worker is down or too slow. The reason may be shown to a client. */

@@ -12,14 +12,15 @@ import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.Shape;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   private @Nullable PartialReads partialReads;
   private @Nullable EmittedEffects effects;
   private @Nullable TimerChanges<R> timers;
+  private @Nullable Set<String> askedNames;
   private @Nullable Instant now;
   private @Nullable String eventId;
 
@@ -108,17 +110,11 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   /** Applies the owner's own rules to a call's method and headers. */
   protected void admitShape(String destination, Shape shape) {}
 
-  /** Fails unless the owner can store what {@link FeatureLevel#CALL_SHAPES} brought. */
-  protected void admitCallShapes() {}
+  /** Fails unless the owner can store the names of actions that are emitted once. */
+  protected void admitOnce() {}
 
-  /** Fails the run while a node that could not read what it is about to store may take over. */
-  public final void requireCallShapes() {
-    askOwner(
-        () -> {
-          admitCallShapes();
-          return true;
-        });
-  }
+  /** Whether an earlier run has emitted this name. */
+  protected abstract boolean isTaken(String onceName);
 
   /** Runs the handler, and returns what it has decided. */
   public final Decision<R> decide(Function<Transaction, Object> handler) {
@@ -232,7 +228,25 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     byte[] json =
         effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
     Shape shape = checkEffect(effect);
+    String onceName = effect.onceName();
+    if (onceName != null && hasEmitted(onceName)) {
+      throw violated(OnceRules.secondEmission(onceName));
+    }
     effects().add(effect, json, shape, chosenKey);
+  }
+
+  @Override
+  public final boolean hasEmitted(String onceName) {
+    HandlerStack.requireSomeRoom();
+    checkRunning();
+    OnceRules.checkName(onceName);
+    if (askedNames == null) {
+      askedNames = new HashSet<>();
+    }
+    if (askedNames.add(onceName)) {
+      spend(OnceRules.BYTES_A_NAME + onceName.length());
+    }
+    return (effects != null && effects.has(onceName)) || askOwner(() -> isTaken(onceName));
   }
 
   private byte[] bodyOf(Effect effect) {
@@ -284,8 +298,12 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     enterOwner();
     try {
       checkWithOwner(effect);
+      if (effect.onceName() != null) {
+        OnceRules.checkName(effect.onceName());
+        admitOnce();
+      }
       if (shape != null) {
-        admitCallShapes();
+
         admitShape(effect.destination(), shape);
       }
     } finally {

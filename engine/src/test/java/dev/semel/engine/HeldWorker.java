@@ -11,7 +11,7 @@ import java.util.function.Function;
 final class HeldWorker implements Worker {
   record Asked(Question question, Consumer<Reply> then) {
     void ran(List<String> read, Function<Transaction, Object> decide) {
-      then.accept(new Ran(read, List.of(), decide));
+      then.accept(new Ran(read, List.of(), List.of(), decide));
     }
   }
 

@@ -36,6 +36,35 @@ class WorkerRunsTest {
   }
 
   @Test
+  void aWorkerThatTookANameToBeFreeIsAskedAgain() {
+    List<List<String>> shown = new ArrayList<>();
+    for (int command = 0; command < 2; command++) {
+      var reply = group.submit(group.command("refund", "1"));
+      group.drain();
+      while (!worker.asked.isEmpty()) {
+        HeldWorker.Asked next = worker.asked.remove();
+        List<String> emitted = next.question().emitted();
+        shown.add(emitted);
+        next.then()
+            .accept(
+                new Worker.Ran(
+                    List.of(),
+                    List.of("refund"),
+                    List.of("pay"),
+                    tx -> {
+                      if (emitted.isEmpty()) {
+                        tx.emit(Effect.call("pay", "", 1).once("refund"));
+                      }
+                      return 0;
+                    }));
+        group.drain();
+      }
+      assertThat(TestGroup.body(reply.join())).isEqualTo("0");
+    }
+    assertThat(shown).containsExactly(List.of(), List.of(), List.of("refund"));
+  }
+
+  @Test
   void aQueryThatCommandsKeepOvertakingTakesATurn() {
     for (int i = 0; i < 3; i++) {
       group.ask(group.command("add", "1"));
@@ -64,6 +93,7 @@ class WorkerRunsTest {
         .then()
         .accept(
             new Worker.Ran(
+                List.of(),
                 List.of(),
                 List.of("pay"),
                 tx -> {

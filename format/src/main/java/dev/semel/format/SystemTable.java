@@ -2,6 +2,7 @@ package dev.semel.format;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.effect.OnceName;
 import dev.semel.format.entry.Applier;
 import dev.semel.rows.Erasure;
 
@@ -12,8 +13,10 @@ import dev.semel.rows.Erasure;
 public enum SystemTable {
   /** Each {@link Bar}, by its ID. */
   BARS(6, Access.WHOLE),
-  /** For each key that a handler has chosen, the call that it stands for. */
+  /** The claims to chosen keys that levels 5 to 11 wrote. Nothing reads them, and they expire. */
   CHOSEN_KEYS(1, Access.BY_KEY),
+  /** The rows of each {@link OnceName}. */
+  ONCE_NAMES(70, Access.BY_KEY),
   /** For each command, its {@link LedgerCall}s. */
   LEDGER(4, Access.BY_KEY),
   /** For each chain that may run again after a restore, the generated keys that it has used. */

@@ -264,6 +264,13 @@ public final class DestinationQueue {
     loader.fetch(sequence, then);
   }
 
+  /**
+   * Logs that a withdrawn effect's handler has emitted its name again, so that closing frees none.
+   */
+  public void handOnName(OpenEffect effect) {
+    progress.amendWithinDecision(effect, effect.row().withoutOnceName());
+  }
+
   /** Logs that the key of an effect in memory has been purged, unless the effect has closed. */
   void orphan(long sequence) {
     OpenEffect effect = table.get(sequence);

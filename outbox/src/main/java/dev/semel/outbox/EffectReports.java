@@ -51,6 +51,13 @@ final class EffectReports {
       "its handler chose its idempotency key, which this release never sends, and another call may have used that key;"
           + " look the key up in the service's records, make the call yourself if it is still wanted, and resolve this effect";
 
+  private static final Map<EffectProgress, String> WORDS =
+      Map.of(
+          EffectProgress.CHOSEN_KEY,
+          CHOSEN_KEY,
+          EffectProgress.NAME_DROPPED,
+          "it was not sent, because a history that a restore dropped has emitted its once name; the restore's findings list that call");
+
   /** Why an effect cannot be repeated or resolved yet. */
   private static final String MAY_BE_RUNNING =
       "the service may still be working on its last call; look at the service's records only after"
@@ -178,7 +185,7 @@ final class EffectReports {
     if (!(row.progress() instanceof EffectProgress.Unknown unknown)) {
       return row;
     }
-    String why = unknown.equals(EffectProgress.CHOSEN_KEY) ? CHOSEN_KEY : unknown.why();
+    String why = WORDS.getOrDefault(unknown, unknown.why());
     String caution =
         !silent.isEmpty() ? "; " + mayWake(silent) : mayBeRunning ? "; " + MAY_BE_RUNNING : "";
     return row.with(new EffectProgress.Unknown(why + caution));

@@ -1,5 +1,6 @@
 package dev.semel.outbox;
 
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
@@ -19,6 +20,7 @@ import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
+import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupRequest;
@@ -43,6 +45,7 @@ public final class OperatorControls {
     record Made(EffectReport before, EffectReport after) implements Ruling {}
   }
 
+  private final PrimaryPorts ports;
   private final RestoreDoubts doubts;
   private final DestinationState destinationState;
   private final EffectTable table;
@@ -58,6 +61,7 @@ public final class OperatorControls {
   private final Sequences sequences;
 
   OperatorControls(ViewParts view, QueueWiring parts, QueueStatus status, EffectReports reports) {
+    this.ports = view.ports();
     this.doubts = view.doubts();
     this.destinationState = parts.destinationState;
     this.table = parts.table;
@@ -120,7 +124,7 @@ public final class OperatorControls {
         && successor != null
         && hasSpentId(effect)) {
       successor.accept(repeated(effect, repeat.andFollowOns()));
-      progress.amendWithinDecision(effect, effect.row().with(LedgerCall.MOVED));
+      progress.amendWithinDecision(effect, effect.row().withoutOnceName().with(LedgerCall.MOVED));
       discard(effect);
       close.accept(effect);
     } else {
@@ -187,6 +191,10 @@ public final class OperatorControls {
       return "try again when its call has ended, and pause the destination if it never rests";
     } else if (state == State.IN_FLIGHT) {
       return reports.unseenCall(effect, resolve.repeats());
+    } else if (effect.row().intent().hasChosenKey()
+        && !resolve.answer().succeeded()
+        && ports.peersLevel() < FeatureLevel.FEWER_CHOICES) {
+      return "a node of an earlier release may still send an equal call under its chosen key; finish the upgrade, and then look at the service's records again";
     } else if (expected != null && expected != state) {
       return "it was expected to be " + expected.label();
     } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {

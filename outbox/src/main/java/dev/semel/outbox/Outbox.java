@@ -5,6 +5,7 @@ import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
@@ -33,6 +34,7 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -145,6 +147,8 @@ public final class Outbox {
             ended,
             FullRestart.of(metadata.fields()),
             doubts,
+            new HeldNames(
+                pending, clock, Collections.max(List.of(limits.idempotencyRetention(), keyMemory))),
             Math.max(1, declared.size()));
     destinations = new DestinationQueues(view, declared, metadata);
     queues = destinations.all().toArray(DestinationQueue[]::new);

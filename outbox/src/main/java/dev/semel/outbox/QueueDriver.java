@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.format.destination.Hold.Scope;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -64,6 +65,7 @@ final class QueueDriver {
   private final ReadyQueues ready;
   private final Acknowledgements acknowledgements;
   private final Withdrawals withdrawals;
+  private final HeldNames heldNames;
   private final Scheduler scheduler;
   private final CallPermits permits;
   private final @Nullable FencedProtocol fence;
@@ -98,6 +100,7 @@ final class QueueDriver {
     this.ready = parts.ready;
     this.acknowledgements = parts.acknowledgements;
     this.withdrawals = parts.withdrawals;
+    this.heldNames = view.heldNames();
     this.scheduler = parts.scheduler;
     this.permits = parts.permits;
     this.fence = parts.fence;
@@ -277,6 +280,7 @@ final class QueueDriver {
     if (effect.hasTerms) {
       withdrawals.removeRows(effect);
     }
+    heldNames.onClosing(effect.row());
     if (effect.hasHandler || effect.answer().succeeded() || effect.answer().isWithdrawn()) {
       return acknowledgements.close(effect);
     }

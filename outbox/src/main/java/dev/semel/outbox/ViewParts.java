@@ -2,6 +2,7 @@ package dev.semel.outbox;
 
 import dev.semel.format.entry.FullRestart;
 import dev.semel.format.entry.RestoreDoubts;
+import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.send.EndedCalls;
@@ -36,4 +37,5 @@ record ViewParts(
     EndedCalls ended,
     FullRestart restart,
     RestoreDoubts doubts,
+    HeldNames heldNames,
     int queueCount) {}

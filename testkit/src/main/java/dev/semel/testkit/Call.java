@@ -70,6 +70,11 @@ public final class Call {
     return Optional.ofNullable(effect.intent().shape()).map(Shape::headers).orElse(Map.of());
   }
 
+  /** The name of its action, if it was emitted with {@code once}. */
+  public Optional<String> onceName() {
+    return Optional.ofNullable(effect.onceName());
+  }
+
   /** The name by which handlers can cancel it. */
   public Optional<String> name() {
     return terms().map(Terms::name).filter(name -> !name.isEmpty());

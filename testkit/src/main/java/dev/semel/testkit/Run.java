@@ -68,4 +68,9 @@ final class Run extends WriteSet<Store.Name> {
   protected boolean hasDestination(String name) {
     return destinations.contains(name);
   }
+
+  @Override
+  protected boolean isTaken(String onceName) {
+    return store.onceNames.contains(find(onceName));
+  }
 }

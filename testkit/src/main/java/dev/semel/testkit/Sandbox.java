@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -216,6 +217,20 @@ public final class Sandbox {
     if (!open.contains(call)) {
       throw new IllegalStateException(call + " has been answered already");
     }
+    Optional<Store.Name> freed =
+        call.onceName().filter(_ -> answer.isWithdrawn()).map(it -> new Store.Name(call.key(), it));
+    freed.ifPresent(store.onceNames::remove);
+    try {
+      handle(call, answer);
+    } catch (RuntimeException | Error failure) {
+      freed.ifPresent(store.onceNames::add);
+      throw failure;
+    }
+    open.remove(call);
+    expire();
+  }
+
+  private void handle(Call call, ServiceAnswer answer) {
     Intent intent = call.effect.intent();
     if (call.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
@@ -229,8 +244,6 @@ public final class Sandbox {
                   "outcome handler",
                   intent.handler())));
     }
-    open.remove(call);
-    expire();
   }
 
   /** What would leave the message stuck on a node is thrown here, and leaves it open. */
@@ -327,7 +340,12 @@ public final class Sandbox {
                     && call.name().filter(decision.cancelled()::contains).isPresent())
         .forEach(Call::cancel);
     Chain chain = before.after(handlers.appKey(key), used);
-    decision.effects().forEach(effect -> open.add(new Call(this, key, effect, chain)));
+    for (Decision.Emitted effect : decision.effects()) {
+      open.add(new Call(this, key, effect, chain));
+      if (effect.onceName() != null) {
+        store.onceNames.add(new Store.Name(key, effect.onceName()));
+      }
+    }
   }
 
   /** A timer, or an open call with a handler, keeps the records that its chain has used. */

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,12 @@ final class Store {
   private final Map<Name, Value> values = new HashMap<>();
   private final Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
   private Duration now = Duration.ZERO;
+
+  /**
+   * The actions that have been emitted once, by key and name. They outlast a purge, and never
+   * expire.
+   */
+  final Set<Name> onceNames = new HashSet<>();
 
   Instant now() {
     return start.plus(now);

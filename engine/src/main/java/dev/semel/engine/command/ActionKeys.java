@@ -112,7 +112,8 @@ final class ActionKeys {
         countOf[i] =
             count(hashOfCall(chain, followsOutcome, target.app(), path, effect.intent().body()));
         calls++;
-      } else if (!effect.intent().hasChosenKey()
+      } else if (effect.onceName() == null
+          && !effect.intent().hasChosenKey()
           && Objects.requireNonNull(outbox.queue(effect.destination())).kind()
               == DestinationKind.IDEMPOTENCY_KEY) {
         Intent intent = effect.intent();

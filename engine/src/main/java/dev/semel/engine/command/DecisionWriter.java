@@ -103,13 +103,25 @@ record DecisionWriter(
             effect.target(), followOns == null ? row : followOns.beginMessage(row), keys.chain());
         continue;
       }
-      DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
-      effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
+
+      effects.add(emitCall(run, effect, row, followOns));
       if (effect.intent().hasHandler()) {
         effects.getLast().prepareHandler(rowHashes, keys.chain());
       }
     }
     return effects;
+  }
+
+  private OpenEffect emitCall(
+      HandlerRun run, Emitted call, EffectRow plain, @Nullable FollowOns followOns) {
+    DestinationQueue queue = Objects.requireNonNull(outbox.queue(call.destination()));
+    String name = call.onceName();
+    EffectRow row =
+        name == null
+            ? plain
+            : plain.withFields(run.onceNames().take(name, plain.fields(), queue, log.secret()));
+    row = followOns == null ? row : followOns.begin(call.destination(), row);
+    return queue.emit(name == null ? row : run.onceNames().holdIfDropped(name, row));
   }
 
   /**

@@ -25,6 +25,7 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.Shape;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.AgreedTime;
 import dev.semel.primary.state.DecisionLog;
@@ -135,8 +136,17 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       return new ActionKeys(pending, outbox, roots, appKey, chain, live, followsOutcome, decision);
     }
 
-    boolean canLogShapes() {
-      return log.featureLevel() >= FeatureLevel.CALL_SHAPES;
+    boolean canLogOnceNames() {
+      return log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
+    }
+
+    OnceNames onceNames(RunRows rows, AppKey appKey, @Nullable EffectRow parent) {
+      return new OnceNames(
+          pending,
+          rows,
+          appKey,
+          !outbox.doubts().all().isEmpty(),
+          parent == null ? null : HeldNames.freedBy(parent));
     }
 
     Lineage chainOf(EffectRow effect) {
@@ -178,6 +188,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   private @Nullable ActionKeys keys;
 
   private @Nullable FollowOns followOns;
+  private @Nullable OnceNames onceNames;
 
   /** The key's last purge, while that has a row. */
   private @Nullable Purge purge;
@@ -237,7 +248,18 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
       primary.bars.onStopped(which.get(), key());
       return new Threw(new Hung(which.get(), "ran for too long and was stopped"));
     }
-    return withRowsChecked(end);
+    End checked = withRowsChecked(end);
+    if (onceNames != null && mayFailAgain(checked)) {
+      onceNames.keepTaken();
+    }
+    return checked;
+  }
+
+  /** A refusal is final, except in an outcome handler or of a webhook's event. */
+  private boolean mayFailAgain(End end) {
+    return end instanceof Threw(Throwable cause)
+        ? !(cause instanceof NotReady)
+        : end instanceof Refused && (parent != null || eventId().isPresent());
   }
 
   private End withRowsChecked(End end) {
@@ -292,6 +314,11 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     return primary.runsAt(worker).run(task, this, restarts.visit(), kept);
   }
 
+  /** Only if the run has emitted a name. */
+  OnceNames onceNames() {
+    return Objects.requireNonNull(onceNames);
+  }
+
   @Nullable FollowOns followOns() {
     return followOns;
   }
@@ -311,11 +338,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
     restartMillis = timers.restart().earliestMillis(effect);
   }
 
-  /** A trace is no reason to refuse a command, so it is dropped until the group can log it. */
   void continuesTrace(String traceparent) {
-    if (!traceparent.isEmpty() && primary.canLogShapes()) {
-      trace = traceparent;
-    }
+    trace = traceparent;
   }
 
   /** Makes this the run of a message's command. */
@@ -462,12 +486,18 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   }
 
   @Override
-  protected void admitCallShapes() {
-    if (!primary.canLogShapes()) {
-      throw violated(
-          new NotReady(
-              "a purge, and a call's method, headers or fill, need every node of its group to be upgraded"));
+  protected void admitOnce() {
+    if (!primary.canLogOnceNames()) {
+      throw violated(new NotReady("a call with once needs every node of its group to be upgraded"));
     }
+  }
+
+  @Override
+  protected boolean isTaken(String onceName) {
+    if (onceNames == null) {
+      onceNames = primary.onceNames(rows, appKey, parent);
+    }
+    return onceNames.isTaken(onceName);
   }
 
   @Override

@@ -7,9 +7,11 @@ import dev.semel.engine.message.GroupMessages;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
+import dev.semel.format.effect.OnceName;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
+import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Stage;
@@ -172,6 +174,11 @@ final class Outcomes {
           @Override
           public void onDecided(List<OpenEffect> calls) {
             DestinationQueue queue = outbox.queueOf(effect);
+            OnceName freed = HeldNames.freedBy(effect.row());
+            if (freed != null
+                && calls.stream().anyMatch(it -> freed.equals(OnceName.of(it.row())))) {
+              queue.handOnName(effect);
+            }
             if (queue.isDraining()) {
               calls.forEach(each -> queue.feeds(outbox.queueOf(each)));
             }

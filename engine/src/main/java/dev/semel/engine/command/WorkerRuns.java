@@ -51,6 +51,7 @@ final class WorkerRuns {
   /** What one request, outcome or timer keeps from one of its runs to the next. */
   static final class Visit {
     private final Set<String> names = new LinkedHashSet<>();
+    private final Set<String> onceNames = new LinkedHashSet<>();
     private Worker.@Nullable Question question;
     private Worker.@Nullable Reply reply;
     private int questions;
@@ -119,6 +120,7 @@ final class WorkerRuns {
         visit.overtaken++;
       }
       visit.names.addAll(ran.read());
+      visit.onceNames.addAll(ran.asked());
       visit.reply = null;
     }
     if (visit.questions == MOST_QUESTIONS) {
@@ -146,7 +148,9 @@ final class WorkerRuns {
     } else if (asked.task() instanceof Worker.OfQuery && visit.names.containsAll(ran.read())) {
       return true; // It has seen the key as it was at one moment since the request arrived.
     }
-    return ran.read().stream().noneMatch(name -> differs(name, tx, visit));
+    return ran.read().stream().noneMatch(name -> differs(name, tx, visit))
+        && ran.asked().stream()
+            .allMatch(name -> tx.hasEmitted(name) == asked.emitted().contains(name));
   }
 
   /** Whether a record is not as the worker saw it. */
@@ -200,8 +204,12 @@ final class WorkerRuns {
         throw new OverLimit("a worker's run may read at most " + MOST_SHOWN_BYTES + " bytes");
       }
     }
+    List<String> emitted =
+        visit.onceNames.isEmpty()
+            ? List.of()
+            : visit.onceNames.stream().filter(tx::hasEmitted).toList();
     Worker.Question question =
-        new Worker.Question(task, tx.key(), shown, nowMillis(), tx.eventId());
+        new Worker.Question(task, tx.key(), shown, emitted, nowMillis(), tx.eventId());
     worker.ask(question, reply -> ports.execute(() -> onReply(visit, question, reply)));
     visit.question = question;
     visit.questions++;

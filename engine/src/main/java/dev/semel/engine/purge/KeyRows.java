@@ -43,6 +43,7 @@ enum KeyRows {
       // These hold only names, numbers and hashes.
       case BARS,
           CHOSEN_KEYS,
+          ONCE_NAMES,
           USED_KEYS,
           CONTACTS,
           DUE_SUMMARIES,

@@ -4,27 +4,27 @@ import dev.semel.base.ByteWriter;
 import dev.semel.engine.command.IdempotencyRecord;
 import dev.semel.format.AppKey;
 import dev.semel.format.RowKey;
-import dev.semel.format.SystemTable;
 import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.OnceName;
 import dev.semel.format.effect.UsedKeys;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the new history the idempotency keys that dropped entries have used, since clients and
- * providers still know them.
+ * Gives the new history the idempotency keys and once names that dropped entries have used, since
+ * clients and providers still know them.
  */
 final class CarriedRows {
   private static final int ROWS_AT_ONCE = 8192;
-  private static final byte[] CLAIMS = SystemTable.CHOSEN_KEYS.key().toArray();
 
   private final Rows rows;
   private final long restoredClockMillis;
@@ -44,17 +44,16 @@ final class CarriedRows {
     this.idempotencyRetention = idempotencyRetention;
   }
 
-  /** Whether a row is a command's idempotency record, or a claim on a chosen key. */
+  /** Whether a row is a command's idempotency record, or one of a {@link OnceName}'s. */
   static boolean isCarried(byte[] key) {
-    return AppKey.isIdempotencyRecord(key) || Arrays.mismatch(key, CLAIMS) == CLAIMS.length;
+    return AppKey.isIdempotencyRecord(key) || OnceName.ofRow(key) != null;
   }
 
   /** Whether such a row adds anything. Another history may have run a command that is kept too. */
   boolean isNew(Row row) {
     Row known = read(row.key());
     return known == null
-        || (!AppKey.isIdempotencyRecord(row.key())
-            && (known.bucket() < row.bucket() || !Arrays.equals(known.value(), row.value())));
+        || (!AppKey.isIdempotencyRecord(row.key()) && known.bucket() != row.bucket());
   }
 
   /** Takes such a row of a dropped history, whose group time was then this. */
@@ -62,13 +61,19 @@ final class CarriedRows {
     if (!isNew(row)) {
       return;
     }
-    if (AppKey.isIdempotencyRecord(row.key())) {
+    OnceName name = OnceName.ofRow(row.key());
+    if (name == null) {
       write(row.key(), IdempotencyRecord.asDropped(row.value()), idempotencyRetention);
       droppedCommands += IdempotencyRecord.isOfARun(row.value()) ? 1 : 0;
     } else {
-      Duration left = Duration.ofSeconds(Math.max(0, row.bucket() - clockMillis / 1000));
-      write(row.key(), row.value(), left);
+      addName(name, Duration.ofSeconds(row.bucket() - clockMillis / 1000));
     }
+  }
+
+  /** Notes a name that a dropped history has emitted, for at least this long. */
+  void addName(OnceName name, Duration least) {
+    write(
+        name.droppedRow(), OnceName.value(), Collections.max(List.of(least, idempotencyRetention)));
   }
 
   /** Notes a call whose generated key a run of the new history may draw again. */

@@ -13,6 +13,7 @@ import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.LedgerCall;
+import dev.semel.format.effect.OnceName;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.format.effect.UsedKeys;
@@ -22,6 +23,7 @@ import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.format.page.EffectPage;
 import dev.semel.format.page.PageCursor;
+import dev.semel.primary.port.Destination;
 import dev.semel.rows.Rows;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -316,6 +318,11 @@ final class RestoreLedger {
     call.mayBeCopied &= !isSendable(call.progress);
     if (step.emits()) {
       boolean shared = row.commandId() <= lastSharedCommandId;
+      OnceName name = OnceName.of(row);
+      if (name != null) {
+        carried.addName(
+            name, Destination.keyMemory(Duration.ofMillis(call.destination.keyLifetimeMillis())));
+      }
       call.emitted = row;
       call.kind = shared ? Finding.Kind.FOLLOW_ON : Finding.Kind.DROPPED;
       if (shared && history == cut.history()) {
@@ -412,7 +419,11 @@ final class RestoreLedger {
     Terms terms = row.intent().terms();
     if (isWithdrawalDropped(row, end) && (terms == null || !terms.isCancelledAtOnce())) {
       findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, end));
-      return hasOtherHistory ? LedgerCall.WITHDRAWAL_IN_DOUBT : LedgerCall.WITHDRAWAL_DROPPED;
+      // The withdrawal freed its once name, if it has one, and another effect may have acted under
+      // it.
+      return hasOtherHistory || OnceName.of(row) != null
+          ? LedgerCall.WITHDRAWAL_IN_DOUBT
+          : LedgerCall.WITHDRAWAL_DROPPED;
     } else if (end != null) {
       return hasOtherHistory ? SENT_ELSEWHERE : end;
     } else if (closedByGaps.stream().anyMatch(closed -> closed.test(id))) {

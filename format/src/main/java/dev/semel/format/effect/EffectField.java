@@ -36,6 +36,10 @@ public enum EffectField implements Fields.Field {
   ORPHAN(48),
   /** 1 if it lacks {@link #KEPT} because its chain has used too many names, and not for its age. */
   MANY_NAMES(49),
+  /** Its {@link OnceName}, for as long as it holds that name's permanent row. */
+  ONCE_NAME(70),
+  /** The idempotency key that was derived from that name, if its destination takes one. */
+  ONCE_KEY(71),
   ;
 
   private final int tag;

@@ -11,6 +11,9 @@ public sealed interface EffectProgress {
   /** The code of a call that is unknown because it {@link EffectRow#wouldSendChosenKey}. */
   EffectProgress CHOSEN_KEY = new Unknown("chosen-key");
 
+  /** The code of a call whose {@link OnceName} was emitted by a history that a restore dropped. */
+  EffectProgress NAME_DROPPED = new Unknown("name-dropped");
+
   /** The due time of an effect that keeps failing, and whose service has asked for no wait. */
   long DUE_AT_ONCE = 1;
 

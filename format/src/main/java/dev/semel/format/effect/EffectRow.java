@@ -47,7 +47,10 @@ public record EffectRow(
 
   /** The key that a third party gets. An effect of older data keeps the one that it had. */
   public String idempotencyKey(EffectId id) {
-    if (intent.hasChosenKey()) {
+    String ofName = OnceName.keyIn(fields);
+    if (ofName != null) {
+      return ofName;
+    } else if (intent.hasChosenKey()) {
       return intent.idempotencyKey();
     }
     Lineage lineage = Lineage.of(fields);
@@ -81,7 +84,17 @@ public record EffectRow(
   public boolean hasRecurringKey() {
     Lineage lineage = Lineage.of(fields);
     return intent.hasChosenKey()
+        || hasOnceKey()
         || (lineage != null && lineage.call() != Lineage.NO_CALL && !lineage.forked());
+  }
+
+  boolean hasOnceKey() {
+    return fields.bytes(EffectField.ONCE_KEY).length > 0;
+  }
+
+  /** The row of an effect that holds its {@link OnceName} no longer, if it had one. */
+  public EffectRow withoutOnceName() {
+    return OnceName.of(this) == null ? this : withFields(fields.with(EffectField.ONCE_NAME, 0));
   }
 
   /** The row of an unknown effect that an operator wants sent once more. */

@@ -60,9 +60,12 @@ public record Lineage(long rootHigh, int rootLow, boolean forked, long[] earlier
     }
   }
 
-  /** It has the form of a random UUID, which is what providers ask for. */
   String idempotencyKey() {
-    return new UUID((rootHigh & ~0xF000L) | 0x4000L, (call & (-1L >>> 2)) | Long.MIN_VALUE)
-        .toString();
+    return asUuid(rootHigh, call);
+  }
+
+  /** A key has the form of a random UUID, which is what providers ask for. */
+  static String asUuid(long high, long low) {
+    return new UUID((high & ~0xF000L) | 0x4000L, (low & (-1L >>> 2)) | Long.MIN_VALUE).toString();
   }
 }

@@ -17,7 +17,7 @@ public final class UsedKeys {
 
   /** Whether a call has a generated key that another history may draw for a different call. */
   public static boolean appliesTo(EffectRow call) {
-    return call.hasRecurringKey() && !call.intent().hasChosenKey();
+    return call.hasRecurringKey() && !call.intent().hasChosenKey() && !call.hasOnceKey();
   }
 
   public static byte[] rowKey(Lineage chain) {

@@ -2,7 +2,6 @@ package dev.semel.outbox.effect;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.DestinationRecord.Stuck;
@@ -204,7 +203,7 @@ public final class DestinationState {
    * Stops all calls until an operator clears the alarm: going on could repeat or lose an action.
    */
   public void halt(String why) {
-    if (!record.halted() && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+    if (!record.halted()) {
       long issued = log.entry().issued(channel.number());
       record =
           record.withFields(record.fields().with(DestinationField.ISSUED_AT_ALARM, issued + 1));

@@ -221,8 +221,10 @@ public final class Scheduler {
   public boolean keepRefusal(OpenEffect effect) {
     int status = effect.answer().status();
     boolean wasLast = table.remove(effect);
+
     boolean keepsBodies = log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
-    progress.amendWithinDecision(effect, effect.row().refused(effect.answer(), keepsBodies));
+    progress.amendWithinDecision(
+        effect, effect.row().withoutOnceName().refused(effect.answer(), keepsBodies));
     effect.close();
     OpenEffect kept = new OpenEffect(destinationState, effect.sequence, effect.row(), effect.op());
     table.add(kept);

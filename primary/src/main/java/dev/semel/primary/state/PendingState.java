@@ -215,14 +215,19 @@ public final class PendingState {
 
   /** As {@link #write}, for a permanent row that is known to exist, and so need not be loaded. */
   public void overwrite(byte[] key, byte @Nullable [] value) {
+    overwrite(key, value, Row.PERMANENT);
+  }
+
+  /** The same, with the bucket that the row is to have from now on. */
+  public void overwrite(byte[] key, byte @Nullable [] value, long bucket) {
     RowRef ref = refOf(key);
     if (value == null) {
       log.entry().delete(key, Row.PERMANENT);
     } else {
-      log.entry().put(key, value, Row.PERMANENT, Row.PERMANENT);
+      log.entry().put(key, value, bucket, Row.PERMANENT);
     }
-    listings.onWritten(key, value == null ? Change.NOTHING : Row.PERMANENT);
-    index.put(ref, value, Row.PERMANENT, log.tipOp());
+    listings.onWritten(key, value == null ? Change.NOTHING : bucket);
+    index.put(ref, value, bucket, log.tipOp());
     fetcher.onLoaded(ref);
   }
 

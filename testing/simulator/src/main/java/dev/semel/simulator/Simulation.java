@@ -56,6 +56,7 @@ import dev.semel.simulator.history.History;
 import dev.semel.simulator.pacing.PacingRun;
 import dev.semel.simulator.purge.PurgeRun;
 import dev.semel.simulator.restore.Disasters;
+import dev.semel.simulator.restore.OnceRun;
 import dev.semel.simulator.restore.RestoreRun;
 import dev.semel.simulator.scale.HealingRun;
 import dev.semel.simulator.scale.IdleRun;
@@ -202,9 +203,10 @@ public final class Simulation {
 
   /**
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
-   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Another sixteenth has
-   * one of the runs of the package {@code scale}. Three in 32 also have a run whose handlers are in
-   * a {@link FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
+   * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Every eighth has a
+   * {@link OnceRun}. Another sixteenth has one of the runs of the package {@code scale}. Three in
+   * 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if there is one, gets
+   * a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
@@ -233,6 +235,11 @@ public final class Simulation {
         }
         world.absorb(restores.digest());
         world.coverage().addAll(restores.coverage());
+      }
+      if (seed % 8 == 4) {
+        World once = new World(seed, trace);
+        new OnceRun(once).play();
+        world.absorb(once.digest());
       }
       if (seed % 16 == 2) {
         World pacing = new World(seed, trace);

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
-import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.Verbatim;
 import java.time.OffsetDateTime;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param text sent as it is, in place of {@code body}: a form, say
  * @param fill for each place in this call, the field of the answer before it that goes there
  * @param idempotencyKey null, unless a release below level 12 has accepted the call
+ * @param once names its action, which its key may emit only once
  * @param then emitted if this one succeeds
  * @param otherwise emitted if it is refused or withdrawn
  */
@@ -43,13 +43,14 @@ public record ChainedCall(
     @Nullable String text,
     @Nullable Map<String, String> fill,
     @Nullable String idempotencyKey,
+    @Nullable String once,
     @Nullable OffsetDateTime notAfter,
     @Nullable List<ChainedCall> then,
     @Nullable List<ChainedCall> otherwise) {
 
   static final String APP = Handlers.OUTBOX;
   static final String COMMAND = "transact";
-  static final String NO_CHOSEN_KEY =
+  public static final String NO_CHOSEN_KEY =
       "a call takes no idempotencyKey any more; name its action with once, and emit it from the one key that owns that action";
   private static final int MOST_ENTRIES = 32;
 
@@ -58,10 +59,19 @@ public record ChainedCall(
       if (key == null
           || transact == null
           || Stream.of(
-                  destination, method, path, headers, body, text, fill, idempotencyKey, notAfter)
+                  destination,
+                  method,
+                  path,
+                  headers,
+                  body,
+                  text,
+                  fill,
+                  idempotencyKey,
+                  once,
+                  notAfter)
               .anyMatch(Objects::nonNull)) {
         throw new IllegalArgumentException(
-            "a message has a key and a transact, and no destination, path, body, text, method, headers, fill, idempotencyKey or notAfter");
+            "a message has a key and a transact, and no destination, path, body, text, method, headers, fill, once or notAfter");
       }
     } else if (destination == null) {
       throw new IllegalArgumentException("destination is required, or else a key and a transact");
@@ -115,13 +125,6 @@ public record ChainedCall(
     }
   }
 
-  /** Refuses a new call that chooses its key. */
-  public void checkNoKeyIsChosen() {
-    if (idempotencyKey != null) {
-      throw new MalformedInput(NO_CHOSEN_KEY);
-    }
-  }
-
   /** Its {@code idempotencyKey} as an earlier release would have sent it, or empty. */
   String chosenKey() {
     StringBuilder sent = new StringBuilder();
@@ -143,6 +146,7 @@ public record ChainedCall(
     for (var header : Objects.requireNonNullElse(headers, Map.<String, String>of()).entrySet()) {
       effect = effect.header(header.getKey(), header.getValue());
     }
+    effect = once == null ? effect : effect.once(once);
     effect = name == null ? effect : effect.named(storable(name));
     return notAfter == null ? effect : effect.notAfter(notAfter.toInstant());
   }

@@ -5,6 +5,7 @@ import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.app.OnceRules;
 import dev.semel.app.ShapeRules;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
@@ -42,6 +43,9 @@ final class Chains {
    */
   void start(Transaction tx, String prefix, List<ChainedCall> calls) {
     for (ChainedCall call : ChainedCall.withFollowers(calls)) {
+      if (call.once() != null && tx.hasEmitted(call.once())) {
+        throw OnceRules.secondEmission(call.once());
+      }
 
       if (call.name() != null) {
         if (tx.get(outcomeRecord(call.name()), byte[].class).isPresent()) {
@@ -81,13 +85,15 @@ final class Chains {
       List<ChainedCall> taken,
       List<ChainedCall> skipped,
       Supplier<JsonDocument> answer) {
-    for (ChainedCall call : ChainedCall.withFollowers(skipped)) {
-      if (call.name() != null) {
-        end(tx, call.name(), OutcomeReport.SKIPPED);
-      }
-    }
+    skip(tx, skipped);
     for (int i = 0; i < taken.size(); i++) {
       ChainedCall call = taken.get(i);
+      if (call.once() != null && tx.hasEmitted(call.once())) {
+        // Failing the run would leave the outcome pending, with nobody who could mend it.
+        skip(tx, List.of(call));
+        end(tx, Objects.requireNonNull(call.name()), OutcomeReport.TAKEN);
+        continue;
+      }
       String place = prefix + "." + i;
       try {
         if (call.isFilled()) {
@@ -110,6 +116,14 @@ final class Chains {
       String name = call.name() == null ? null : ChainedCall.storable(call.name());
       if (name != null && tx.get(CANCELLED_PREFIX + name, byte[].class).isPresent()) {
         tx.cancel(name);
+      }
+    }
+  }
+
+  private void skip(Transaction tx, List<ChainedCall> calls) {
+    for (ChainedCall call : ChainedCall.withFollowers(calls)) {
+      if (call.name() != null) {
+        end(tx, call.name(), OutcomeReport.SKIPPED);
       }
     }
   }

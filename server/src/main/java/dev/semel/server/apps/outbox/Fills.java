@@ -96,6 +96,7 @@ final class Fills {
         text,
         null,
         call.idempotencyKey(),
+        call.once(),
         call.notAfter(),
         call.then(),
         call.otherwise());

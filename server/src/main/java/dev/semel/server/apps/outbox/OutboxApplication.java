@@ -110,16 +110,11 @@ public final class OutboxApplication implements Application {
 
   /** A mistake in what is to run later must fail this command, while its client can mend it. */
   private static void check(Transaction tx, String key, Transact input, AllowedCalls allowed) {
-    if (input.purges() && tx instanceof WriteSet<?> run) {
-      run.requireCallShapes();
-    }
     for (ChainedCall written : ChainedCall.withFollowers(input.calls())) {
-      if (written.isFilled() && tx instanceof WriteSet<?> run) {
-        run.requireCallShapes();
-      }
       // An earlier release may have accepted a timer or a message whose calls choose their keys.
-      if (!(tx instanceof WriteSet<?> run && run.isInputCarried())) {
-        written.checkNoKeyIsChosen();
+      if (written.idempotencyKey() != null
+          && !(tx instanceof WriteSet<?> run && run.isInputCarried())) {
+        throw new MalformedInput(ChainedCall.NO_CHOSEN_KEY);
       }
       ChainedCall call = Fills.sample(written);
       Verbatim sent = call.transact();

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * in a predictable size. So no answer can make the record too large to store, which would leave its
  * outcome pending.
  *
- * @param state pending, succeeded, refused, withdrawn, or skipped if its branch was not taken
+ * @param state pending, succeeded, refused, withdrawn, or skipped if its branch was not taken or
+ *     its once name was
  * @param body the service's answer if that is JSON
  * @param text the answer if it is not
  * @param base64 the answer's exact bytes, shown if they are not UTF-8
@@ -42,6 +43,10 @@ public record OutcomeReport(
     return new OutcomeReport(
         "withdrawn", null, null, "the answer before it does not fit: " + why, null, null);
   }
+
+  static final OutcomeReport TAKEN =
+      new OutcomeReport(
+          "skipped", null, null, "another effect has taken its once name", null, null);
 
   /** An outcome as a client or a worker gets it. */
   public static OutcomeReport showing(Outcome outcome) {

@@ -56,7 +56,13 @@ public record Transact(
         "only an effect in a then or an otherwise has an answer to fill from");
     List<ChainedCall> all = ChainedCall.withFollowers(orNone(effects));
     require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
+    require(
+        all.stream()
+            .skip(orNone(effects).size())
+            .allMatch(it -> it.once() == null || it.name() != null),
+        "an effect with once in a then or an otherwise needs a name, whose outcome tells if another effect took the action first");
     Set<String> names = new HashSet<>();
+    Set<String> onceNames = new HashSet<>();
     // These rules are not in ChainedCall, which must still bind the calls that release 1.0.0
     // stored.
     for (ChainedCall call : all) {
@@ -70,6 +76,9 @@ public record Transact(
         var _ = Fills.sample(call);
       }
       call.checkText();
+      require(
+          call.once() == null || onceNames.add(call.once()),
+          "two effects have the once name " + call.once());
       require(
           call.name() == null || names.add(call.name()), "two effects are named " + call.name());
     }

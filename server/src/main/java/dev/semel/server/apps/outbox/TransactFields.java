@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Checks a {@link Transact} that a webhook's route makes, for what binding an event lets pass. */
 public final class TransactFields {
-  private static final Set<String> GUARDS = Set.of("expectedVersion", "notAfter");
+  private static final Set<String> GUARDS = Set.of("expectedVersion", "notAfter", "once");
   private static final Set<String> TIMES = Set.of("at", "notAfter");
 
   private TransactFields() {}

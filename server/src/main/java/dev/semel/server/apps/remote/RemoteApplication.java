@@ -32,7 +32,8 @@ public final class RemoteApplication implements Worker {
       @Nullable String context,
       @Nullable String eventId,
       @Nullable Long now,
-      Map<String, Verbatim> records) {}
+      Map<String, Verbatim> records,
+      @Nullable List<String> emitted) {}
 
   private final String name;
   private final WorkerClient client;
@@ -78,6 +79,7 @@ public final class RemoteApplication implements Worker {
         : new Ran(
             List.of(),
             List.of(),
+            List.of(),
             _ -> {
               throw new OverLimit("its worker's answer is too large");
             });
@@ -108,7 +110,8 @@ public final class RemoteApplication implements Worker {
         context,
         question.eventId().orElse(null),
         now,
-        records);
+        records,
+        question.emitted().isEmpty() ? null : question.emitted());
   }
 
   private static Verbatim jsonOf(String record, byte[] value) {

@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  * leaving it out could drop a part of the decision.
  *
  * @param read the names of the records that the run has read, whether or not it found them
+ * @param asked the once names of which it has asked whether they were emitted
  */
 record WorkerAnswer(
     List<String> read,
+    @Nullable List<String> asked,
     @Nullable Verbatim reply,
     @Nullable WorkerTransact transact,
     @Nullable List<String> destinations,
@@ -33,9 +35,12 @@ record WorkerAnswer(
 
   record Failed(String kind, @Nullable String detail) {}
 
-  record OnlyRead(List<String> read) {
+  record OnlyRead(List<String> read, @Nullable List<String> asked) {
+    static final OnlyRead NOTHING = new OnlyRead(List.of(), null);
+
     OnlyRead {
       read = List.copyOf(read);
+      asked = asked == null ? null : List.copyOf(asked);
     }
   }
 
@@ -45,16 +50,17 @@ record WorkerAnswer(
       return ValueJson.readStrictly(line, WorkerAnswer.class);
     } catch (MalformedInput bad) {
       Failed failed = new Failed("error", "its answer is not valid: " + bad.getMessage());
-      return new WorkerAnswer(namesIn(line), null, null, null, null, failed);
+      OnlyRead names = namesIn(line);
+      return new WorkerAnswer(names.read, names.asked, null, null, null, null, failed);
     }
   }
 
-  private static List<String> namesIn(byte[] line) {
+  private static OnlyRead namesIn(byte[] line) {
     try {
       OnlyRead names = ValueJson.read(line, OnlyRead.class);
-      return names == null ? List.of() : names.read;
+      return requireNonNullElse(names, OnlyRead.NOTHING);
     } catch (UncheckedIOException unreadable) {
-      return List.of();
+      return OnlyRead.NOTHING;
     }
   }
 
@@ -63,7 +69,7 @@ record WorkerAnswer(
     if (transact != null) {
       transact.addDestinationsTo(leadsTo);
     }
-    return new Worker.Ran(read, leadsTo, this::decide);
+    return new Worker.Ran(read, requireNonNullElse(asked, List.of()), leadsTo, this::decide);
   }
 
   private Object decide(Transaction tx) {

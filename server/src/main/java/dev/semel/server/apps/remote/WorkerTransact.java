@@ -52,7 +52,7 @@ record WorkerTransact(
                 .allMatch(Objects::isNull),
             "a call has no key, fill, then or otherwise; name a handler instead");
         call.checkText();
-        call.checkNoKeyIsChosen();
+        require(call.idempotencyKey() == null, ChainedCall.NO_CHOSEN_KEY);
       }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Refusal;
+import dev.semel.testkit.Call;
 import dev.semel.testkit.Sandbox;
 import dev.semel.testkit.Timer;
 import java.time.Duration;
@@ -273,6 +274,60 @@ class OutboxApplicationTest {
     assertThat(read("outcome", "charge"))
         .isEqualTo("{'state':'succeeded','status':201,'body':{'id':1.50}}");
     assertThat(read("outcome", "sorry")).isEqualTo("{'state':'skipped'}");
+  }
+
+  @Test
+  void anActionIsEmittedOnceUnlessItIsWithdrawn() {
+    String refund =
+        "{'effects': [{'name': '%s', 'destination': 'bank', 'path': '/refunds', 'once': 'refund 7'}]}";
+    transact(refund.formatted("a"));
+    assertThat(semel.call("bank", "/refunds").onceName()).hasValue("refund 7");
+    assertThatThrownBy(() -> transact(refund.formatted("b")))
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.status()).isEqualTo(409));
+
+    transact("{'cancel': ['a']}");
+    semel.call("bank", "/refunds").withdraw();
+    transact(refund.formatted("b"));
+    semel.call("bank", "/refunds").refuse(402);
+    transact("{'purge': true}");
+    assertThatThrownBy(() -> transact(refund.formatted("c")))
+        .hasMessageContaining("already emitted the action refund 7");
+  }
+
+  @Test
+  void aFollowerWhoseActionWasTakenMeanwhileIsSkippedAndSaysSo() {
+    String chain =
+        "{'effects': [{'destination': 'mail', 'path': '/ask', 'then': [{'name': '%1$s', 'destination': 'bank', 'once': 'refund',"
+            + " 'otherwise': [{'name': 'sorry %1$s', 'destination': 'mail'}]}]}]}";
+    transact(chain.formatted("a"));
+    transact(chain.formatted("b"));
+
+    assertThat(semel.settle(Call::succeed))
+        .filteredOn(it -> it.destination().equals("bank"))
+        .hasSize(1);
+    assertThat(read("outcome", "b"))
+        .isEqualTo("{'state':'skipped','text':'another effect has taken its once name'}");
+    assertThat(read("outcome", "sorry b")).isEqualTo("{'state':'skipped'}");
+    assertThatThrownBy(() -> transact(chain.formatted("c")))
+        .hasMessageContaining("already emitted");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      {'destination': 'bank', 'once': ' '}                                       | not blank
+      {'destination': 'bank', 'then': [{'name': 'a', 'destination': 'bank', 'once': ''}]} | not blank
+      {'destination': 'bank', 'then': [{'destination': 'bank', 'once': 'a'}]}    | needs a name
+      {'destination': 'bank', 'once': 'a'}, {'destination': 'mail', 'once': 'a'} | two effects have the once name a
+      {'key': 'bob', 'transact': {}, 'once': 'a'}                                | a message has
+      """)
+  void aBadOnceIsRefusedAtOnce(String effects, String why) {
+    assertThatThrownBy(() -> transact("{'effects': [" + effects + "]}"))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(why);
   }
 
   @Test

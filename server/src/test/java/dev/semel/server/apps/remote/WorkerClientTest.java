@@ -186,7 +186,9 @@ class WorkerClientTest {
   private static Worker.Reply ask(Worker shop, String input) {
     CompletableFuture<Worker.Reply> reply = new CompletableFuture<>();
     var task = new Worker.OfCommand("take", ('"' + input + '"').getBytes(UTF_8), false);
-    shop.ask(new Worker.Question(task, "tea", Map.of(), 0, Optional.empty()), reply::complete);
+    shop.ask(
+        new Worker.Question(task, "tea", Map.of(), List.of(), 0, Optional.empty()),
+        reply::complete);
     return reply.join();
   }
 

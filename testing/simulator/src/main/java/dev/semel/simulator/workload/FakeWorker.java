@@ -113,12 +113,13 @@ public final class FakeWorker implements Worker {
             throw thrown;
           };
     }
-    return new Ran(List.copyOf(recorder.read), destinations, decide);
+    return new Ran(List.copyOf(recorder.read), List.copyOf(recorder.asked), destinations, decide);
   }
 
   /** Answers a handler's reads from the question, and notes its other calls. */
   private static final class Recorder implements InvocationHandler {
     final Set<String> read = new LinkedHashSet<>();
+    final Set<String> asked = new LinkedHashSet<>();
     final List<Consumer<Transaction>> changes = new ArrayList<>();
     private final Question question;
 
@@ -135,6 +136,10 @@ public final class FakeWorker implements Worker {
             throw new IllegalStateException("the clocks disagree");
           }
           yield Instant.ofEpochMilli(question.nowMillis());
+        }
+        case "hasEmitted" -> {
+          asked.add((String) arguments[0]);
+          yield question.emitted().contains((String) arguments[0]);
         }
         case "get" -> {
           read.add((String) arguments[0]);

@@ -1,0 +1,101 @@
+package dev.semel.engine.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.format.AppKey;
+import dev.semel.format.Fields;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.OnceName;
+import dev.semel.outbox.DestinationQueue;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import dev.semel.rows.Row;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link OnceName}s that one run asks about or emits. See
+ * journal/decisions/effects/emitting-an-action-once.md.
+ */
+final class OnceNames {
+  /** {@code dropped} is null in a group in which no restore has dropped anything. */
+  private record Found(OnceName name, RowRef taken, @Nullable RowRef dropped) {}
+
+  private final PendingState pending;
+  private final RunRows rows;
+  private final AppKey appKey;
+  private final boolean mayBeDropped;
+
+  /** The name of the withdrawn effect whose outcome this run handles. */
+  private final @Nullable OnceName freed;
+
+  private final Map<String, Found> found = new LinkedHashMap<>();
+
+  OnceNames(
+      PendingState pending,
+      RunRows rows,
+      AppKey appKey,
+      boolean mayBeDropped,
+      @Nullable OnceName freed) {
+    this.pending = pending;
+    this.rows = rows;
+    this.appKey = appKey;
+    this.mayBeDropped = mayBeDropped;
+    this.freed = freed;
+  }
+
+  boolean isTaken(String text) {
+    Found each = found.computeIfAbsent(text, this::find);
+    return rows.read(each.taken) != null && !each.name.equals(freed);
+  }
+
+  private Found find(String text) {
+    OnceName name = OnceName.of(appKey, text);
+    return new Found(
+        name,
+        rows.findOther(name.takenRow()),
+        mayBeDropped ? rows.findOther(name.droppedRow()) : null);
+  }
+
+  /** Takes a free name in the open entry, and returns the fields of the effect that holds it. */
+  Fields<EffectField> take(
+      String text, Fields<EffectField> own, DestinationQueue queue, long secret) {
+    Found each = requireNonNull(found.get(text));
+    pending.write(each.taken, OnceName.value(), Row.PERMANENT);
+    Fields<EffectField> fields = each.name.addTo(own);
+    return queue.kind() == DestinationKind.IDEMPOTENCY_KEY
+        ? each.name.addKeyTo(fields, secret, queue.name())
+        : fields;
+  }
+
+  /**
+   * Leaves a call to an operator if a dropped history has emitted its name, unless it has taken
+   * that call's outcome. The name itself counts as free, as the restored records say.
+   */
+  EffectRow holdIfDropped(String text, EffectRow row) {
+    RowRef dropped = requireNonNull(found.get(text)).dropped;
+    return dropped == null
+            || pending.read(dropped) == null
+            || row.progress() instanceof EffectProgress.Answered
+        ? row
+        : row.with(EffectProgress.NAME_DROPPED);
+  }
+
+  /**
+   * Keeps for good the taken names that a failed run has met. Its retries may go on for longer than
+   * a name lasts, and one of them would then emit the action again.
+   */
+  void keepTaken() {
+    for (Found each : found.values()) {
+      if (each.taken.isLoaded()
+          && pending.read(each.taken) != null
+          && each.taken.bucket() != Row.PERMANENT) {
+        pending.write(each.taken, OnceName.value(), Row.PERMANENT);
+      }
+    }
+  }
+}

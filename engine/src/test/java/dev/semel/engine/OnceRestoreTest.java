@@ -1,0 +1,138 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.format.destination.DestinationKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OnceRestoreTest extends OnceFixture {
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aNameThatADroppedCommandEmittedIsNotSentAgain(DestinationKind kind) {
+    start(kind);
+    long before = moment();
+    emit(refund(1));
+    group.runSeconds(1);
+    int calls = pay.calls.size();
+
+    archive().at(before).run();
+    group.release();
+    group.runSeconds(5);
+    assertThat(isTaken()).isFalse();
+    assertThat(emit(refund(2))).isEqualTo(200);
+    resume();
+
+    assertThat(reportOfTheUnknown().detail()).contains("has emitted its once name");
+    assertThat(pay.calls).hasSize(calls);
+    assertThat(emit(refund(3))).isEqualTo(409);
+  }
+
+  @Test
+  void thatHoldsForADroppedCallThatWasStillOpen() {
+    start(DestinationKind.AT_MOST_ONCE);
+    long before = moment();
+    pay.losesReply = _ -> true;
+    emit(refund(1));
+    group.runSeconds(1);
+
+    archive().at(before).run();
+    emit(refund(2));
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    theUnknown();
+  }
+
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aKeptChainsFollowOnTakesTheOutcomeOfItsTwin(DestinationKind kind) {
+    long open = runAChainThatAsksFirst(kind);
+
+    archive().at(open).run();
+    resume();
+
+    assertThat(heard).containsExactly("refund 200", "refund 200");
+    assertThat(pay.actions).containsExactly("0", "1");
+    assertThat(group.openEffects()).isZero();
+    assertThat(emit(refund(2))).isEqualTo(409);
+  }
+
+  @Test
+  void aNameOfAKeptCallStaysTaken() {
+    start(DestinationKind.AT_MOST_ONCE);
+    pay.down = true;
+    emit(refund(1));
+    long open = moment();
+    pay.down = false;
+    group.runSeconds(20);
+
+    archive().at(open).run();
+    group.release();
+    group.runSeconds(5);
+
+    assertThat(emit(refund(2))).isEqualTo(409);
+    assertThat(heard).containsExactly("refund 200", "refund 200");
+    outlastRetention();
+    assertThat(isTaken()).isFalse();
+  }
+
+  @Test
+  void aDroppedWithdrawalDoesNotInviteARepeatOfANameThatWasEmittedAgain() {
+    start(DestinationKind.AT_MOST_ONCE);
+    pay.down = true;
+    emit(refund(1).named("first"));
+    long open = moment();
+    app.run(tx -> tx.cancel("first"));
+    group.runSeconds(2);
+    pay.down = false;
+    emit(refund(2));
+    group.runSeconds(20);
+    assertThat(pay.actions).containsExactly("2");
+
+    archive().at(open).run();
+    resume();
+
+    assertThat(reportOfTheUnknown().detail()).contains("another history may have sent it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIncompleteRestoreHoldsALostNamesCallAsAnyOther(boolean stableNames) {
+    group.limits = group.limits.withStableNames(stableNames);
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    TestRestore shorter = archive().incomplete();
+    emit(refund(1));
+    group.runSeconds(1);
+
+    shorter.run();
+    emit(refund(1)); // Another command, so only the name can give it the same key.
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(group.unknownEffects()).isEqualTo(stableNames ? 0 : 1);
+    assertThat(heard).hasSize(stableNames ? 2 : 1);
+  }
+
+  /** Returns a time at which the chain's first call was open. */
+  private long runAChainThatAsksFirst(DestinationKind kind) {
+    start(kind);
+    app.onOutcome =
+        (tx, outcome) -> {
+          if (!outcome.context().isEmpty()) {
+            heard.add(outcome.context() + " " + outcome.status());
+          } else if (!tx.hasEmitted("refund-81")) {
+            tx.emit(refund(1));
+          }
+        };
+    pay.down = true;
+    emit(call(0).then(Scripted.OUTCOME));
+    long open = moment();
+    pay.down = false;
+    group.runSeconds(20);
+    return open;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.semel.format.effect;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
+import dev.semel.format.AppKey;
+import dev.semel.format.Fields;
+import dev.semel.format.SystemTable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An action that an application key emits once, as a hash of that key and the action's name. The
+ * text is stored nowhere, so a purge has nothing to erase. What is hashed must never change.
+ *
+ * <p>A name has two rows, of which only the presence counts. {@link #takenRow} is permanent while
+ * an effect holds the name, and gets a lifetime when that closes. {@link #droppedRow} says that a
+ * history which a restore dropped has emitted the name.
+ */
+public record OnceName(long high, long low) {
+  private static final int TAKEN = 0;
+  private static final int DROPPED = 1;
+  private static final byte[] TABLE = SystemTable.ONCE_NAMES.key().toArray();
+  private static final byte[] NOTHING = new byte[0];
+
+  public static OnceName of(AppKey appKey, String name) {
+    return readFrom(Digests.sha256(new ByteWriter().bytes(appKey.prefix()).text(name), NOTHING));
+  }
+
+  /** The name that an effect holds, or null. */
+  public static @Nullable OnceName of(EffectRow row) {
+    byte[] stored = row.fields().bytes(EffectField.ONCE_NAME);
+    return stored.length == 0 ? null : readFrom(ByteBuffer.wrap(stored));
+  }
+
+  /** The name that either of its rows is for, or null if the row is of another table. */
+  public static @Nullable OnceName ofRow(byte[] rowKey) {
+    return Arrays.mismatch(rowKey, TABLE) == TABLE.length
+        ? readFrom(ByteBuffer.wrap(rowKey).position(TABLE.length))
+        : null;
+  }
+
+  /** The value of either row. */
+  public static byte[] value() {
+    return new byte[] {1};
+  }
+
+  public byte[] takenRow() {
+    return writeTo(SystemTable.ONCE_NAMES.key()).int8(TAKEN).toArray();
+  }
+
+  public byte[] droppedRow() {
+    return writeTo(SystemTable.ONCE_NAMES.key()).int8(DROPPED).toArray();
+  }
+
+  /** The fields of the effect that takes this name. */
+  public Fields<EffectField> addTo(Fields<EffectField> fields) {
+    return fields.with(EffectField.ONCE_NAME, writeTo(new ByteWriter()).toArray());
+  }
+
+  /**
+   * Adds the provider's key, which is the same in every history.
+   *
+   * @param secret the group's, which keeps two clusters on one provider account apart
+   */
+  public Fields<EffectField> addKeyTo(Fields<EffectField> fields, long secret, String destination) {
+    ByteBuffer hash =
+        Digests.sha256(writeTo(new ByteWriter().int64(secret).text(destination)), NOTHING);
+    return fields.with(EffectField.ONCE_KEY, readFrom(hash).writeTo(new ByteWriter()).toArray());
+  }
+
+  /** That key in the form of a random UUID, or null if the effect has none. */
+  static @Nullable String keyIn(Fields<EffectField> fields) {
+    ByteBuffer key = ByteBuffer.wrap(fields.bytes(EffectField.ONCE_KEY));
+    return key.hasRemaining() ? Lineage.asUuid(key.getLong(), key.getLong()) : null;
+  }
+
+  private static OnceName readFrom(ByteBuffer in) {
+    return new OnceName(in.getLong(), in.getLong());
+  }
+
+  private ByteWriter writeTo(ByteWriter out) {
+    return out.int64(high).int64(low);
+  }
+}
