@@ -160,6 +160,7 @@
 | Page | Status |
 |---|---|
 | [A call leaves only when this log is in the storage that the log names](restore/the-named-storage.md) | in force |
+| [A name that a listing lacks proves nothing](restore/listings-prove-nothing.md) | in force |
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
 | [A trial before the seal](restore/trial-before-the-seal.md) | in force |
 | [An archive cannot vouch for its own end](restore/witnesses-of-the-archive.md) | in force |

@@ -78,6 +78,7 @@ class LayoutTest {
     history.expire();
     assertThat(new Archive(vault).histories()).isEmpty();
     assertThat(store.objects().keySet())
+        .filteredOn(name -> !name.equals("names/0/1"))
         .map(name -> name.split("/", 3)[2])
         .containsExactly("expired", "sealed", "streams/1/0/3");
     assertThatThrownBy(() -> append(running, 0, 3, 3)).isInstanceOf(StreamWriter.Sealed.class);

@@ -95,7 +95,8 @@ class OriginTest {
           try (exchange) {
             exchange.getResponseHeaders().add("Last-Modified", "Fri, 08 Jan 2027 14:30:00 GMT");
             boolean isListing = exchange.getRequestMethod().equals("GET");
-            exchange.sendResponseHeaders(200, isListing ? 0 : -1);
+            boolean exists = exchange.getRequestURI().getPath().endsWith("/semel-archive");
+            exchange.sendResponseHeaders(isListing || exists ? 200 : 404, isListing ? 0 : -1);
             if (isListing) {
               exchange.getResponseBody().write("<ListBucketResult/>".getBytes(UTF_8));
             }

@@ -1,6 +1,8 @@
 package dev.semel.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.semel.backup.store.BucketStore;
@@ -34,16 +36,41 @@ class StoresTest {
         });
     bucket.start();
     try {
-      URI endpoint = URI.create("http://127.0.0.1:" + bucket.getAddress().getPort());
-      BucketStore store =
-          new BucketStore(
-              new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret"), "semel", "");
-
-      assertThat(store.putIfAbsent("plan", new byte[1])).isFalse();
+      assertThat(storeAt(bucket).putIfAbsent("plan", new byte[1])).isFalse();
       assertThat(requests).hasValue(3);
     } finally {
       bucket.stop(0);
     }
+  }
+
+  @Test
+  void aListingThatIsCutShortWithNoTokenFails() throws IOException {
+    byte[] page =
+        "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>a/1</Key></Contents></ListBucketResult>"
+            .getBytes(UTF_8);
+    HttpServer bucket =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bucket.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, page.length);
+            exchange.getResponseBody().write(page);
+          }
+        });
+    bucket.start();
+    try {
+      assertThatThrownBy(() -> storeAt(bucket).list("a"))
+          .hasMessageContaining("no continuation token");
+    } finally {
+      bucket.stop(0);
+    }
+  }
+
+  private static BucketStore storeAt(HttpServer bucket) {
+    URI endpoint = URI.create("http://127.0.0.1:" + bucket.getAddress().getPort());
+    return new BucketStore(
+        new BucketStore.Access(endpoint, "here", () -> "name", () -> "secret"), "semel", "");
   }
 
   @Test

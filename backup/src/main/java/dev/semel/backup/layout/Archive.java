@@ -59,15 +59,18 @@ public record Archive(Vault vault, boolean skipsBadObjects) {
   /** Stores what shows other nodes that they share this storage, in place of the node's last. */
   public void putToken(String history, int node, long token) throws IOException {
     String folder = tokensOf(history, node);
+    String name = Long.toHexString(token);
     for (String earlier : vault.list(folder)) {
-      // A token that was copied with the archive would give the copy the original's origins.
-      if (!earlier.equals(Long.toHexString(token))
-          || !origins().covers(originsInToken(history, node, token))) {
+      if (!earlier.equals(name)) {
         vault.delete(folder + "/" + earlier);
       }
     }
+    // A token that was copied with the archive would give the copy the original's origins.
+    if (hasToken(history, node, token) && !origins().covers(originsInToken(history, node, token))) {
+      vault.delete(folder + "/" + name);
+    }
     vault.put(
-        folder + "/" + Long.toHexString(token),
+        folder + "/" + name,
         new ByteWriter().list(origins().all(), (origin, item) -> item.int64(origin)).toArray());
   }
 
@@ -108,7 +111,7 @@ public record Archive(Vault vault, boolean skipsBadObjects) {
   /** Those that have begun, and have not expired. */
   public List<String> histories() throws IOException {
     List<String> names = new ArrayList<>();
-    for (String name : vault.list(HISTORIES)) {
+    for (String name : new NameIndex(vault).list(HISTORIES)) {
       if (name.matches("[0-9a-f]{12}") && !history(name).isVoid()) {
         names.add(name);
       }

@@ -29,6 +29,7 @@ public final class ArchivedHistory {
   private static final String SHORTFALL = "shortfall-";
 
   private final Vault vault;
+  private final NameIndex index;
   private final String folder;
   private final boolean skipsBadObjects;
 
@@ -36,6 +37,7 @@ public final class ArchivedHistory {
     this.skipsBadObjects = skipsBadObjects;
     this.vault = vault;
     this.folder = folder;
+    index = new NameIndex(vault);
   }
 
   public Series<HistoryManifest> manifests() {
@@ -66,7 +68,18 @@ public final class ArchivedHistory {
         vault,
         folder + "/streams/" + node,
         StreamSegment::readFrom,
-        skipsBadObjects ? number -> fillerAt(node, number) : null);
+        skipsBadObjects ? number -> fillerAt(node, number) : null,
+        () -> keptStreams().getOrDefault(node, Span.EMPTY).first());
+  }
+
+  /** A stream may be pruned while it is so young that listings lack it. */
+  private Map<Integer, Span> keptStreams() throws IOException {
+    try {
+      HistoryManifest latest = manifests().latest();
+      return latest == null ? Map.of() : latest.streams();
+    } catch (BadArchive damaged) {
+      return Map.of(); // Whoever needs the manifest itself reports it.
+    }
   }
 
   /** See {@link Archive#skipsBadObjects}. */
@@ -83,18 +96,27 @@ public final class ArchivedHistory {
 
   /** The numbers of the streams, in order. */
   public List<Integer> streams() throws IOException {
-    return Series.numbersIn(vault, folder + "/streams").stream().map(Long::intValue).toList();
+    Set<Integer> found = new TreeSet<>();
+    Series.numbersAmong(index.list(folder + "/streams")).forEach(it -> found.add(it.intValue()));
+    for (Map.Entry<Integer, Span> kept : keptStreams().entrySet()) {
+      if (!found.contains(kept.getKey()) && stream(kept.getKey()).has(kept.getValue().first())) {
+        found.add(kept.getKey());
+      }
+    }
+    return List.copyOf(found);
   }
 
   void beginStream(int number) throws IOException {
-    stream(number).put(1, StreamSegment.EMPTY.encode(new ByteWriter()));
+    index.put(stream(number).nameOf(1), StreamSegment.EMPTY.encode(new ByteWriter()));
   }
 
   /** Deletes a segment that was stored on top of lost ones, if it was, and abandons its stream. */
   public void takeBack(int stream, long segment) throws IOException {
-    if (stream(stream).last() == segment) {
+    // No search reaches a segment beyond a hole until it is listed, so it is asked for by name.
+    Series<StreamSegment> series = stream(stream);
+    if (series.has(segment) && !series.has(segment + 1) && series.last() <= segment) {
       beginStream(StreamNumbers.after(stream));
-      vault.delete(stream(stream).nameOf(segment));
+      vault.delete(series.nameOf(segment));
     }
   }
 
@@ -112,10 +134,19 @@ public final class ArchivedHistory {
    * The segments up to this one, and in its folder, that are gone although retention keeps them.
    */
   public List<Long> lostSegmentsBeside(int stream, long segment) throws IOException {
-    long[] absent = stream(stream).absentBeside(segment).toArray();
-    HistoryManifest latest = absent.length == 0 ? null : manifests().latest();
+    List<Long> absent = new ArrayList<>();
+    for (long number : keptOf(stream, stream(stream).unlistedBeside(segment).boxed().toList())) {
+      if (!stream(stream).has(number)) {
+        absent.add(number);
+      }
+    }
+    return keptOf(stream, absent); // Pruning may have gone on meanwhile.
+  }
+
+  private List<Long> keptOf(int stream, List<Long> segments) throws IOException {
+    HistoryManifest latest = segments.isEmpty() ? null : manifests().latest();
     long first = latest == null ? 1 : latest.stream(stream).first();
-    return Arrays.stream(absent).filter(it -> it >= first).boxed().toList();
+    return segments.stream().filter(it -> it >= first).toList();
   }
 
   /**
@@ -171,7 +202,7 @@ public final class ArchivedHistory {
    */
   public boolean beginImport(String digest) throws IOException {
     byte[] claim = digest.getBytes(StandardCharsets.UTF_8);
-    return vault.list(folder).isEmpty()
+    return index.list(folder).isEmpty() && !isSealed()
         ? vault.put(folder + "/import", claim)
         : Arrays.equals(vault.find(folder + "/import"), claim);
   }
@@ -196,7 +227,7 @@ public final class ArchivedHistory {
 
   /** Whether it has expired, or a restore replaced it before any of its nodes had started. */
   boolean isVoid() throws IOException {
-    return vault.find(folder + "/expired") != null || vault.list(folder).equals(List.of("sealed"));
+    return vault.find(folder + "/expired") != null || index.list(folder).equals(List.of("sealed"));
   }
 
   /** Whether {@link #seal} has begun. */
@@ -206,12 +237,12 @@ public final class ArchivedHistory {
 
   /** Keeps evidence for every later restore, unless some is kept under that name already. */
   public void note(String name, Shortfall shortfall) throws IOException {
-    vault.put(folder + "/" + SHORTFALL + name, shortfall.encode());
+    index.put(folder + "/" + SHORTFALL + name, shortfall.encode());
   }
 
   /** The names of all that has been noted. */
   public List<String> notes() throws IOException {
-    return vault.list(folder).stream()
+    return index.list(folder).stream()
         .filter(name -> name.startsWith(SHORTFALL))
         .map(name -> name.substring(SHORTFALL.length()))
         .toList();
@@ -262,7 +293,7 @@ public final class ArchivedHistory {
   /** Stores an application's jar unless it is there, and returns its digest. */
   public String putJar(byte[] jar) throws IOException {
     String digest = nameOfJar(HexFormat.of().formatHex(Digests.sha256().digest(jar)));
-    if (!vault.list(folder + "/jars").contains(digest)) {
+    if (!vault.has(folder + "/jars/" + digest)) {
       vault.put(folder + "/jars/" + digest, jar);
     }
     return digest;

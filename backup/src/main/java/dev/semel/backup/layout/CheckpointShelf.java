@@ -103,7 +103,7 @@ public final class CheckpointShelf {
     return series.put(number, made.encode()) ? made : series.get(number);
   }
 
-  /** Whether the store lists all of a checkpoint's parts. */
+  /** Whether the store has all of a checkpoint's parts. */
   public boolean isWhole(ArchivedCheckpoint checkpoint) throws IOException {
     return presentOf(checkpoint).size() == checkpoint.parts().size();
   }
@@ -113,7 +113,13 @@ public final class CheckpointShelf {
     for (long owner : checkpoint.owners()) {
       names.addAll(namesOf(owner));
     }
-    return checkpoint.parts().stream().filter(part -> names.contains(nameOf(part))).toList();
+    List<Part> present = new ArrayList<>();
+    for (Part part : checkpoint.parts()) {
+      if (names.contains(nameOf(part)) || vault.has(nameOf(part))) {
+        present.add(part);
+      }
+    }
+    return present;
   }
 
   private List<String> namesOf(long owner) throws IOException {

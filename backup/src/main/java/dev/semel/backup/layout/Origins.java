@@ -55,15 +55,16 @@ public record Origins(Vault vault, String identity) {
     List<Long> listed = listedIn(folder).toList();
     for (long origin : origins) {
       if (!listed.contains(origin)) {
-        vault.put(folder + "/" + HexFormat.of().toHexDigits(origin), new byte[0]);
+        new NameIndex(vault).put(folder + "/" + HexFormat.of().toHexDigits(origin), new byte[0]);
       }
     }
   }
 
   private Stream<Long> listedIn(String folder) throws IOException {
-    return vault.list(folder).stream()
-        .filter(name -> name.matches("[0-9a-f]{16}"))
-        .map(HexFormat::fromHexDigitsToLong);
+    return new NameIndex(vault)
+        .list(folder).stream()
+            .filter(name -> name.matches("[0-9a-f]{16}"))
+            .map(HexFormat::fromHexDigitsToLong);
   }
 
   private String folder() throws IOException {

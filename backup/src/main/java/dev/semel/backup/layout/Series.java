@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Objects that are numbered from 1 without gaps. A writer claims the next number by storing it.
- * They lie a thousand to a folder, so that two short listings find the last.
+ * They lie a thousand to a folder, so that two short listings come near the last. Since a listing
+ * may lag, only a request for an object shows that it is absent.
  */
 public final class Series<T> {
   private static final int FOLDER_SIZE = 1000;
@@ -25,10 +26,16 @@ public final class Series<T> {
   private final String folder;
   private final Function<ByteReader, T> decoder;
   private final @Nullable StandIn<T> standIn;
+  private final Start start;
 
   /** Gives what is read in place of an object that is missing or damaged. */
   interface StandIn<T> {
     T of(long number) throws IOException;
+  }
+
+  /** Gives the first number that pruning has kept, for a search that no listing helps. */
+  interface Start {
+    long number() throws IOException;
   }
 
   Series(Vault vault, String folder, Function<ByteReader, T> decoder) {
@@ -37,6 +44,16 @@ public final class Series<T> {
 
   Series(
       Vault vault, String folder, Function<ByteReader, T> decoder, @Nullable StandIn<T> standIn) {
+    this(vault, folder, decoder, standIn, () -> 0);
+  }
+
+  Series(
+      Vault vault,
+      String folder,
+      Function<ByteReader, T> decoder,
+      @Nullable StandIn<T> standIn,
+      Start start) {
+    this.start = start;
     this.standIn = standIn;
     this.vault = vault;
     this.folder = folder;
@@ -67,8 +84,8 @@ public final class Series<T> {
     return Math.max(1, number / FOLDER_SIZE * FOLDER_SIZE);
   }
 
-  /** The numbers up to this one, and in its folder, that have no object. */
-  LongStream absentBeside(long number) throws IOException {
+  /** The numbers up to this one, and in its folder, that a listing lacks. */
+  LongStream unlistedBeside(long number) throws IOException {
     Set<Long> present = Set.copyOf(numbersIn(vault, folder + "/" + number / FOLDER_SIZE));
     return LongStream.rangeClosed(firstBeside(number), number).filter(it -> !present.contains(it));
   }
@@ -80,6 +97,24 @@ public final class Series<T> {
 
   /** The highest number below this one, or 0 if there is no such object. */
   long lastBefore(long number) throws IOException {
+    long present = lastListedBefore(number);
+    long first = start.number();
+    if (present < first && first < number && has(first)) {
+      present = first;
+    }
+    long absent = number;
+    // Steps double until one passes the end, and then halve what is left.
+    for (long step = 1; present + 1 < absent; step = Math.min(2 * step, (absent - present) / 2)) {
+      if (has(present + step)) {
+        present += step;
+      } else {
+        absent = present + step;
+      }
+    }
+    return present;
+  }
+
+  private long lastListedBefore(long number) throws IOException {
     for (long thousand : numbersIn(vault, folder).reversed()) {
       if (thousand * FOLDER_SIZE < number) {
         for (long each : numbersIn(vault, folder + "/" + thousand).reversed()) {
@@ -115,7 +150,12 @@ public final class Series<T> {
     return low;
   }
 
-  public void deleteBefore(long first) throws IOException {
+  /**
+   * What a listing lacks is left for the next call. So is the last listed object, from which
+   * readers find the end, unless the whole series is to go.
+   */
+  public void deleteBefore(long kept) throws IOException {
+    long first = kept == Long.MAX_VALUE ? kept : Math.min(kept, lastListedBefore(Long.MAX_VALUE));
     for (long thousand : numbersIn(vault, folder)) {
       if (thousand * FOLDER_SIZE < first) {
         vault.deleteAll(
@@ -134,6 +174,10 @@ public final class Series<T> {
 
   /** The names in a folder that are numbers, in order. */
   static List<Long> numbersIn(Vault vault, String folder) throws IOException {
-    return vault.list(folder).stream().filter(IS_NUMBER).map(Long::valueOf).sorted().toList();
+    return numbersAmong(vault.list(folder));
+  }
+
+  static List<Long> numbersAmong(List<String> names) {
+    return names.stream().filter(IS_NUMBER).map(Long::valueOf).sorted().toList();
   }
 }

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +141,13 @@ public final class BucketStore implements ObjectStore {
     try {
       for (ListObjectsV2Response page :
           client.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/"))) {
+        // The SDK's pager takes a page with no token for the last.
+        if (Boolean.TRUE.equals(page.isTruncated())
+            && Objects.toString(page.nextContinuationToken(), "").isEmpty()) {
+          throw new IOException(
+              "the bucket %s cut its listing of %s short and gave no continuation token; use a store that pages ListObjectsV2, or that lists 1,000 names at once"
+                  .formatted(bucket, start));
+        }
         page.contents().forEach(object -> keys.add(object.key()));
         page.commonPrefixes().forEach(inner -> keys.add(inner.prefix()));
       }

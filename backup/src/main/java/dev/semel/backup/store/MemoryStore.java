@@ -3,6 +3,7 @@ package dev.semel.backup.store;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Objects on the heap, for the simulator and for tests. */
@@ -26,8 +27,14 @@ public final class MemoryStore implements ObjectStore {
 
   @Override
   public List<String> list(String folder) {
+    return list(folder, _ -> true);
+  }
+
+  /** A listing that knows only some of the objects. */
+  public List<String> list(String folder, Predicate<String> isListed) {
     String prefix = folder + "/";
     return objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .filter(isListed)
         .map(name -> name.substring(prefix.length()).split("/", 2)[0])
         .distinct()
         .sorted()

@@ -21,7 +21,8 @@ public interface ObjectStore {
 
   /**
    * The last parts of the names of the objects and folders directly in a folder, sorted. A folder
-   * that is listed may be empty.
+   * that is listed may be empty. Unlike a read, a listing may lag behind the writes, so a name that
+   * it lacks proves nothing.
    */
   List<String> list(String folder) throws IOException;
 

@@ -33,6 +33,9 @@ final class KnownArchive {
   /** The last segment of this node's that it has relied on. */
   volatile Segment lastSegment = new Segment(0, 0);
 
+  /** The segment after which this node last began to write. It may delete only that write. */
+  volatile Segment writtenAfter = new Segment(0, -1);
+
   /**
    * By stream, the last segment that is known to have been stored. Only the control loop uses it.
    */

@@ -36,6 +36,7 @@ record LossCheck(Archive archive, ArchivedHistory history) {
     if (isOutdated(known, foreign(known, starts))) {
       throw new IOException("it has changed since this node read it");
     }
+    known.writtenAfter = known.lastSegment;
   }
 
   /**
@@ -54,8 +55,9 @@ record LossCheck(Archive archive, ArchivedHistory history) {
   }
 
   /**
-   * If the archive has gone back, removes the segment that could not be confirmed, and notes how
-   * far the archive had been. The note makes every node forget what it knew, and upload again.
+   * If the archive has gone back, removes the segment that this node has just written and could not
+   * confirm, and notes how far the archive had been. The note makes every node forget what it knew,
+   * and upload again.
    */
   void noteAnyLoss(KnownArchive known, RandomGenerator random) throws IOException {
     int stream = known.lastSegment.stream();
@@ -66,7 +68,9 @@ record LossCheck(Archive archive, ArchivedHistory history) {
         && !history.isSealed()) {
       LOG.warn(
           "the archive has lost objects or was replaced, and is incomplete until it has caught up");
-      history.takeBack(stream, unconfirmed);
+      if (known.lastSegment.equals(known.writtenAfter)) {
+        history.takeBack(stream, unconfirmed);
+      }
       history.note(HexFormat.of().toHexDigits(random.nextLong()), Shortfall.ofLoss(known.ops()));
     }
   }

@@ -3,10 +3,14 @@ package dev.semel.server.restore;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.store.BadArchive;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,24 +24,34 @@ public final class HistoryLines {
   /** The parent of each history that a take-over has begun. */
   public static Map<String, String> parents(Archive archive) throws IOException {
     Map<String, String> parents = new TreeMap<>();
-    for (String parent : archive.vault().list(RestorePlan.FOLDER)) {
+    Deque<String> unasked = new ArrayDeque<>(possibleParents(archive));
+    while (!unasked.isEmpty()) {
+      String parent = unasked.remove();
       RestorePlan plan = RestorePlan.find(archive.vault(), RestorePlan.successorOf(parent));
-      if (plan != null) {
-        parents.put(plan.map().cluster(), parent);
+      if (plan != null && parents.put(plan.map().cluster(), parent) == null) {
+        unasked.add(plan.map().cluster());
       }
     }
     return parents;
   }
 
+  /** A listing may lack the newest plans. */
+  private static Set<String> possibleParents(Archive archive) throws IOException {
+    Set<String> names = new TreeSet<>(archive.vault().list(RestorePlan.FOLDER));
+    names.addAll(archive.histories());
+    return names;
+  }
+
   /** Whether a take-over has built any group of this history. */
   public static boolean wasRestored(Archive archive, String history) throws IOException {
-    return !archive.vault().list(RestorePlan.startsOf(history)).isEmpty();
+    String starts = RestorePlan.startsOf(history);
+    return archive.vault().has(starts + "/0") || !archive.vault().list(starts).isEmpty();
   }
 
   /** Reads all that restores have stored for later ones, and names each object at fault. */
   public static void verify(Archive archive, Consumer<String> faults) throws IOException {
     List<String> names = new ArrayList<>();
-    for (String history : archive.vault().list(RestorePlan.FOLDER)) {
+    for (String history : possibleParents(archive)) {
       names.add(RestorePlan.successorOf(history));
       String starts = RestorePlan.startsOf(history);
       archive.vault().list(starts).forEach(group -> names.add(starts + "/" + group));

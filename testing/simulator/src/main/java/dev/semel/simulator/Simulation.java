@@ -27,6 +27,7 @@ import dev.semel.simulator.check.ImportedLogs;
 import dev.semel.simulator.check.KeyUses;
 import dev.semel.simulator.check.Linearizability;
 import dev.semel.simulator.check.LogBeforeStore;
+import dev.semel.simulator.check.NoFalseLoss;
 import dev.semel.simulator.check.NothingInvented;
 import dev.semel.simulator.check.NothingSentAgain;
 import dev.semel.simulator.check.OldViewsRejected;
@@ -192,9 +193,11 @@ public final class Simulation {
   private void addArchive(FakeClient client) {
     Prng prng = world.prng();
     FakeArchive archive =
-        new FakeArchive(world, prng.chance(0.85), Duration.ofSeconds(prng.oneOf(1, 4, 3600)));
+        new FakeArchive(world, prng.chance(0.85), Duration.ofSeconds(prng.oneOf(1, 4, 3600)))
+            .withListingsThatMayLag();
     ArchivedHistory archived = cluster.archiveTo(archive);
     history.add(new ArchiveRestores(world, logs, archived));
+    history.add(new NoFalseLoss(world, archived));
     if (archive.effectsWait()) {
       history.add(new ArchivedFirst(logs, group -> new HistoryReader(archived).end(group)));
     }

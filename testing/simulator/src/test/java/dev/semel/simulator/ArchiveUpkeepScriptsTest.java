@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +166,25 @@ class ArchiveUpkeepScriptsTest {
     serve(10);
     assertRestoresToTheEnd();
     assertThat(history.notes()).isEmpty();
+  }
+
+  @Test
+  void listingsThatStandStillCostNoSegmentAndNoNote() throws IOException {
+    archiveFor(DAY);
+    archive.lagListings(Duration.ofHours(1).toNanos());
+    serve(20);
+    restartAll();
+    serve(20);
+
+    assertThat(history.notes()).isEmpty();
+    assertThat(history.streams()).containsExactly(1, 2, 3);
+    for (int node : history.streams()) {
+      Series<StreamSegment> stream = history.stream(node);
+      long kept = history.manifests().latest().stream(node).first();
+      assertThat(LongStream.rangeClosed(kept, stream.last() + 1).mapToObj(stream::nameOf))
+          .noneMatch(archive.deleted()::contains);
+    }
+    assertRestoresToTheEnd();
   }
 
   private void archiveFor(Duration retention) {

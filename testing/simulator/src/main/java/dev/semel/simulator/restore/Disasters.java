@@ -51,7 +51,8 @@ public final class Disasters {
     prng = world.prng();
     prunes = prng.chance(0.15);
     archive =
-        new FakeArchive(world, prng.chance(0.85), prunes ? SHORT_RETENTION : RestoreRun.RETENTION);
+        new FakeArchive(world, prng.chance(0.85), prunes ? SHORT_RETENTION : RestoreRun.RETENTION)
+            .withListingsThatMayLag();
     run = RestoreRun.ofOrders(world, archive);
     detachments = new Detachments(world, run);
   }

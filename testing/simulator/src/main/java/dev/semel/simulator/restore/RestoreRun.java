@@ -100,7 +100,10 @@ public final class RestoreRun {
    */
   public static RestoreRun ofMessages(World world, UnaryOperator<Application> hosting) {
     return new RestoreRun(
-        world, true, hosting, new FakeArchive(world, world.prng().chance(0.8), RETENTION));
+        world,
+        true,
+        hosting,
+        new FakeArchive(world, world.prng().chance(0.8), RETENTION).withListingsThatMayLag());
   }
 
   static RestoreRun ofOrders(World world, FakeArchive archive) {

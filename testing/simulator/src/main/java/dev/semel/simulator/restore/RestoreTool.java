@@ -40,7 +40,7 @@ record RestoreTool(World world, FakeArchive storage, ClusterShape shape)
 
   Result run(
       RestoreRequest request, Planner.Survivors survivors, Function<ClusterMap, Cluster> machines) {
-    Archive archive = new Archive(storage.direct().vault(), request.trust() == Trust.INCOMPLETE);
+    Archive archive = new Archive(storage.forCommands(), request.trust() == Trust.INCOMPLETE);
     Planner planner = new Planner(archive, FakeArchive.URL, archive.vault(), request, survivors);
     long seals = seals();
     List<Finding> findings = new ArrayList<>();

@@ -19,7 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The archive's store, which can be slow, down, full, or lose its answers. */
+/** The archive's store, which can be slow, down or full, lose its answers, or list late. */
 public final class FakeArchive {
   public static final String URL = "simulated";
 
@@ -44,6 +44,7 @@ public final class FakeArchive {
   private final List<Spell> spells = new ArrayList<>();
   private final Map<Integer, Copy> copies = new TreeMap<>();
   private final List<String> deleted = new ArrayList<>();
+  private final LaggingListings listings;
   private boolean takesCheckpoints = true;
   private long leastLatencyNanos;
   private final long latencyNanos;
@@ -58,6 +59,25 @@ public final class FakeArchive {
     prng = world.prng();
     latencyNanos = prng.millis(0.5, 60);
     checkpointBytes = prng.scaled(2_000, 1_000_000);
+    listings = new LaggingListings(world);
+  }
+
+  /** In half of the runs, each object is listed up to 8 s late. */
+  public FakeArchive withListingsThatMayLag() {
+    if (latencyNanos % 2 == 0) {
+      lagListings(8 * World.SECOND);
+    }
+    return this;
+  }
+
+  /** Lists each object that is stored from now on up to so much later. */
+  public void lagListings(long nanos) {
+    listings.lagByUpTo(nanos);
+  }
+
+  /** The archive as a command sees it: no request fails, but listings may lag. */
+  public Vault forCommands() {
+    return new Vault(listings.of(store), KEY);
   }
 
   /** The archive as it is, with no fault. */
@@ -204,9 +224,9 @@ public final class FakeArchive {
       return copy == null ? "" : copy.origin;
     }
 
-    private MemoryStore store() {
+    private ObjectStore store() {
       Copy copy = copies.get(node);
-      return copy == null ? store : copy.store;
+      return listings.of(copy == null ? store : copy.store);
     }
 
     private void mayFail() throws IOException {
