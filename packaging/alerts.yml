@@ -201,10 +201,11 @@ groups:
           summary: "{{ $value | humanizePercentage }} of requests fail."
 
       - alert: SemelCertificateExpires
-        expr: semel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: semel_tls_warnings > 0
+        for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it with semel certs."
+          summary: "A TLS file of {{ $labels.instance }} expires soon, or its new contents were not taken. semel status names it."
 
       - alert: SemelNodesDead
         expr: max(semel_dead_nodes) > 0

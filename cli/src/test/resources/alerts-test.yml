@@ -25,7 +25,7 @@ tests:
       - { series: 'semel_disk_slow{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_handlers_barred{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_handlers_barred_on_every_key{instance="a"}', values: "0x5 1x15" }
-      - { series: 'semel_certificate_expiry_timestamp_seconds{instance="a"}', values: "2592600x20" }
+      - { series: 'semel_tls_warnings{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_timers_late_seconds{instance="a"}', values: "0x5 99x15" }
       - { series: 'semel_timers_stuck{instance="a"}', values: "0x5 99x15" }
       - { series: 'semel_timers_paused_groups{instance="a"}', values: "0x5 99x15" }

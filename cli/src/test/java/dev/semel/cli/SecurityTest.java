@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Date;
+import dev.semel.http.TlsContents;
 import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
 import dev.semel.http.Headers;
@@ -84,7 +86,8 @@ class SecurityTest extends ProcessTest {
         .hasSize(2)
         .allMatch(line -> line.contains("node-2"));
     assertThat(certs.resolve("ca.pem")).hasContent(authority);
-    assertThat(Duration.between(Instant.now(), new Credentials(certs).expiry(2)).toDays())
+    Date end = TlsContents.read(new Credentials(certs).mutualTls(2)).chain().getFirst().getNotAfter();
+    assertThat(Duration.between(Instant.now(), end.toInstant()).toDays())
         .isBetween(820L, 825L);
     for (String secret : new String[] {"ca-key.pem", "node-2-key.pem", "operator.token"}) {
       assertThat(Files.getPosixFilePermissions(certs.resolve(secret)))

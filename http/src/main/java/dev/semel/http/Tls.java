@@ -31,51 +31,22 @@ public record Tls(@Nullable Path authority, @Nullable Path certificate, @Nullabl
   }
 
   public SslContext serverContext() {
-    return build(
-        serverBuilder(), ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
+    return TlsContents.read(this).serverContext();
   }
 
   public SslContext clientContext(String protocol) {
-    return build(clientBuilder(), protocol);
+    return TlsContents.read(this).clientContext(protocol);
   }
 
   /**
    * The server's end, for any protocol. It requires a client certificate if there is an authority.
    */
   public SslContextBuilder serverBuilder() {
-    if (certificate == null || key == null) {
-      throw new IllegalArgumentException("a TLS server needs a certificate and its key");
-    }
-    SslContextBuilder builder = SslContextBuilder.forServer(certificate.toFile(), key.toFile());
-    builder.clientAuth(authority == null ? ClientAuth.NONE : ClientAuth.REQUIRE);
-    return withAuthority(builder);
+    return TlsContents.read(this).serverBuilder();
   }
 
   /** The client's end, for any protocol. It checks the server's host name. */
   public SslContextBuilder clientBuilder() {
-    SslContextBuilder builder =
-        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-    if (certificate != null && key != null) {
-      builder.keyManager(certificate.toFile(), key.toFile());
-    }
-    return withAuthority(builder);
-  }
-
-  private SslContextBuilder withAuthority(SslContextBuilder builder) {
-    return authority == null ? builder : builder.trustManager(authority.toFile());
-  }
-
-  private SslContext build(SslContextBuilder builder, String... protocols) {
-    builder.applicationProtocolConfig(
-        new ApplicationProtocolConfig(
-            ApplicationProtocolConfig.Protocol.ALPN,
-            SelectorFailureBehavior.NO_ADVERTISE,
-            SelectedListenerFailureBehavior.ACCEPT,
-            protocols));
-    try {
-      return builder.build();
-    } catch (SSLException e) {
-      throw new IllegalArgumentException("cannot set up TLS from " + this, e);
-    }
+    return TlsContents.read(this).clientBuilder();
   }
 }

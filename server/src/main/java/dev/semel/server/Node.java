@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.server.monitor.TlsMetrics;
 import dev.semel.app.NodeApplications;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.host.Host;
@@ -86,6 +87,7 @@ public final class Node implements AutoCloseable {
   private final DataFolder folder;
   private final boolean startedBlank;
   private final Tokens tokens;
+  private final NodeTls tls;
   private final List<String> servedNames;
   private final Threads threads;
   private final List<EventLoop> loops;
@@ -109,7 +111,8 @@ public final class Node implements AutoCloseable {
     listed = options.file().nodes();
     servedNames = options.file().servedNames();
     Credentials credentials = options.file().credentials();
-    PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
+    tls = new NodeTls(options.file(), self.id());
+    PeerTls peerTls = tls.own == null ? null : PeerTls.of(tls.own);
     threads = new Threads(options.file().loops(), ports::halt);
     loops = threads.loops();
     engineFactory = EngineFactory.open(options, budget, threads, ports);
@@ -122,7 +125,7 @@ public final class Node implements AutoCloseable {
     }
     startedBlank = folder.isBlank();
     tokens = credentials == null ? Tokens.NONE : new Tokens(credentials, folder.tokenHistory());
-    network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
+    network = new PeerNetwork(self, listed, threads.channels(), peerTls, hostAccess);
     SecureRandom random = new SecureRandom();
     OperatorClient calls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     maps = new MapKeeper(self, listed, calls, threads.maintenance(), random, hostAccess);
@@ -186,17 +189,16 @@ public final class Node implements AutoCloseable {
             supervisor::submit,
             threads.blocking("jars"),
             random);
-    Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
     reporter =
         new StatusReporter(
             self,
             options.file().listedGroups(),
-            expiry,
+            tls.watch,
             supervisor,
             network,
             hangs,
             engineFactory.engine().counters());
-    monitor = new Monitor(this::status, engineFactory.engine().counters(), expiry, threads.bulk());
+    monitor = new Monitor(this::status, engineFactory.engine().counters(), new TlsMetrics(tls.watch, tls::ownExpiry), threads.bulk());
   }
 
   /** Returns once the node listens. If this throws, the process must exit. */
@@ -229,6 +231,7 @@ public final class Node implements AutoCloseable {
     }
     node.threads.maintenance().execute(() -> node.maps.start(stored));
     node.threads.maintenance().execute(node::reloadTokens);
+    node.tls.follow(node.threads.blocking("tls-files"));
     node.deployments.start();
     node.healer.start();
     node.addresses.start();
@@ -313,7 +316,7 @@ public final class Node implements AutoCloseable {
   private void serve(InetSocketAddress address, NodeOptions options) throws IOException {
     Credentials credentials = options.file().credentials();
     Router router = new Router(tokens, servedNames);
-    Api api = new Api(hostAccess, credentials == null ? null : credentials.clientTls());
+    Api api = new Api(hostAccess, credentials == null ? null : credentials.trust());
     Tracing tracing = options.startTracing();
     if (tracing != null) {
       api.traceWith(tracing);
@@ -341,7 +344,7 @@ public final class Node implements AutoCloseable {
         budget
             .fit(Api.serverOptions(), threads.loops().size())
             .healthPaths(AdminRoutes.HEALTH, AdminRoutes.LIVE, AdminRoutes.READY)
-            .tls(credentials == null ? null : credentials.serverTls(self.id())),
+            .certificateOf(tls.own),
         monitor.watch(router, survey));
     new WebhookPort(budget, threads, tokens, monitor).open(options, api, this::wallMillis);
   }

@@ -1,5 +1,6 @@
 package dev.semel.server;
 
+import dev.semel.server.security.TlsWatch;
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.format.Deployment;
@@ -33,10 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a node's status together from its parts. */
 final class StatusReporter {
-  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
-
   private final NodeEntry self;
-  private final Instant certificateExpiry;
+  private final TlsWatch tls;
   private final HostSupervisor supervisor;
   private final PeerNetwork network;
   private final Hangs hangs;
@@ -48,7 +47,7 @@ final class StatusReporter {
   StatusReporter(
       NodeEntry self,
       @Nullable Integer listedGroups,
-      Instant certificateExpiry,
+      TlsWatch tls,
       HostSupervisor supervisor,
       PeerNetwork network,
       Hangs hangs,
@@ -56,7 +55,7 @@ final class StatusReporter {
     this.listedGroups = listedGroups;
     this.counters = counters;
     this.self = self;
-    this.certificateExpiry = certificateExpiry;
+    this.tls = tls;
     this.supervisor = supervisor;
     this.network = network;
     this.hangs = hangs;
@@ -162,9 +161,7 @@ final class StatusReporter {
     if (!now.nodeHealth().failedProbes().isEmpty()) {
       warnings.add("it cannot reach " + String.join(", ", now.nodeHealth().failedProbes()));
     }
-    if (Instant.now().plus(EXPIRY_NOTICE).isAfter(certificateExpiry)) {
-      warnings.add("its certificate is valid only until " + certificateExpiry);
-    }
+    warnings.addAll(tls.report().warnings());
     if (now.groups().stream().anyMatch(group -> group.state() == GroupStatus.State.COPY)) {
       warnings.add("its data folder is a copy, with no vote until a primary catches it up");
     }

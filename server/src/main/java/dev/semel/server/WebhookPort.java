@@ -42,7 +42,7 @@ record WebhookPort(Budget budget, Threads threads, Tokens tokens, Monitor monito
     HttpServer.start(
         threads.newWebhookLoop(),
         options.listenFor(address),
-        budget.fitWebhooks(new ServerOptions()).healthPaths(AdminRoutes.LIVE).tls(webhooks.tls()),
+        budget.fitWebhooks(new ServerOptions()).healthPaths(AdminRoutes.LIVE).certificateOf(webhooks.tls()),
         router);
     followSecrets(routes);
   }

@@ -1,5 +1,7 @@
 package dev.semel.http.client;
 
+import dev.semel.http.LiveTls;
+import java.util.function.Supplier;
 import dev.semel.http.Beat;
 import dev.semel.http.Tls;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -15,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Settings of an {@link HttpClient}. Do not change them once a client has them. */
 public final class ClientOptions implements Cloneable {
   boolean http2 = true;
-  private Tls tls = new Tls(null, null, null);
 
-  /** By protocol. Copies share it, so that no client that is made later needs the files. */
-  private Map<String, SslContext> tlsContexts = new ConcurrentHashMap<>();
+  /** Copies share it, so that no client that is made later needs the files. */
+  private LiveTls tls = new LiveTls(new Tls(null, null, null));
 
   int maxConnections = 256;
   boolean mayExceedMaxConnections = true;
@@ -49,8 +50,12 @@ public final class ClientOptions implements Cloneable {
 
   /** Certificates for an https origin. By default the JDK's authorities are trusted. */
   public ClientOptions tls(Tls tls) {
+    return tls(new LiveTls(tls));
+  }
+
+  /** The same, for certificates that may be replaced. */
+  public ClientOptions tls(LiveTls tls) {
     this.tls = tls;
-    this.tlsContexts = new ConcurrentHashMap<>();
     return this;
   }
 
@@ -60,9 +65,9 @@ public final class ClientOptions implements Cloneable {
     return this;
   }
 
-  SslContext tlsContext() {
+  Supplier<SslContext> tlsContext() {
     String protocol = http2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1;
-    return tlsContexts.computeIfAbsent(protocol, tls::clientContext);
+    return tls.context(protocol, contents -> contents.clientContext(protocol));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import java.util.function.Supplier;
 import dev.semel.http.TlsHandler;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
@@ -28,7 +29,7 @@ final class Connector {
   private final IdleLimit idleLimit = new IdleLimit();
   private final Origin origin;
   private final ClientOptions options;
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final Bootstrap bootstrap;
 
   Connector(EventLoop loop, Origin origin, ClientOptions options, Addresses addresses) {
@@ -86,7 +87,7 @@ final class Connector {
     if (tls != null) {
       SslHandler handler =
           new TlsHandler(
-              tls.newEngine(channel.alloc(), origin.host(), origin.port()),
+              tls.get().newEngine(channel.alloc(), origin.host(), origin.port()),
               ApplicationProtocolNames.HTTP_2);
       handler.setHandshakeTimeoutMillis(0); // The client decides how long connecting may take.
       if (!origin.isLiteral()) {

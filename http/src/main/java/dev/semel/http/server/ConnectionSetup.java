@@ -1,5 +1,6 @@
 package dev.semel.http.server;
 
+import java.util.function.Supplier;
 import dev.semel.http.TlsHandler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -32,7 +33,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
   private final ChannelGroup connections;
   private final ServerOptions options;
   private final HttpHandler handler;
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final ConnectionLimit limit;
   private final Map<EventLoop, LoopConnections> byLoop;
   private final List<EventLoop> loops;
@@ -53,7 +54,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     this.connections = connections;
     this.options = options;
     this.handler = handler;
-    this.tls = options.tls == null ? null : options.tls.serverContext();
+    this.tls = options.tls;
   }
 
   @Override
@@ -63,7 +64,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     if (tls != null) {
       pipeline.addLast(
           new TlsHandler(
-              tls.newEngine(channel.alloc()),
+              tls.get().newEngine(channel.alloc()),
               ApplicationProtocolNames.HTTP_2,
               handshakes.of(channel)));
     }

@@ -1,5 +1,9 @@
 package dev.semel.http.server;
 
+import dev.semel.http.LiveTls;
+import dev.semel.http.TlsContents;
+import io.netty.handler.ssl.SslContext;
+import java.util.function.Supplier;
 import dev.semel.http.Tls;
 import java.time.Duration;
 import java.util.Set;
@@ -8,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Settings of an {@link HttpServer}. Do not change them once a server has them. */
 public final class ServerOptions {
-  @Nullable Tls tls;
+  @Nullable Supplier<SslContext> tls;
   int maxBodyBytes = 1 << 20;
   int maxConnections = 10_000;
   long memoryBytes = Long.MAX_VALUE;
@@ -20,7 +24,14 @@ public final class ServerOptions {
 
   /** Serves TLS only. By default there is none. */
   public ServerOptions tls(@Nullable Tls tls) {
-    this.tls = tls;
+    this.tls = tls == null ? null : new LiveTls(tls).context("server", TlsContents::serverContext);
+    return this;
+  }
+
+  /** The same, with a certificate that may be replaced. It asks clients for none. */
+  public ServerOptions certificateOf(@Nullable LiveTls tls) {
+    this.tls =
+        tls == null ? null : tls.context("open server", it -> it.withoutAuthority().serverContext());
     return this;
   }
 

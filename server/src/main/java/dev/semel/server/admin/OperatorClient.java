@@ -52,7 +52,7 @@ public final class OperatorClient {
     this.credentials = credentials;
     this.token = token;
     if (credentials != null) {
-      options.tls(credentials.clientTls());
+      options.tls(credentials.trust());
     }
   }
 

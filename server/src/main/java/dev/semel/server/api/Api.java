@@ -1,5 +1,6 @@
 package dev.semel.server.api;
 
+import dev.semel.http.LiveTls;
 import dev.semel.app.HandlerLimits;
 import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.ClientLoop;
@@ -31,7 +32,7 @@ public final class Api {
   private final Gateway gateway;
 
   /** {@code tls} is how to trust the other nodes' APIs; null if they serve plain HTTP. */
-  public Api(ClusterAccess cluster, @Nullable Tls tls) {
+  public Api(ClusterAccess cluster, @Nullable LiveTls tls) {
     this(cluster, tls == null ? "http" : "https", clientLoops(tls));
   }
 
@@ -41,7 +42,7 @@ public final class Api {
     this.gateway = new Gateway(cluster, scheme, clientLoops);
   }
 
-  private static Function<EventLoop, ClientLoop> clientLoops(@Nullable Tls tls) {
+  private static Function<EventLoop, ClientLoop> clientLoops(@Nullable LiveTls tls) {
     ClientOptions options =
         tls == null ? RequestRouter.options() : RequestRouter.options().tls(tls).loadTls();
     return loop -> new NettyLoop(loop, options);

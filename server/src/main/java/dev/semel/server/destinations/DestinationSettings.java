@@ -1,5 +1,7 @@
 package dev.semel.server.destinations;
 
+import dev.semel.http.LiveTls;
+import dev.semel.server.security.TlsWatch;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
@@ -63,7 +65,7 @@ public final class DestinationSettings {
   final @Nullable String probePath;
 
   final long timeoutMillis;
-  final Tls tls;
+  final LiveTls tls;
   final @Nullable OAuthSettings oauth;
   final @Nullable HmacScheme signing;
 
@@ -172,6 +174,21 @@ public final class DestinationSettings {
     return destination.kind();
   }
 
+  public void watchTls(TlsWatch watch) {
+    // With no `account`, the certificate stands for it. Under another, a retry could act again.
+    watch.add(
+        tls,
+        keyHeader == null || !account.isEmpty()
+            ? TlsWatch.Rule.ANY
+            : TlsWatch.sameCertificate(
+                "it stands for the account of destinations."
+                    + name()
+                    + "; restart the node, and set `account` so that later renewals need no restart"));
+    if (oauth != null) {
+      watch.add(oauth.tls(), TlsWatch.Rule.ANY);
+    }
+  }
+
   public boolean usesHttp2() {
     return http2;
   }
@@ -183,7 +200,7 @@ public final class DestinationSettings {
   /** Why calls to this destination could be read or forged on their way, or null. */
   @Nullable String exposure() {
     boolean identifies =
-        tls.certificate() != null || headers.containsKey(AsciiString.cached("authorization"));
+        tls.files().certificate() != null || headers.containsKey(AsciiString.cached("authorization"));
     for (URI url :
         Stream.concat(urls.stream(), Stream.ofNullable(oauth).map(OAuthSettings::url)).toList()) {
       if (isLoopback(url)) {
@@ -355,14 +372,14 @@ public final class DestinationSettings {
     return headers;
   }
 
-  public static Tls tls(SettingsTable destination, List<URI> urls) {
+  public static LiveTls tls(SettingsTable destination, List<URI> urls) {
     if (destination.has("tls") && urls.stream().anyMatch(url -> url.getScheme().equals("http"))) {
       throw destination.bad("tls", "needs an https url");
     }
     SettingsTable table = destination.table("tls");
     Path authority = table.has("authority") ? table.path("authority") : null;
-    return table.has("certificate") || table.has("key")
+    return new LiveTls(table.has("certificate") || table.has("key")
         ? new Tls(authority, table.path("certificate"), table.path("key"))
-        : new Tls(authority, null, null);
+        : new Tls(authority, null, null));
   }
 }

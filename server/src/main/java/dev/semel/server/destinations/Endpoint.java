@@ -184,7 +184,7 @@ final class Endpoint {
   }
 
   private String readCertificate() {
-    Path file = settings.tls.certificate();
+    Path file = settings.tls.files().certificate();
     try {
       return file == null || settings.keyHeader == null ? "" : Secrets.read(file);
     } catch (IllegalArgumentException e) {

@@ -3,6 +3,7 @@ package dev.semel.server.destinations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.semel.http.LiveTls;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.Tls;
@@ -23,8 +24,8 @@ record OAuthSettings(
     String clientSecret,
     boolean inBody,
     Map<String, String> parameters,
-    Tls tls) {
-  static OAuthSettings read(SettingsTable table, URI url, Tls tls) {
+    LiveTls tls) {
+  static OAuthSettings read(SettingsTable table, URI url, LiveTls tls) {
     String place = table.text("credentials-in", "header");
     if (!place.equals("header") && !place.equals("body")) {
       throw table.bad("credentials-in", "must be \"header\" or \"body\"");

@@ -40,10 +40,11 @@ public final class Monitor {
   public Monitor(
       Supplier<NodeStatus> status,
       Counters counters,
-      Instant certificateExpiry,
+      TlsMetrics tls,
       Executor background) {
     this.background = background;
-    registry.register(new NodeMetrics(status, counters, certificateExpiry));
+    registry.register(new NodeMetrics(status, counters));
+    registry.register(tls);
     ProcessMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);

@@ -100,10 +100,8 @@ final class NodeMetrics implements MultiCollector {
 
   private final Supplier<NodeStatus> status;
   private final Counters counters;
-  private final Instant certificateExpiry;
 
-  NodeMetrics(Supplier<NodeStatus> status, Counters counters, Instant certificateExpiry) {
-    this.certificateExpiry = certificateExpiry;
+  NodeMetrics(Supplier<NodeStatus> status, Counters counters) {
     this.status = status;
     this.counters = counters;
   }
@@ -122,11 +120,6 @@ final class NodeMetrics implements MultiCollector {
     all.addAll(timers(primaries.stream().map(PrimaryReport::timers).toList()));
     all.addAll(archive(now.archive()));
     all.add(events());
-    all.add(
-        gauge(
-            "certificate_expiry_timestamp_seconds",
-            "When the node's certificate or its authority expires.",
-            certificateExpiry.getEpochSecond()));
     return new MetricSnapshots(all);
   }
 
@@ -299,11 +292,11 @@ final class NodeMetrics implements MultiCollector {
     return gauge(name, help, value ? 1 : 0);
   }
 
-  private static MetricSnapshot gauge(String name, String help, long value) {
+  static MetricSnapshot gauge(String name, String help, long value) {
     return gauge(name, help).dataPoint(point(Labels.EMPTY, value)).build();
   }
 
-  private static MetricSnapshot gauges(
+  static MetricSnapshot gauges(
       String name, String help, String label, Map<String, Long> values) {
     GaugeSnapshot.Builder metric = gauge(name, help);
     values.forEach((key, value) -> metric.dataPoint(point(Labels.of(label, key), value)));

@@ -1,19 +1,19 @@
 package dev.semel.server.peer;
 
-import dev.semel.http.Tls;
+import dev.semel.http.LiveTls;
 import io.netty.handler.ssl.SslContext;
 import java.util.Objects;
-import javax.net.ssl.SSLException;
+import java.util.function.Supplier;
 
 /** Mutual TLS 1.3: each end shows a certificate from the cluster's own authority. */
-public record PeerTls(SslContext accepting, SslContext dialling) {
+public record PeerTls(Supplier<SslContext> accepting, Supplier<SslContext> dialling) {
   private static final String PROTOCOL = "TLSv1.3";
 
-  public static PeerTls of(Tls files) throws SSLException {
+  public static PeerTls of(LiveTls tls) {
     // Without an authority, the accepting end would admit callers that show no certificate.
-    Objects.requireNonNull(files.authority());
+    Objects.requireNonNull(tls.files().authority());
     return new PeerTls(
-        files.serverBuilder().protocols(PROTOCOL).build(),
-        files.clientBuilder().protocols(PROTOCOL).build());
+        tls.context("accepting peer", it -> it.build(it.serverBuilder().protocols(PROTOCOL))),
+        tls.context("dialling peer", it -> it.build(it.clientBuilder().protocols(PROTOCOL))));
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.http.LiveTls;
 import dev.semel.base.Digests;
 import dev.semel.http.Tls;
 import dev.semel.server.settings.BadSetting;
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** The folder that {@code semel certs} fills. Each machine needs only some of its files. */
-public record Credentials(Path folder) {
+public final class Credentials {
   /**
    * A secret's file that is being written must lock nobody out, so a bad one withdraws nothing
    * until it has been read so many times in a row, a second apart.
@@ -45,6 +46,18 @@ public record Credentials(Path folder) {
     }
   }
 
+  private final Path folder;
+  private final LiveTls trust;
+
+  public Credentials(Path folder) {
+    this.folder = folder;
+    trust = new LiveTls(Tls.trusting(authority()));
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
   /** For a node's connections to and from other nodes. */
   public Tls mutualTls(int node) throws IOException {
     return new Tls(present(authority()), present(certificate(node)), present(key(node)));
@@ -60,28 +73,10 @@ public record Credentials(Path folder) {
     return Tls.trusting(present(authority()));
   }
 
-  /** When other nodes and clients will stop accepting a node's chain of certificates. */
-  public Instant expiry(int node) throws IOException {
-    List<X509Certificate> chain = new ArrayList<>(readAll(certificate(node)));
-    List<X509Certificate> authorities = readAll(authority());
-    for (int i = chain.size() - 1; i < chain.size(); i++) {
-      X509Certificate last = chain.get(i);
-      authorities.stream()
-          .filter(it -> hasSigned(it, last))
-          .max(Comparator.comparing(X509Certificate::getNotAfter))
-          .filter(it -> !chain.contains(it))
-          .ifPresent(chain::add);
-    }
-    return Collections.min(chain.stream().map(it -> it.getNotAfter().toInstant()).toList());
-  }
-
-  private static boolean hasSigned(X509Certificate issuer, X509Certificate certificate) {
-    try {
-      certificate.verify(issuer.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException anothers) {
-      return false;
-    }
+  /** The same, shared by all of a node's callers, so that they follow a new authority. */
+  public LiveTls trust() throws IOException {
+    var _ = present(authority());
+    return trust;
   }
 
   /** The one that a client shows, which is the first of {@link #clientTokens}. */

@@ -1,5 +1,6 @@
 package dev.semel.server.webhooks;
 
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import dev.semel.server.map.Address;
 import dev.semel.server.settings.SettingsTable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls null if a load balancer ends the providers' TLS
  */
 public record Webhooks(
-    List<WebhookSettings> all, Map<Integer, Address> addresses, @Nullable Tls tls) {
+    List<WebhookSettings> all, Map<Integer, Address> addresses, @Nullable LiveTls tls) {
   public static final String PATH = "/v1/webhooks/";
 
   public static Webhooks read(SettingsTable top, Map<Integer, Address> addresses) {
@@ -29,6 +30,6 @@ public record Webhooks(
     return new Webhooks(
         all,
         new TreeMap<>(addresses),
-        top.has("webhook-tls") ? Tls.serving(tls.path("certificate"), tls.path("key")) : null);
+        top.has("webhook-tls") ? new LiveTls(Tls.serving(tls.path("certificate"), tls.path("key"))) : null);
   }
 }

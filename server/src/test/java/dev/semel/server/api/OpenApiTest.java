@@ -2,6 +2,8 @@ package dev.semel.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.server.monitor.TlsMetrics;
+import dev.semel.server.security.TlsWatch;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AddressChanges;
@@ -56,7 +58,7 @@ class OpenApiTest {
     new Healer(1, "", 0, null, null, null, null).addTo(router, null);
     new AddressChanges(null, null, null, null, null, null).addTo(router);
 
-    new Monitor(() -> null, new Counters(), Instant.MAX, Runnable::run).watch(router, null);
+    new Monitor(() -> null, new Counters(), new TlsMetrics(new TlsWatch(), () -> Instant.MAX), Runnable::run).watch(router, null);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);
 

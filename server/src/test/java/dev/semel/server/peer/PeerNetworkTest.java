@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.http.LiveTls;
 import dev.semel.base.ByteWriter;
 import dev.semel.host.port.Network;
 import dev.semel.http.Tls;
@@ -363,7 +364,7 @@ class PeerNetworkTest {
     tls("theirs", 1);
     Tls theirs = new Credentials(folder.resolve("theirs")).mutualTls(1);
     PeerTls trustingUs =
-        PeerTls.of(new Tls(ours.clientTls().authority(), theirs.certificate(), theirs.key()));
+        PeerTls.of(new LiveTls(new Tls(ours.clientTls().authority(), theirs.certificate(), theirs.key())));
 
     for (PeerTls tls : new PeerTls[] {trustingUs, null}) {
       End stranger = new End(1, tls);
@@ -417,7 +418,7 @@ class PeerNetworkTest {
   private PeerTls tls(String authority, int id) throws Exception {
     Credentials files = new Credentials(folder.resolve(authority));
     Authority.complete(files, nodes);
-    return PeerTls.of(files.mutualTls(id));
+    return PeerTls.of(new LiveTls(files.mutualTls(id)));
   }
 
   private static NodeEntry node(int id) throws IOException {

@@ -2,6 +2,8 @@ package dev.semel.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.http.Tls;
+import dev.semel.http.TlsContents;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.NodeEntry;
 import java.nio.file.Files;
@@ -39,7 +41,9 @@ class CredentialsTest {
         files.certificate(2),
         Files.readString(files.authority()) + Files.readString(files.certificate(1)));
 
-    assertThat(files.expiry(1)).isEqualTo(earlier);
-    assertThat(files.expiry(2)).isEqualTo(earlier);
+    for (Path chain : List.of(files.certificate(1), files.certificate(2))) {
+      TlsContents contents = TlsContents.read(new Tls(files.authority(), chain, files.key(1)));
+      assertThat(TlsChecks.limits(contents).get(chain).getNotAfter()).isEqualTo(earlier);
+    }
   }
 }

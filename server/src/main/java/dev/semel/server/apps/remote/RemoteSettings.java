@@ -1,5 +1,6 @@
 package dev.semel.server.apps.remote;
 
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.settings.SettingsTable;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  *
  * @param token as written, with its reference to a secret
  */
-public record RemoteSettings(String name, URI url, String token, Duration timeout, Tls tls) {
+public record RemoteSettings(String name, URI url, String token, Duration timeout, LiveTls tls) {
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(2);
 
   /** A forwarding node gives a request 30 s in all. */
@@ -35,7 +36,7 @@ public record RemoteSettings(String name, URI url, String token, Duration timeou
     if (timeout.compareTo(LONGEST_TIMEOUT) > 0) {
       throw table.bad("timeout", "must be at most 10s, since a handler does not wait for anything");
     }
-    Tls tls = DestinationSettings.tls(table, List.of(url));
+    LiveTls tls = DestinationSettings.tls(table, List.of(url));
     return new RemoteSettings(name, url, table.text("token"), timeout, tls);
   }
 

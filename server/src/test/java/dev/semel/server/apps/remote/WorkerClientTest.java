@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.semel.http.LiveTls;
 import com.sun.net.httpserver.HttpServer;
 import dev.semel.api.Transaction;
 import dev.semel.app.OverLimit;
@@ -78,7 +79,7 @@ class WorkerClientTest {
   }
 
   private void connect(URI url, Duration timeout) {
-    settings = new RemoteSettings("shop", url, "token", timeout, new Tls(null, null, null));
+    settings = new RemoteSettings("shop", url, "token", timeout, new LiveTls(new Tls(null, null, null)));
     client = new WorkerClient(settings, secrets, List.of(loops.next()));
   }
 

@@ -1,0 +1,42 @@
+package dev.semel.server;
+
+import dev.semel.http.LiveTls;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.security.Credentials;
+import dev.semel.server.security.TlsWatch;
+import dev.semel.server.security.TlsWatch.Rule;
+import dev.semel.host.port.Loop;
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Puts every TLS file that the cluster file names under one {@link TlsWatch}. */
+final class NodeTls {
+  final TlsWatch watch = new TlsWatch();
+
+  /** The node's certificate, with the cluster's authority. Null without security. */
+  final @Nullable LiveTls own;
+
+  NodeTls(ClusterFile file, int node) throws IOException {
+    Credentials credentials = file.credentials();
+    own = credentials == null ? null : new LiveTls(credentials.mutualTls(node));
+    watch.add(own, Rule.SIGNED_BY_ITS_AUTHORITY);
+    watch.add(credentials == null ? null : credentials.trust(), Rule.ANY);
+    watch.add(file.webhooks().tls(), Rule.ANY);
+    file.destinations().forEach(destination -> destination.watchTls(watch));
+    file.remotes().forEach(remote -> watch.add(remote.tls(), Rule.ANY));
+  }
+
+  /** Looks now, and from then on in a thread that may wait for the disk. */
+  void follow(Loop thread) {
+    watch.look(Instant.now());
+    thread.schedule(TlsWatch.PERIOD.toNanos(), () -> follow(thread));
+  }
+
+  /** When other nodes and clients will stop accepting this node. */
+  Instant ownExpiry() {
+    return own == null
+        ? Instant.MAX
+        : watch.report().ends().getOrDefault(own.files().certificate(), Instant.MAX);
+  }
+}
