@@ -6,7 +6,10 @@ import { parseJson, writeJson } from "./json.js";
 import { problemIn, type Route, Routing } from "./routing.js";
 
 export interface ClientOptions {
-  /** The URLs of some nodes. The client learns the others, and must reach each at its address in the cluster file. */
+  /**
+   * The URLs of some nodes, most of which must answer or be in the cluster file. The client learns the other nodes, and
+   * must reach each at its address in that file.
+   */
   nodes: readonly string[];
   /** The client token of a cluster with security. */
   token?: string;
@@ -55,10 +58,7 @@ export class Client {
       throw new TypeError("a client needs the URLs of some nodes, such as http://127.0.0.1:7001");
     }
     this.#connections = new Connections(token ? { authorization: `Bearer ${token.trim()}` } : {}, ca ? { ca } : {});
-    this.#routing = new Routing(
-      nodes.map((node) => new URL(node).origin),
-      this.#connections,
-    );
+    this.#routing = new Routing([...new Set(nodes.map((node) => new URL(node).origin))], this.#connections);
     this.#deadlineMillis = deadlineMillis;
   }
 

@@ -115,6 +115,10 @@ export class Routing {
   #refresh(): Promise<SemelError | undefined> {
     const nodes = new Set([...this.seeds, ...(this.#map?.nodes.map((node) => node.url) ?? [])]);
     const shown = new Map<string, ClusterMap | undefined>();
+    const shortOfSeeds = new SemelError(
+      "unreachable",
+      `a cluster must answer at, or list, most of ${this.seeds.join(", ")}; give the client current URLs, as the cluster file has them`,
+    );
     const ask = async (node: string) => {
       let map: ClusterMap | undefined;
       try {
@@ -122,12 +126,14 @@ export class Routing {
       } finally {
         this.#weigh(shown.set(node, map));
       }
-      if (this.#map === undefined) throw new SemelError("unreachable", "the given nodes belong to different clusters");
+      if (this.#map === undefined) throw shortOfSeeds;
     };
     this.#fetch ??= Promise.any([...nodes].map(ask))
       .then(
         () => undefined,
-        ({ errors }: { errors: SemelError[] }) => errors.find((each) => each.code !== "unreachable") ?? errors[0],
+        ({ errors }: { errors: SemelError[] }) =>
+          errors.find((each) => each.code !== "unreachable") ??
+          (errors.includes(shortOfSeeds) ? shortOfSeeds : errors[0]),
       )
       .finally(() => {
         this.#fetch = undefined;
@@ -165,17 +171,15 @@ export class Routing {
     return 2 * seeds.length > this.seeds.length && 2 * mayStay.length <= ours.nodes.length;
   }
 
-  /** A cluster has the seeds that give it or that it lists. It needs most, or in the end more than any other has. */
-  #isFirstChoice(map: ClusterMap, shown: Map<string, ClusterMap | undefined>): boolean {
-    const seedsOf = ({ cluster, nodes }: ClusterMap) =>
-      this.seeds.filter((seed) => shown.get(seed)?.cluster === cluster || nodes.some(({ url }) => url === seed)).length;
-    const maps = [...shown.values()].filter((it) => it !== undefined);
-    const current = maps.filter(({ cluster }) => !maps.some(({ ancestors }) => ancestors?.includes(cluster)));
-    return (
-      current.includes(map) &&
-      current.every((it) => it.cluster === map.cluster || seedsOf(it) < seedsOf(map)) &&
-      (2 * seedsOf(map) > this.seeds.length || this.seeds.every((seed) => shown.has(seed)))
+  /** The first cluster needs most seeds: those that it lists, and those that give it or one that it replaced. */
+  #isFirstChoice({ cluster, nodes, ancestors = [] }: ClusterMap, shown: Map<string, ClusterMap | undefined>): boolean {
+    const listed = nodes.map(({ url }) => (URL.canParse(url) ? new URL(url).origin : url));
+    const names = [cluster, ...ancestors];
+    const own = this.seeds.filter(
+      (seed) => listed.includes(seed) || names.some((it) => it === shown.get(seed)?.cluster),
     );
+    const isReplaced = [...shown.values()].some((other) => other?.ancestors?.includes(cluster));
+    return !isReplaced && 2 * own.length > this.seeds.length;
   }
 }
 

@@ -102,11 +102,29 @@ test("a client starts with neither of two clusters that have one seed each", asy
   await assert.rejects(firstAnswerer(context, [nodes[3], nodes[0]], 500), { code: "unreachable" });
 });
 
-test("a client starts from its last seed when the others have left the cluster", async (context) => {
+test("a client starts with no stranger while its other seeds are down", async (context) => {
   const { nodes } = await start(context);
-  found("ours", [nodes[3]]);
+  found("theirs", [nodes[3]]);
   for (const node of nodes.slice(0, 3)) node.isSilent = true;
-  assert.equal(await firstAnswerer(context, nodes), nodes[3].url);
+  await assert.rejects(firstAnswerer(context, nodes, 3000), { code: "unreachable", message: /most of/ });
+});
+
+test("a client starts from the one live node, which lists its other seeds", async (context) => {
+  const { nodes } = await start(context);
+  for (const node of nodes.slice(1)) node.isSilent = true;
+  assert.equal(await firstAnswerer(context, nodes.slice(0, 3)), nodes[0].url);
+});
+
+test("a client starts from one URL that no node has, such as a load balancer's", async (context) => {
+  const { nodes } = await start(context);
+  assert.equal(await firstAnswerer(context, [nodes[3]]), nodes[0].url);
+});
+
+test("a client starts from five other names for nodes while two are down", async (context) => {
+  const { nodes } = await start(context);
+  const names = await Promise.all(Array.from({ length: 5 }, () => Node.start(context)));
+  for (const [index, node] of names.entries()) Object.assign(node, { cluster: nodes[0].cluster, isSilent: index < 2 });
+  assert.equal(await firstAnswerer(context, names), nodes[0].url);
 });
 
 test("a restored cluster at most of the seeds is followed", async (context) => {

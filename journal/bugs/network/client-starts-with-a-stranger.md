@@ -1,8 +1,6 @@
 # A client that started beside another cluster's node could follow that cluster
 
-Status: open.
-
-Open only if no node of its own cluster answers within the first second or two.
+Status: fixed.
 
 **Found by** a model, reading the clients.
 
@@ -10,10 +8,15 @@ Open only if no node of its own cluster answers within the first second or two.
 
 **Cause.** [The rule for leaving a cluster](clients-defect-to-another-cluster.md) did not cover the first choice, which was the first routing to arrive.
 
-**Fix.** A cluster has the seeds that give it or that its routing lists. A client starts with one that has most of them, which the first answer usually shows. Otherwise it waits for the other seeds, and takes the cluster that has more than any other. With a tie, calls fail as `unreachable`, and say why.
+**A first fix** took the cluster with most seeds, or after a second's wait the one with more than any other. A lone stranger then still won while the client's own nodes restarted. That run looks the same as one in which two of three seeds were retired long ago, and the manual promised that any one node is enough.
 
-**Cost.** If most seeds are not in the routing and one is silent, the first call waits 1 s in Java and 2 s in TypeScript.
+**Fix.** The promise went, with the wait and the plurality. A client starts only with a cluster that answers at most of its URLs, or lists them. One live node is still enough, because its routing lists the dead ones.
 
-**Why there is no fix for the rest.** In one run, two of three seeds were retired long ago, and the third leads to the right cluster. In another, those two are restarting, and the third is a stranger. The client sees the same in both, and the manual promises that any one node is enough. With security on, a stranger's certificate is refused.
+**Attacks.**
+- *A last slash or a capital letter.* It used to cost a second, and would now cost the start, so URLs are compared by host and port. A URL that is given twice counts once.
+- *Most seeds lead to survivors of a cluster that a restore has replaced.* They count for its successor, or neither could be chosen.
+- *Two other names for nodes, of which one is down.* The client does not start. Resolving names to compare addresses was rejected: an address is just what may have changed hands.
 
-**Test.** The four `SemelClientTest.starts…` tests, of which `startsWithNoStrangerWhileItsOtherSeedsAreDown` is expected to fail, and "a client starts…" in `routing.test.ts`.
+**What no fix can close.** If most URLs have passed to one other cluster, it looks like the right one. With security on, its certificate is refused.
+
+**Test.** `SemelClientTest.starts…`, and "a client starts…" in `routing.test.ts`. The two tests that started from a last seed, after the others had left the cluster, now expect the refusal.

@@ -11,13 +11,12 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
 import java.io.IOException;
 import java.net.URI;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,14 +31,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An address may pass to a node of another cluster, and a restored cluster has a new name too.
  * So another cluster is followed only if most seeds give it, and most of the present one's nodes no
- * longer give that. The first cluster is likewise that of most seeds.
+ * longer give that. The first cluster needs most seeds too, which give it or which it lists.
  */
 final class RoutingFetcher {
   static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_MILLIS = 5000;
-
-  /** The first choice waits for silent seeds during so many fetches, which take a second. */
-  private static final int PATIENT_FETCHES = 20;
 
   private final ClientLoop loop;
   private final List<URI> seeds;
@@ -50,7 +46,9 @@ final class RoutingFetcher {
   /** What each seed last gave before any cluster was followed. */
   private final Map<URI, @Nullable Routing> offers = new HashMap<>();
 
-  private int fetchesSinceOffer;
+  /** Why the clusters that have answered are not followed. */
+  private @Nullable SemelException shortOfSeeds;
+
   private List<URI> sources;
   private @Nullable Routing followed;
   private @Nullable Survey survey;
@@ -66,8 +64,8 @@ final class RoutingFetcher {
       Consumer<Routing> onRouting) {
     this.loop = loop;
     this.nextFetchNanos = loop.nanos();
-    this.seeds = seeds;
-    this.sources = seeds;
+    this.seeds = seeds.stream().distinct().toList();
+    this.sources = this.seeds;
     this.clients = clients;
     this.request = HttpRequest.get(ApiNames.ROUTING_PATH, credentials);
     this.onRouting = onRouting;
@@ -81,14 +79,13 @@ final class RoutingFetcher {
       nextFetchNanos = nowNanos + INTERVAL_NANOS;
       URI source = preferred != null ? preferred : sources.get(nextSource % sources.size());
       nextSource = (nextSource + 1) % sources.size();
-      fetchesSinceOffer += fetchesSinceOffer > 0 && followed == null ? 1 : 0;
       ask(source, routing -> onFetched(source, routing));
     }
   }
 
-  /** Why the latest fetch to fail did so. */
+  /** Why no cluster is followed yet. */
   SemelException trouble() {
-    return trouble;
+    return shortOfSeeds == null || trouble.status() == 401 ? trouble : shortOfSeeds;
   }
 
   private void onFetched(URI source, @Nullable Routing routing) {
@@ -110,41 +107,53 @@ final class RoutingFetcher {
     }
   }
 
-  /** A cluster needs most seeds, or once the rest have had their time, more than any other has. */
   private void chooseFirst() {
-    List<Routing> offered = new ArrayList<>(offers.values());
-    offered.removeIf(Objects::isNull);
-    List<String> replaced = offered.stream().flatMap(it -> it.ancestors().stream()).toList();
-    offered.removeIf(it -> replaced.contains(it.cluster()));
-    if (offered.isEmpty()) {
-      return;
-    }
-    Routing best = Collections.max(offered, Comparator.comparingLong(this::seedsOf));
-    long most = seedsOf(best);
-    if (offered.stream()
-        .anyMatch(it -> seedsOf(it) == most && !it.cluster().equals(best.cluster()))) {
-      trouble = SemelException.unreachable(seeds + " belong to different clusters");
-    } else if (2 * most > seeds.size()
-        || offers.keySet().containsAll(seeds)
-        || fetchesSinceOffer > PATIENT_FETCHES) {
+    List<Routing> offered = offers.values().stream().filter(Objects::nonNull).toList();
+    Routing best =
+        offered.stream()
+            .filter(
+                it -> offered.stream().noneMatch(next -> next.ancestors().contains(it.cluster())))
+            .max(Comparator.comparingLong(this::seedsOf))
+            .orElse(null);
+    if (best == null) {
+      shortOfSeeds = null;
+    } else if (2 * seedsOf(best) > seeds.size()) {
       follow(best);
-    } else if (fetchesSinceOffer == 0) {
-      fetchesSinceOffer = 1;
-      seeds.forEach(seed -> ask(seed, routing -> onFetched(seed, routing)));
+    } else {
+      boolean isFirstOffer = shortOfSeeds == null;
+      shortOfSeeds =
+          SemelException.unreachable(
+              "a cluster must answer at, or list, most of %s, and none has more than %d; give the client current URLs, as the cluster file has them"
+                  .formatted(seeds, seedsOf(best)));
+      if (isFirstOffer) {
+        seeds.stream()
+            .filter(seed -> !offers.containsKey(seed))
+            .toList()
+            .forEach(seed -> ask(seed, routing -> onFetched(seed, routing)));
+      }
     }
   }
 
-  /** How many seeds have given this cluster, or are among its nodes. */
+  /** How many seeds have given this cluster or one that it replaced, or are among its nodes. */
   private long seedsOf(Routing routing) {
-    Set<URI> own = new HashSet<>();
-    routing.nodes().forEach(node -> own.add(node.url()));
+    Set<String> own = new HashSet<>();
+    routing.nodes().forEach(node -> own.add(originOf(node.url())));
     offers.forEach(
         (seed, offer) -> {
-          if (offer != null && offer.cluster().equals(routing.cluster())) {
-            own.add(seed);
+          if (offer != null
+              && (offer.cluster().equals(routing.cluster())
+                  || routing.ancestors().contains(offer.cluster()))) {
+            own.add(originOf(seed));
           }
         });
-    return seeds.stream().filter(own::contains).count();
+    return seeds.stream().filter(seed -> own.contains(originOf(seed))).count();
+  }
+
+  /** One spelling, whatever the case, a last slash or a port that goes without saying. */
+  private static String originOf(URI url) {
+    int usualPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
+    return (url.getHost() + ":" + (url.getPort() < 0 ? usualPort : url.getPort()))
+        .toLowerCase(Locale.ROOT);
   }
 
   private void follow(Routing routing) {

@@ -46,7 +46,10 @@ public final class SemelClient implements AutoCloseable {
     }
   }
 
-  /** Starts from any of the cluster's nodes, such as {@code http://127.0.0.1:7001}. */
+  /**
+   * Starts from some of the cluster's nodes, such as {@code http://127.0.0.1:7001}. The cluster
+   * must answer at most of these URLs, or have them in its cluster file.
+   */
   public static Builder builder(List<URI> nodes) {
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException("a client needs the URL of at least one node");

@@ -21,13 +21,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class SemelClientTest {
@@ -272,18 +272,53 @@ class SemelClientTest {
   }
 
   @Test
-  void startsFromItsLastSeedWhenTheOthersHaveLeftTheCluster() {
-    cluster.place(2, 0);
+  void startsFromTheOneLiveNodeWhichListsItsOtherSeedsHoweverTheyAreSpelt() {
     node(1).server.close();
     node(2).silent = true;
+    List<URI> seeds = Stream.of(1, 2, 0).map(id -> node(id).url.resolve("/")).toList();
 
-    try (SemelClient fresh = builder(0, 1, 2).build()) {
+    try (SemelClient fresh = SemelClient.builder(seeds).build()) {
       assertThat(fresh.send(ORDER).join().view()).isZero();
     }
   }
 
   @Test
-  @ExpectedToFail("Known issue: client-starts-with-a-stranger")
+  void startsFromOneUrlThatNoNodeHas() {
+    try (SemelClient fresh = SemelClient.builder(List.of(otherNameOf(1))).build()) {
+      assertThat(fresh.send(ORDER).join().view()).isZero();
+    }
+  }
+
+  @Test
+  void startsFromFiveOtherNamesWhileTwoAreDown() {
+    node(2).server.close();
+    node(3).silent = true;
+    List<URI> seeds =
+        List.of(otherNameOf(2), otherNameOf(3), otherNameOf(0), otherNameOf(1), node(0).url);
+
+    try (SemelClient fresh = SemelClient.builder(seeds).build()) {
+      assertThat(fresh.send(ORDER).join().view()).isZero();
+    }
+  }
+
+  private URI otherNameOf(int id) {
+    return URI.create("http://localhost:" + node(id).url.getPort());
+  }
+
+  @Test
+  void refusesToStartIfMostOfItsSeedsHaveLeftTheCluster() {
+    cluster.place(2, 0);
+    node(1).server.close();
+    node(2).silent = true;
+
+    try (SemelClient fresh = builder(0, 1, 2).build()) {
+      SemelException failure = failure(fresh.send(ORDER.withDeadline(Duration.ofSeconds(3))));
+      assertThat(failure).hasMessageContaining("give the client current URLs");
+      assertThat(failure.maybeApplied()).isFalse();
+    }
+  }
+
+  @Test
   void startsWithNoStrangerWhileItsOtherSeedsAreDown() {
     estrange(0);
     List.of(1, 2).forEach(id -> node(id).server.close());
