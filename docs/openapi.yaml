@@ -673,6 +673,19 @@ paths:
               schema: { type: object }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/event-filters:
+    get:
+      operationId: getEventFilters
+      tags: [Node]
+      summary: Which events this node's webhooks have routes for
+      description: A node asks the others before it ignores an event.
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
+      responses:
+        "200":
+          description: Under `webhooks`, each webhook's list of `field` and `values`.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/cluster/moved:
     post:
       operationId: announceAddresses

@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.util.Date;
-import dev.semel.http.TlsContents;
 import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
+import dev.semel.http.TlsContents;
 import dev.semel.http.Transport;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -86,9 +86,9 @@ class SecurityTest extends ProcessTest {
         .hasSize(2)
         .allMatch(line -> line.contains("node-2"));
     assertThat(certs.resolve("ca.pem")).hasContent(authority);
-    Date end = TlsContents.read(new Credentials(certs).mutualTls(2)).chain().getFirst().getNotAfter();
-    assertThat(Duration.between(Instant.now(), end.toInstant()).toDays())
-        .isBetween(820L, 825L);
+    Date end =
+        TlsContents.read(new Credentials(certs).mutualTls(2)).chain().getFirst().getNotAfter();
+    assertThat(Duration.between(Instant.now(), end.toInstant()).toDays()).isBetween(820L, 825L);
     for (String secret : new String[] {"ca-key.pem", "node-2-key.pem", "operator.token"}) {
       assertThat(Files.getPosixFilePermissions(certs.resolve(secret)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));

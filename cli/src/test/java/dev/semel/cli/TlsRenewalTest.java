@@ -71,9 +71,9 @@ class TlsRenewalTest extends ProcessTest {
     }
     copy(next, files, "ca.pem");
     URI webhooks = URI.create("https://" + cluster.file().webhooks().addresses().get(3));
-    eventually(() -> assertThat(get(webhooks, "/livez", files).status()).isEqualTo(200));
+    onceConnected(() -> assertThat(get(webhooks, "/livez", files).status()).isEqualTo(200));
     for (URI node : cluster.urls()) {
-      eventually(
+      onceConnected(
           () ->
               assertThat(get(node, "/metrics", files).bodyText())
                   .contains("semel_tls_warnings 1.0", "semel_tls_file_expiry_timestamp_seconds{"));
@@ -84,13 +84,17 @@ class TlsRenewalTest extends ProcessTest {
     cluster.start(1);
     cluster.await(ClusterStatus::healthy);
     try (SemelClient client =
-        SemelClient.builder(cluster.urls()).tls(files.clientTls()).token(files.clientToken()).build()) {
+        SemelClient.builder(cluster.urls())
+            .tls(files.clientTls())
+            .token(files.clientToken())
+            .build()) {
       cluster.node(1).kill();
       byte[] effect = "{\"effects\":[{\"destination\":\"sms\",\"path\":\"/hi\"}]}".getBytes(UTF_8);
       var _ = client.send(Call.command("outbox", "k", "transact", "1", effect)).join();
     }
     eventually(() -> assertThat(calls).contains("/token", "/hi"));
-    assertThat(Run.on(cluster, "status").out()).contains("stands for the account of destinations.bank");
+    assertThat(Run.on(cluster, "status").out())
+        .contains("stands for the account of destinations.bank");
   }
 
   /** It takes only callers that this authority has certified. */
@@ -123,7 +127,7 @@ class TlsRenewalTest extends ProcessTest {
     }
   }
 
-  private static void eventually(ThrowingRunnable assertion) {
+  private static void onceConnected(ThrowingRunnable assertion) {
     await().atMost(LocalCluster.PATIENCE).ignoreExceptions().untilAsserted(assertion);
   }
 }

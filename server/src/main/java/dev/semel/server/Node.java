@@ -2,7 +2,6 @@ package dev.semel.server;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.server.monitor.TlsMetrics;
 import dev.semel.app.NodeApplications;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.host.Host;
@@ -38,6 +37,7 @@ import dev.semel.server.deploy.NodeJars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.monitor.Monitor;
+import dev.semel.server.monitor.TlsMetrics;
 import dev.semel.server.peer.Inbox;
 import dev.semel.server.peer.PeerNetwork;
 import dev.semel.server.peer.PeerTls;
@@ -52,7 +52,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -198,7 +197,12 @@ public final class Node implements AutoCloseable {
             network,
             hangs,
             engineFactory.engine().counters());
-    monitor = new Monitor(this::status, engineFactory.engine().counters(), new TlsMetrics(tls.watch, tls::ownExpiry), threads.bulk());
+    monitor =
+        new Monitor(
+            this::status,
+            engineFactory.engine().counters(),
+            new TlsMetrics(tls.watch, tls::ownExpiry),
+            threads.bulk());
   }
 
   /** Returns once the node listens. If this throws, the process must exit. */
@@ -338,6 +342,7 @@ public final class Node implements AutoCloseable {
         .addTo(router, threads.blocking("readiness"));
     healer.addTo(router, threads.bulk());
     addresses.addTo(router);
+    WebhookPort.publishFilters(options, router);
     HttpServer.start(
         threads.workers(),
         address,
@@ -346,7 +351,8 @@ public final class Node implements AutoCloseable {
             .healthPaths(AdminRoutes.HEALTH, AdminRoutes.LIVE, AdminRoutes.READY)
             .certificateOf(tls.own),
         monitor.watch(router, survey));
-    new WebhookPort(budget, threads, tokens, monitor).open(options, api, this::wallMillis);
+    new WebhookPort(budget, threads, tokens, monitor)
+        .open(options, api, hostAccess::map, this::wallMillis);
   }
 
   private long wallMillis() {

@@ -1,11 +1,11 @@
 package dev.semel.server;
 
+import dev.semel.host.port.Loop;
 import dev.semel.http.LiveTls;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.security.TlsWatch;
 import dev.semel.server.security.TlsWatch.Rule;
-import dev.semel.host.port.Loop;
 import java.io.IOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

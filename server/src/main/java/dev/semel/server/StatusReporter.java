@@ -1,6 +1,5 @@
 package dev.semel.server;
 
-import dev.semel.server.security.TlsWatch;
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.engine.bars.Hangs;
 import dev.semel.format.Deployment;
@@ -16,13 +15,12 @@ import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.LivenessReport;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.peer.PeerNetwork;
+import dev.semel.server.security.TlsWatch;
 import dev.semel.vsr.log.Member;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

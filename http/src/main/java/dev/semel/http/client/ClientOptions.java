@@ -1,17 +1,15 @@
 package dev.semel.http.client;
 
-import dev.semel.http.LiveTls;
-import java.util.function.Supplier;
 import dev.semel.http.Beat;
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of an {@link HttpClient}. Do not change them once a client has them. */

@@ -1,6 +1,5 @@
 package dev.semel.http.client;
 
-import java.util.function.Supplier;
 import dev.semel.http.TlsHandler;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
@@ -19,6 +18,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;

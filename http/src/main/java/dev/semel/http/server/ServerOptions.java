@@ -1,13 +1,13 @@
 package dev.semel.http.server;
 
 import dev.semel.http.LiveTls;
+import dev.semel.http.Tls;
 import dev.semel.http.TlsContents;
 import io.netty.handler.ssl.SslContext;
-import java.util.function.Supplier;
-import dev.semel.http.Tls;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of an {@link HttpServer}. Do not change them once a server has them. */
@@ -31,7 +31,9 @@ public final class ServerOptions {
   /** The same, with a certificate that may be replaced. It asks clients for none. */
   public ServerOptions certificateOf(@Nullable LiveTls tls) {
     this.tls =
-        tls == null ? null : tls.context("open server", it -> it.withoutAuthority().serverContext());
+        tls == null
+            ? null
+            : tls.context("open server", it -> it.withoutAuthority().serverContext());
     return this;
   }
 

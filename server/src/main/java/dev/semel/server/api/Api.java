@@ -1,6 +1,5 @@
 package dev.semel.server.api;
 
-import dev.semel.http.LiveTls;
 import dev.semel.app.HandlerLimits;
 import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.ClientLoop;
@@ -8,7 +7,7 @@ import dev.semel.client.routing.NettyLoop;
 import dev.semel.client.routing.RequestRouter;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
-import dev.semel.http.Tls;
+import dev.semel.http.LiveTls;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;

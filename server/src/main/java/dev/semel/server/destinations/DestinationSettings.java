@@ -1,14 +1,14 @@
 package dev.semel.server.destinations;
 
-import dev.semel.http.LiveTls;
-import dev.semel.server.security.TlsWatch;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import dev.semel.primary.port.AllowedShapes;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
+import dev.semel.server.security.TlsWatch;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.SettingsTable;
 import dev.semel.server.signature.HmacScheme;
@@ -200,7 +200,8 @@ public final class DestinationSettings {
   /** Why calls to this destination could be read or forged on their way, or null. */
   @Nullable String exposure() {
     boolean identifies =
-        tls.files().certificate() != null || headers.containsKey(AsciiString.cached("authorization"));
+        tls.files().certificate() != null
+            || headers.containsKey(AsciiString.cached("authorization"));
     for (URI url :
         Stream.concat(urls.stream(), Stream.ofNullable(oauth).map(OAuthSettings::url)).toList()) {
       if (isLoopback(url)) {
@@ -378,8 +379,9 @@ public final class DestinationSettings {
     }
     SettingsTable table = destination.table("tls");
     Path authority = table.has("authority") ? table.path("authority") : null;
-    return new LiveTls(table.has("certificate") || table.has("key")
-        ? new Tls(authority, table.path("certificate"), table.path("key"))
-        : new Tls(authority, null, null));
+    return new LiveTls(
+        table.has("certificate") || table.has("key")
+            ? new Tls(authority, table.path("certificate"), table.path("key"))
+            : new Tls(authority, null, null));
   }
 }

@@ -3,10 +3,9 @@ package dev.semel.server.destinations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import dev.semel.http.LiveTls;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
-import dev.semel.http.Tls;
+import dev.semel.http.LiveTls;
 import dev.semel.server.settings.SettingsTable;
 import java.net.URI;
 import java.net.URLEncoder;

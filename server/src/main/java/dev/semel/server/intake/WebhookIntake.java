@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes one webhook's events, on one event loop. It answers 200 only for an event that has
- * committed or that no route takes, since a provider sends every other again.
+ * committed or that no node has a route for, since a provider sends every other again.
  */
 final class WebhookIntake {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookIntake.class);
@@ -54,6 +54,7 @@ final class WebhookIntake {
   final Verifier verifier;
   private final WebhookSettings settings;
   private final Api api;
+  private final PeerRoutes peers;
   private final Supplier<@Nullable String> token;
   private final Counter results;
   private final LongSupplier wallMillis;
@@ -64,6 +65,7 @@ final class WebhookIntake {
       WebhookSettings settings,
       Verifier verifier,
       Api api,
+      PeerRoutes peers,
       Supplier<@Nullable String> token,
       Counter results,
       LongSupplier wallMillis) {
@@ -71,6 +73,7 @@ final class WebhookIntake {
     this.settings = settings;
     this.verifier = verifier;
     this.api = api;
+    this.peers = peers;
     this.token = token;
     this.results = results;
     for (Result result : Result.values()) {
@@ -100,7 +103,17 @@ final class WebhookIntake {
       return;
     }
     if (command == null) {
-      out.respond(accept(Result.IGNORED));
+      peers.whyKeep(
+          settings.name(),
+          request,
+          why ->
+              out.respond(
+                  why == null
+                      ? accept(Result.IGNORED)
+                      : turnAway(
+                          Result.DEFERRED,
+                          Problem.NOT_READY,
+                          "this node has no route for it, but " + why)));
       return;
     }
     int group = Keys.groupOf(command.key(), api.groupCount());

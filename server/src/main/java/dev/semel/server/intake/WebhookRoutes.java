@@ -27,6 +27,7 @@ public final class WebhookRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookRoutes.class);
 
   private final Map<String, WebhookIntake> intakes = new HashMap<>();
+  private final PeerRoutes peers;
   private final LogLimiter warnings = LogLimiter.perPeriod(1, Duration.ofMinutes(1));
   private final Counter results =
       Counter.builder()
@@ -44,12 +45,15 @@ public final class WebhookRoutes {
       List<WebhookSettings> all,
       Secrets secrets,
       Api api,
+      PeerRoutes peers,
       Supplier<@Nullable String> token,
       LongSupplier wallMillis) {
+    this.peers = peers;
     for (WebhookSettings each : all) {
       intakes.put(
           each.name(),
-          new WebhookIntake(each, new Verifier(each, secrets), api, token, results, wallMillis));
+          new WebhookIntake(
+              each, new Verifier(each, secrets), api, peers, token, results, wallMillis));
     }
   }
 
@@ -65,7 +69,9 @@ public final class WebhookRoutes {
         (request, out) -> {
           WebhookIntake intake = intakes.get(request.variable(0));
           if (intake == null) {
-            throw Problem.NOT_FOUND.raise("this node's cluster file has no such webhook");
+            // Some providers give up after a 404.
+            throw (peers.isElsewhere(request.variable(0)) ? Problem.NOT_READY : Problem.NOT_FOUND)
+                .raise("this node's cluster file has no such webhook");
           }
           intake.take(request.http(), out);
         });

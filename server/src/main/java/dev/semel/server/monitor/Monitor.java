@@ -20,7 +20,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -38,10 +37,7 @@ public final class Monitor {
 
   /** Metrics are gathered on {@code background}, so that a scrape delays no command. */
   public Monitor(
-      Supplier<NodeStatus> status,
-      Counters counters,
-      TlsMetrics tls,
-      Executor background) {
+      Supplier<NodeStatus> status, Counters counters, TlsMetrics tls, Executor background) {
     this.background = background;
     registry.register(new NodeMetrics(status, counters));
     registry.register(tls);

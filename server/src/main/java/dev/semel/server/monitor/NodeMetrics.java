@@ -18,7 +18,6 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -296,8 +295,7 @@ final class NodeMetrics implements MultiCollector {
     return gauge(name, help).dataPoint(point(Labels.EMPTY, value)).build();
   }
 
-  static MetricSnapshot gauges(
-      String name, String help, String label, Map<String, Long> values) {
+  static MetricSnapshot gauges(String name, String help, String label, Map<String, Long> values) {
     GaugeSnapshot.Builder metric = gauge(name, help);
     values.forEach((key, value) -> metric.dataPoint(point(Labels.of(label, key), value)));
     return metric.build();

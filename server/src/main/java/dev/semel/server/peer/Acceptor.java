@@ -94,7 +94,9 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     unidentified.add(channel);
     channel.config().setRecvByteBufAllocator(ThreadBuffer.reads());
     if (tls != null) {
-      channel.pipeline().addLast(new TlsHandler(tls.accepting().get().newEngine(channel.alloc()), null));
+      channel
+          .pipeline()
+          .addLast(new TlsHandler(tls.accepting().get().newEngine(channel.alloc()), null));
     }
     Frames frames = new Frames();
     channel

@@ -243,7 +243,9 @@ final class PeerLink {
             .pipeline()
             .addLast(
                 new TlsHandler(
-                    tls.dialling().get().newEngine(fresh.alloc(), address.bareHost(), address.port()),
+                    tls.dialling()
+                        .get()
+                        .newEngine(fresh.alloc(), address.bareHost(), address.port()),
                     null));
       }
       fresh

@@ -2,8 +2,8 @@ package dev.semel.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.http.LiveTls;
 import dev.semel.base.Digests;
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.server.settings.TextFile;
@@ -11,14 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;

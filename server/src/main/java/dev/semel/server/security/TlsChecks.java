@@ -3,11 +3,13 @@ package dev.semel.server.security;
 import dev.semel.http.TlsContents;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,12 +107,15 @@ final class TlsChecks {
     try {
       Signature signature =
           Signature.getInstance(
-              switch (key.getAlgorithm()) {
-                case "EC", "ECDSA" -> "SHA256withECDSA";
+              switch (certified.getAlgorithm()) {
+                case "EC" -> "SHA256withECDSA";
                 case "DSA" -> "SHA256withDSA";
-                default -> key.getAlgorithm();
+                default -> certified.getAlgorithm();
               });
-      signature.initSign(key);
+      // The reader of PEM may give a key of another provider's.
+      signature.initSign(
+          KeyFactory.getInstance(certified.getAlgorithm())
+              .generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded())));
       byte[] signed = signature.sign();
       signature.initVerify(certified);
       return signature.verify(signed);

@@ -87,7 +87,8 @@ public final class TlsWatch {
             if (now.plus(noticeOf(limit)).isAfter(end)) {
               warnings.add(
                   "its certificate %s %s %s; renew it"
-                      .formatted(file, now.isAfter(end) ? "expired at" : "is valid only until", end));
+                      .formatted(
+                          file, now.isAfter(end) ? "expired at" : "is valid only until", end));
             }
           });
     }

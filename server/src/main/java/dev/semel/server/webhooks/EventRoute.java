@@ -123,8 +123,8 @@ record EventRoute(
     return !values.isEmpty() && taken.containsAll(values);
   }
 
-  boolean takes(Event event) {
-    return field.isEmpty() || (values.isEmpty() ? event.has(field) : event.isAmong(field, values));
+  EventFilter filter() {
+    return new EventFilter(field, values);
   }
 
   byte[] inputFor(Event event) {

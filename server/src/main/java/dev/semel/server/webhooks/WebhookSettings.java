@@ -90,6 +90,10 @@ public final class WebhookSettings {
     return name;
   }
 
+  public List<EventFilter> filters() {
+    return routes.stream().map(EventRoute::filter).toList();
+  }
+
   /**
    * The command that a verified request asks for, or null if no route takes such events.
    *
@@ -98,7 +102,7 @@ public final class WebhookSettings {
   public GroupRequest.@Nullable Command commandFor(HttpRequest request) {
     Event event = new Event(request, new JsonDocument(request.body()));
     for (EventRoute route : routes) {
-      if (route.takes(event)) {
+      if (route.filter().takes(event)) {
         String key = Placeholders.fill(route.key(), event::text);
         return new GroupRequest.Command(
                 route.app(), key, route.command(), idOf(event), route.inputFor(event), 0)

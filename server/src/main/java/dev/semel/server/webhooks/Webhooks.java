@@ -30,6 +30,8 @@ public record Webhooks(
     return new Webhooks(
         all,
         new TreeMap<>(addresses),
-        top.has("webhook-tls") ? new LiveTls(Tls.serving(tls.path("certificate"), tls.path("key"))) : null);
+        top.has("webhook-tls")
+            ? new LiveTls(Tls.serving(tls.path("certificate"), tls.path("key")))
+            : null);
   }
 }

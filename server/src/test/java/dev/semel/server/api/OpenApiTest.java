@@ -2,8 +2,6 @@ package dev.semel.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.server.monitor.TlsMetrics;
-import dev.semel.server.security.TlsWatch;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AddressChanges;
@@ -13,8 +11,11 @@ import dev.semel.server.admin.Readiness;
 import dev.semel.server.admin.ReleaseRoutes;
 import dev.semel.server.admin.TakeOverRoutes;
 import dev.semel.server.deploy.DeploymentRoutes;
+import dev.semel.server.intake.PeerRoutes;
 import dev.semel.server.intake.WebhookRoutes;
 import dev.semel.server.monitor.Monitor;
+import dev.semel.server.monitor.TlsMetrics;
+import dev.semel.server.security.TlsWatch;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +50,8 @@ class OpenApiTest {
   void describesExactlyTheRoutesAndWhoMayUseThem() {
     Router router = new Router(Tokens.NONE);
     new Api(null, null).addTo(router);
-    new WebhookRoutes(List.of(), null, null, null, null).addTo(router);
+    new WebhookRoutes(List.of(), null, null, null, null, null).addTo(router);
+    PeerRoutes.publish(List.of(), router);
     new DeploymentRoutes(null, null, null).addTo(router);
     new ReleaseRoutes(null, null).addTo(router);
     new TakeOverRoutes(() -> null, () -> null).addTo(router);
@@ -58,7 +60,12 @@ class OpenApiTest {
     new Healer(1, "", 0, null, null, null, null).addTo(router, null);
     new AddressChanges(null, null, null, null, null, null).addTo(router);
 
-    new Monitor(() -> null, new Counters(), new TlsMetrics(new TlsWatch(), () -> Instant.MAX), Runnable::run).watch(router, null);
+    new Monitor(
+            () -> null,
+            new Counters(),
+            new TlsMetrics(new TlsWatch(), () -> Instant.MAX),
+            Runnable::run)
+        .watch(router, null);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);
 

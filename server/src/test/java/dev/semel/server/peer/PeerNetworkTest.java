@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.http.LiveTls;
 import dev.semel.base.ByteWriter;
 import dev.semel.host.port.Network;
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import dev.semel.http.Transport;
 import dev.semel.server.config.FreePorts;
@@ -364,7 +364,8 @@ class PeerNetworkTest {
     tls("theirs", 1);
     Tls theirs = new Credentials(folder.resolve("theirs")).mutualTls(1);
     PeerTls trustingUs =
-        PeerTls.of(new LiveTls(new Tls(ours.clientTls().authority(), theirs.certificate(), theirs.key())));
+        PeerTls.of(
+            new LiveTls(new Tls(ours.clientTls().authority(), theirs.certificate(), theirs.key())));
 
     for (PeerTls tls : new PeerTls[] {trustingUs, null}) {
       End stranger = new End(1, tls);

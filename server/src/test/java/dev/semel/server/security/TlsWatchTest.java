@@ -75,7 +75,8 @@ class TlsWatchTest {
       Files.createSymbolicLink(file, Path.of("..data").resolve(file.getFileName()));
     }
     start(Rule.ANY);
-    Files.move(Files.createSymbolicLink(folder.resolve("..next"), Path.of("..2")), data, ATOMIC_MOVE);
+    Files.move(
+        Files.createSymbolicLink(folder.resolve("..next"), Path.of("..2")), data, ATOMIC_MOVE);
 
     assertThat(settle()).isEmpty();
     assertUses(next);
@@ -102,7 +103,8 @@ class TlsWatchTest {
     X509Bundle next = issued(0, 200);
     write(next);
     Files.writeString(
-        files.certificate(), next.getCertificatePEM() + authority.getCertificatePEM().substring(0, 90));
+        files.certificate(),
+        next.getCertificatePEM() + authority.getCertificatePEM().substring(0, 90));
     assertKeepsTheFirst("own.pem ends within a certificate");
     Files.writeString(files.certificate(), "");
     assertKeepsTheFirst("own.pem holds no valid certificates");
@@ -191,7 +193,10 @@ class TlsWatchTest {
   }
 
   private static CertificateBuilder lasting(int fromDay, int untilDay) {
-    return new CertificateBuilder().subject("CN=own").notBefore(day(fromDay)).notAfter(day(untilDay));
+    return new CertificateBuilder()
+        .subject("CN=own")
+        .notBefore(day(fromDay))
+        .notAfter(day(untilDay));
   }
 
   private static Instant day(int number) {

@@ -1,7 +1,6 @@
 package dev.semel.server.apps.remote;
 
 import dev.semel.http.LiveTls;
-import dev.semel.http.Tls;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.settings.SettingsTable;
 import java.net.URI;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.semel.http.LiveTls;
 import com.sun.net.httpserver.HttpServer;
 import dev.semel.api.Transaction;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
+import dev.semel.http.LiveTls;
 import dev.semel.http.Tls;
 import dev.semel.http.Transport;
 import dev.semel.server.destinations.Secrets;
@@ -79,7 +79,8 @@ class WorkerClientTest {
   }
 
   private void connect(URI url, Duration timeout) {
-    settings = new RemoteSettings("shop", url, "token", timeout, new LiveTls(new Tls(null, null, null)));
+    settings =
+        new RemoteSettings("shop", url, "token", timeout, new LiveTls(new Tls(null, null, null)));
     client = new WorkerClient(settings, secrets, List.of(loops.next()));
   }
 
