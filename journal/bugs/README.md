@@ -44,6 +44,7 @@
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A node restarted with a misspelt table for the outbox](applications/misspelt-outbox-table-starts-a-node.md) | fixed |
 | [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | fixed |
+| [A node that lacked a new route dropped its events](applications/unrouted-event-is-lost-in-a-roll.md) | fixed |
 | [A paused machine repeated a keyed call after two backups had just died](applications/fresh-absence-pays-twice.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
 | [A primary's fast clock delayed erasure on every node](applications/one-fast-clock-delays-erasure-everywhere.md) | fixed |
@@ -423,13 +424,13 @@
 
 | Page | Status |
 |---|---|
-| [A client that started beside another cluster's node could follow that cluster](network/client-starts-with-a-stranger.md) | open |
 | [A 401, 425 or 429 from a gateway that had passed the call on](network/turned-away-after-forwarding.md) | fixed |
 | [A TLS reply that was cut short was kept as whole](network/cut-tls-reply-is-kept-as-whole.md) | fixed |
 | [A body over the limit emptied a balancer](network/large-body-empties-the-balancer.md) | fixed |
 | [A busy primary delayed a refusal](network/busy-primary-delays-a-refusal.md) | fixed |
 | [A call that was cut within its head looked like one with an empty body](network/cut-head-has-no-length.md) | fixed |
 | [A client could pose as a webhook's provider](network/client-poses-as-a-provider.md) | fixed |
+| [A client that started beside another cluster's node could follow that cluster](network/client-starts-with-a-stranger.md) | fixed |
 | [A crowd of TLS clients never got in](network/tls-crowd-never-gets-in.md) | fixed |
 | [A fail-over brought back a wait that an operator had ended](network/retry-leaves-a-logged-wait.md) | fixed |
 | [A forwarding node dropped a wait when the primary changed](network/forwarder-drops-a-wait.md) | fixed |

@@ -125,6 +125,7 @@
 | [Late calls and long replies, at the socket](network/calls-at-the-socket.md) | in force |
 | [Reading HTTP/2 in one array](network/reading-http2.md) | in force |
 | [Retries that cannot multiply the load](network/client-retries.md) | in force |
+| [TLS files are read again, by one watch](network/tls-files-are-read-again.md) | in force |
 | [TLS in one array](network/tls-in-one-array.md) | in force |
 | [One lean HTTP layer](network/http.md) | partly replaced |
 | [Calls as slots](network/calls-as-slots.md) | replaced |
