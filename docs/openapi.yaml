@@ -586,7 +586,7 @@ paths:
       security: [{ monitorToken: [] }]
       responses:
         "200":
-          description: Its number is 0 if there is none.
+          description: Its number is 0 if there is none. Only a node's or the operator's token gets settings.
           content:
             application/json:
               schema:
@@ -595,12 +595,13 @@ paths:
                   cluster: { type: string }
                   deployment: { $ref: "#/components/schemas/Deployment" }
                   loaded: { $ref: "#/components/schemas/Jars" }
+                  given: { $ref: "#/components/schemas/JarSettings" }
         default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: proposeDeployment
       tags: [Node]
       summary: Commit the next deployment, at the primary of the map's group
-      description: The last step of `semel deploy`, once the nodes have stored and checked the jars.
+      description: The last step of `semel deploy`, once the nodes have stored and checked the jars. It must have settings if the present one has, and must have none while a group is below feature level 12.
       security: [{ operatorToken: [] }]
       requestBody:
         required: true
@@ -621,13 +622,23 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, properties: { jars: { $ref: "#/components/schemas/Jars" } } }
+            schema:
+              type: object
+              description: Without settings, the node tries those of its cluster file, unless the cluster has logged some.
+              properties:
+                jars: { $ref: "#/components/schemas/Jars" }
+                settings: { $ref: "#/components/schemas/JarSettings" }
       responses:
         "200":
-          description: The applications, outcome handlers and perhaps renamed settings that are in use, and that these jars lack.
+          description: The applications and outcome handlers that are in use and that these jars lack, the settings that the jars got, and those of the node's cluster file.
           content:
             application/json:
-              schema: { type: object, properties: { dropped: { type: array, items: { type: string } } } }
+              schema:
+                type: object
+                properties:
+                  dropped: { type: array, items: { type: string } }
+                  given: { $ref: "#/components/schemas/JarSettings" }
+                  listed: { $ref: "#/components/schemas/JarSettings" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/jars/{sha256}:
@@ -979,6 +990,14 @@ components:
         type: object
         required: [name, sha256, bytes]
         properties: { name: { type: string }, sha256: { type: string }, bytes: { type: integer } }
+    JarSettings:
+      type: object
+      required: [applications]
+      properties:
+        applications:
+          type: object
+          description: Each application's values by name, with references to secrets as written.
+          additionalProperties: { type: object, additionalProperties: { type: string } }
     Deployment:
       type: object
       required: [number, jars, previous, first]
@@ -987,6 +1006,9 @@ components:
         jars: { $ref: "#/components/schemas/Jars" }
         previous: { $ref: "#/components/schemas/Jars" }
         first: { $ref: "#/components/schemas/Jars" }
+        settings: { $ref: "#/components/schemas/JarSettings" }
+        previousSettings: { $ref: "#/components/schemas/JarSettings" }
+        firstSettings: { type: string, description: The digest of the first settings that were logged. }
     EffectId:
       type: string
       pattern: "^[0-9a-f]{12}-[0-9]+-[0-9]+-[0-9]+$"
@@ -1376,6 +1398,7 @@ components:
         commands: { type: integer, format: int64, description: Those run in this view. }
         waitingRequests: { type: integer }
         deployment: { type: integer, format: int64, description: "The deployment whose jars it runs, or 0." }
+        featureLevel: { type: integer, description: "The group's." }
         pendingOutcomes: { type: integer, format: int64, description: Answers whose outcome handlers keep failing. }
         messages: { $ref: "#/components/schemas/MessageCounts" }
         destinations: { type: array, items: { $ref: "#/components/schemas/Backlog" } }

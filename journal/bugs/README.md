@@ -6,10 +6,6 @@
 
 | Page | Status |
 |---|---|
-| [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | open |
-| [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | open |
-| [A rollback after an upgrade can take a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | open |
-| [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | open |
 | [A waiting timer's command runs at every tick](applications/deferred-timer-runs-every-tick.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
 | [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
@@ -29,21 +25,17 @@
 | [A handler that read a long chain of records from disk started again at each](applications/long-chain-restarts-at-each-record.md) | fixed |
 | [A handler's stack overflow halted its node](applications/deep-recursion-halts-nodes.md) | fixed |
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
-| [A jar that renamed a setting was deployed with its default](applications/renamed-setting-is-deployed-with-its-default.md) | fixed |
+| [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
-| [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | fixed |
 | [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
 | [A machine that wakes can make a call before it has heard the time](applications/woken-machine-calls-before-it-hears.md) | fixed |
 | [A mended worker was shut out for half a minute](applications/mended-worker-is-shut-out-for-half-a-minute.md) | fixed |
 | [A misspelt route dropped its events](applications/misspelt-outbox-route-drops-events.md) | fixed |
 | [A misspelt setting started a node with no jars and no warning](applications/bad-setting-starts-a-node-in-silence.md) | fixed |
-| [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | fixed |
-| [A new disk refused every deployment after a rename](applications/new-disk-refuses-every-deploy-after-a-rename.md) | fixed |
 | [A new primary said that it had no messages](applications/new-primary-lists-no-messages.md) | fixed |
 | [A node restarted with a misspelt table for the outbox](applications/misspelt-outbox-table-starts-a-node.md) | fixed |
-| [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | fixed |
 | [A node that lacked a new route dropped its events](applications/unrouted-event-is-lost-in-a-roll.md) | fixed |
 | [A paused machine repeated a keyed call after two backups had just died](applications/fresh-absence-pays-twice.md) | fixed |
 | [A primary whose clock was a little slow made timers late](applications/slow-primary-makes-timers-late.md) | fixed |
@@ -59,12 +51,12 @@
 | [A refused event was never answered](applications/refused-event-is-never-answered.md) | fixed |
 | [A regular expression in a method reference halted its node](applications/regex-by-method-reference-halts.md) | fixed |
 | [A repeat got 404 while a jar rolled](applications/repeat-gets-404-while-a-jar-rolls.md) | fixed |
+| [A restart only warns of a new setting that is misspelt](applications/restart-takes-a-new-misspelt-setting.md) | fixed |
+| [A rollback after an upgrade can take a renamed setting's default](applications/rollback-after-an-upgrade-takes-a-default.md) | fixed |
 | [A rollback that was run again returned to the bad jar](applications/repeated-rollback-returns-to-the-bad-jar.md) | fixed |
 | [A route on a field that holds an object dropped its events](applications/route-on-an-object-field-drops-events.md) | fixed |
 | [A sandbox ordered timers' names otherwise than a node](applications/sandbox-orders-timers-by-utf-16.md) | fixed |
-| [A setting for the next jar could stop a restart](applications/next-jars-setting-stops-a-restart.md) | fixed |
-| [A setting of the next jar kept nodes down](applications/new-setting-keeps-nodes-down.md) | fixed |
-| [A setting's old name kept every node from loading its jars](applications/kept-old-name-stops-every-node.md) | fixed |
+| [A setting of a cluster's first jar stopped a restart](applications/first-jars-setting-stops-a-restart.md) | fixed |
 | [A slow key shut out a quick key of its handler](applications/slow-key-shuts-out-a-quick-key.md) | fixed |
 | [A slow key shut out its handler's other keys](applications/slow-key-shuts-out-its-handlers-other-keys.md) | fixed |
 | [A standstill went unnoticed if the member that died was a little slow](applications/skewed-absence-pays-twice.md) | fixed |
@@ -78,7 +70,6 @@
 | [A worker's query of a busy key got 413](applications/worker-query-of-a-busy-key-gets-413.md) | fixed |
 | [A worker's restart reordered a key's timers](applications/worker-restart-reorders-timers.md) | fixed |
 | [A wrong clock refused webhooks](applications/wrong-clock-refuses-webhooks.md) | fixed |
-| [After a deployment, a restart took a misspelt setting](applications/restart-after-a-deploy-takes-a-misspelt-setting.md) | fixed |
 | [After a purge, a list had the name of an expired record](applications/purge-lists-an-expired-name.md) | fixed |
 | [After a purge, a repeated event was called taken](applications/repeated-event-is-called-taken.md) | fixed |
 | [An application got a secret's reference as text](applications/application-gets-a-secrets-reference-as-text.md) | fixed |
@@ -87,7 +78,6 @@
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
-| [An upgrade forgot a renamed setting](applications/upgrade-forgets-a-renamed-setting.md) | fixed |
 | [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
@@ -121,6 +111,16 @@
 | [Two paused machines sent a late call, and repeated a keyed one](applications/two-paused-machines-send-a-late-call.md) | fixed |
 | [`semel deploy` says that nothing was deployed after an attempt in doubt](applications/deploy-denies-an-attempt-in-doubt.md) | fixed |
 | [`semel key show` kept a purged key's timers and refusals for a while](applications/key-show-keeps-a-purged-keys-timer-and-refusals.md) | fixed |
+| [A jar that renamed a setting was deployed with its default](applications/renamed-setting-is-deployed-with-its-default.md) | obsolete |
+| [A leftover setting refused a jar with a new, optional one](applications/leftover-setting-refuses-an-optional-one.md) | obsolete |
+| [A name that was listed for the next jar let a restart take a default](applications/listed-name-lets-a-restart-take-a-default.md) | obsolete |
+| [A new disk refused every deployment after a rename](applications/new-disk-refuses-every-deploy-after-a-rename.md) | obsolete |
+| [A node that had missed a deployment could not start first](applications/node-that-missed-a-deploy-starts-first.md) | obsolete |
+| [A setting for the next jar could stop a restart](applications/next-jars-setting-stops-a-restart.md) | obsolete |
+| [A setting of the next jar kept nodes down](applications/new-setting-keeps-nodes-down.md) | obsolete |
+| [A setting's old name kept every node from loading its jars](applications/kept-old-name-stops-every-node.md) | obsolete |
+| [After a deployment, a restart took a misspelt setting](applications/restart-after-a-deploy-takes-a-misspelt-setting.md) | obsolete |
+| [An upgrade forgot a renamed setting](applications/upgrade-forgets-a-renamed-setting.md) | obsolete |
 | [Lifted bars with long keys kept new bars from spreading](applications/lifted-bars-overfill-a-request.md) | obsolete |
 
 ## Cluster
@@ -538,7 +538,6 @@
 | [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | open |
 | [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | open |
 | [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | open |
-| [A second restore runs the old jar with a renamed setting's default](restore/second-restore-runs-the-old-jar-with-a-default.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
@@ -600,7 +599,6 @@
 | [A restore lost acknowledged webhooks, and a restored group's first commands](restore/restore-loses-acknowledged-events.md) | fixed |
 | [A restore on new hosts kept the old hosts' certificates](restore/restore-keeps-the-old-hosts-certificates.md) | fixed |
 | [A restore to an earlier time never asked the receiver](restore/earlier-restore-never-asks-the-receiver.md) | fixed |
-| [A restore to an earlier time ran the old jar with a renamed setting's default](restore/earlier-restore-runs-the-old-jar-with-a-default.md) | fixed |
 | [A restore to an earlier time trusted a hybrid clock that ran ahead](restore/cut-trusts-a-fast-hybrid-clock.md) | fixed |
 | [A restore to before a purge lost the calls that the purge had withdrawn](restore/restore-before-a-purge-loses-calls.md) | fixed |
 | [A restored call was repeated while the old cluster's call still ran](restore/restored-call-is-repeated-while-its-twin-runs.md) | fixed |
@@ -610,6 +608,7 @@
 | [A second detachment under an old name was invisible](restore/reused-detachment-name-passes-for-complete.md) | fixed |
 | [A second restore drew wrong conclusions from the first](restore/second-restore-misreads-the-first.md) | fixed |
 | [A second restore ignored the `detached` line that the first had lacked](restore/second-restore-ignores-the-detached-line.md) | fixed |
+| [A second restore runs the old jar with a renamed setting's default](restore/second-restore-runs-the-old-jar-with-a-default.md) | fixed |
 | [A short-lived history made the archive's checks fail for good](restore/short-lived-history-spoils-the-archives-checks.md) | fixed |
 | [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
 | [A shut-out cluster's next primary fenced its successor out](restore/next-primary-shows-an-unarchived-lift.md) | fixed |
@@ -684,6 +683,7 @@
 | [A restore that jumped twice made every open effect unknown](restore/second-jump-doubts-every-effect.md) | obsolete |
 | [A restore that reused a given-up node's address stopped halfway](restore/restore-reuses-a-given-up-address.md) | obsolete |
 | [A restore that was refused for a wrong clock left that time in the cluster](restore/wrong-clock-spoils-later-restores.md) | obsolete |
+| [A restore to an earlier time ran the old jar with a renamed setting's default](restore/earlier-restore-runs-the-old-jar-with-a-default.md) | obsolete |
 | [A restore trusted an entry that most copies held, and that could still be dropped](restore/restore-trusts-a-fetched-entry.md) | obsolete |
 | [A restored backup of the last release issued third parties' IDs again](restore/old-backup-issues-ids-again.md) | obsolete |
 | [A second restore could land below the receivers' fence](restore/second-restore-below-the-fence.md) | obsolete |

@@ -13,14 +13,15 @@
 | [Lanes for a worker's runs](applications/lanes-for-a-worker.md) | in force |
 | [Listing a key's records, at no cost to writes](applications/listing-a-keys-records.md) | in force |
 | [Messages between keys](applications/messages.md) | in force |
-| [One jar at a time](applications/deploying-a-jar.md) | in force |
 | [Pacing slow runs at a worker](applications/pacing-slow-runs.md) | in force |
 | [Replacing a stuck loop's thread](applications/replacing-a-stuck-thread.md) | in force |
+| [Settings are part of a deployment](applications/settings-in-the-deployment.md) | in force |
 | [Webhooks](applications/webhooks.md) | in force |
 | [Every handler on the loop](applications/handlers-on-the-loop.md) | partly replaced |
 | [Guarding handlers by public means](applications/guard-by-public-means.md) | partly replaced |
 | [Handlers that hang](applications/handlers-that-hang.md) | partly replaced |
 | [Leaving a stuck handler behind](applications/handlers-left-behind.md) | partly replaced |
+| [One jar at a time](applications/deploying-a-jar.md) | partly replaced |
 | [Timers](applications/timers.md) | partly replaced |
 
 ## Cluster

@@ -1,6 +1,6 @@
 # A jar that drops a setting's fallback takes the default
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested [the check for renamed settings](renamed-setting-is-deployed-with-its-default.md) from outside. Earlier releases have it too.
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Left to try.** Asking for `--drop` in both runs is safe. It was not done, because every jar with an optional setting would then need `--drop` to give up another, and that flag also waives the check for missing handlers.
 
-**Test.** `DroppedPartsTest.soIsOneThatWasTheFallbackOfAnUnsetOne`. It is expected to fail.
+**Fix.** [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md). The third jar does not read the kept `fee`, so it is refused.
+
+**Test.** `DeployTest.onlyADeploymentChangesSettingsAndARollbackBringsThemBack`.

@@ -1,6 +1,6 @@
 # A setting of a cluster's first jar stopped a restart
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested from outside.
 
@@ -12,4 +12,6 @@ A cluster had run only the outbox. `[settings.billing]` was added for its first 
 
 **Left to try.** The outbox's settings could be remembered as a jar's are, so that a name which displaces one is still refused.
 
-**Test.** `NodeJarsTest.aSettingOfAFirstJarStopsNoRestart`. It is expected to fail.
+**Fix.** [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md). A first jar's settings go with `--settings`. A node that has them in its file starts and takes that deployment, though it leads no group before.
+
+**Test.** `NodeJarsTest.aSettingOfAFirstJarStopsNoRestartAndThatJarThenLoads`.

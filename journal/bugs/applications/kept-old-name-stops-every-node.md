@@ -1,6 +1,6 @@
 # A setting's old name kept every node from loading its jars
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A leftover setting refused a jar with a new, optional one
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model that tested from outside.
 

@@ -1,6 +1,6 @@
 # A name that was listed for the next jar let a restart take a default
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model that tested from outside.
 

@@ -1,6 +1,6 @@
 # A new disk refused every deployment after a rename
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model that tested from outside.
 

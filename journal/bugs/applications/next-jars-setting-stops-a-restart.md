@@ -1,6 +1,6 @@
 # A setting for the next jar could stop a restart
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # A node that had missed a deployment could not start first
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model, testing from outside.
 

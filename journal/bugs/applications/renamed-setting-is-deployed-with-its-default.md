@@ -1,6 +1,6 @@
 # A jar that renamed a setting was deployed with its default
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model that read the code, as a part of [the rollback's default](rollback-after-an-upgrade-takes-a-default.md). Three nodes of 79ad4966 showed it, with no upgrade.
 

@@ -1,6 +1,6 @@
 # After a deployment, a restart took a misspelt setting
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model, testing from outside.
 

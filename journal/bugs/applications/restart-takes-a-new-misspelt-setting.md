@@ -1,6 +1,6 @@
 # A restart only warns of a new setting that is misspelt
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, testing from outside.
 
@@ -14,4 +14,6 @@ With `daily-limt` added for `daily-limit`, which had never been set, a restarted
 
 **A part that could be fixed.** `fee` had always been 5. A node with a new disk and `fees` in its file charged 0 in the group that it led. With its old disk it exits. Its peers know the name, so these runs do not look alike. But they send one list, of the names that they have now and those that were ever read, and it only excuses names. To refuse by it would stop a node whose setting was rightly removed. A fix needs a second list, and must wait for it before loading the jars.
 
-**Test.** `NodeJarsTest.soDoesOneThatIsSetForTheFirstTime`. It is expected to fail.
+**Fix.** [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md). A restart takes the logged settings, and a deployment refuses the name.
+
+**Test.** `DeployTest.onlyADeploymentChangesSettingsAndARollbackBringsThemBack`, with old and empty disks.

@@ -1,6 +1,6 @@
 # A rollback after an upgrade can take a renamed setting's default
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that read the code. A unit test showed it.
 
@@ -17,4 +17,6 @@ A setting was renamed and its old name removed, although the manual says to keep
 
 **Left to try.** A deployment could record which settings its jars were given. A rollback would then be refused only if one of those is missing, or if there is no such record. That is a new stored field.
 
-**Test.** `NodeJarsTest.aRollbackIsRefusedThoughTheNodeNeverSawItsSettingsOldName`. It is expected to fail.
+**Fix.** [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md). A rollback returns to the logged settings, and is refused if there are none.
+
+**Test.** `DeploymentTest.aRollbackToJarsThatLoggedNoSettingsIsRefused`, and `DeployTest.onlyADeploymentChangesSettingsAndARollbackBringsThemBack`.

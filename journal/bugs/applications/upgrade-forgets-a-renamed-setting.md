@@ -1,6 +1,6 @@
 # An upgrade forgot a renamed setting
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by** a model that tested from outside.
 

@@ -10,4 +10,4 @@ The cluster file had a name for the next jar, or one left by an old jar, and ano
 
 **Fix.** The rule and its list are gone, which reopens [the bug that they were for](restart-takes-a-new-misspelt-setting.md).
 
-**Test.** `NodeJarsTest.aNodeOfAFoundedClusterStartsWithASettingOfTheNextJar`.
+**Test.** `DeploymentKeeperTest.anUpgradedNodeRunsWithoutItsLeftoverNames`.

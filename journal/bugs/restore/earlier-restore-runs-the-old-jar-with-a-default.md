@@ -1,6 +1,6 @@
 # A restore to an earlier time ran the old jar with a renamed setting's default
 
-Status: fixed.
+Status: obsolete since [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md).
 
 **Found by.** A model that tested from outside.
 

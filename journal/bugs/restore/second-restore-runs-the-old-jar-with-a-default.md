@@ -1,6 +1,6 @@
 # A second restore runs the old jar with a renamed setting's default
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model that tested from outside.
 
@@ -10,4 +10,6 @@ Status: open.
 
 **Fixes weighed, not built.** To keep the doubt, or the settings' names, in the archive needs a new field. To doubt defaults at every restore would stop ordinary restores whose file has an unread name beside an optional setting.
 
-**Test.** `FolderRestoreTest.aSecondRestoreKeepsTheDoubtOfTheFirst` is expected to fail.
+**Fix.** [Settings are part of a deployment](../../decisions/applications/settings-in-the-deployment.md). Every restore brings the logged settings back. If there are none, it has the cluster file checked strictly.
+
+**Test.** `FolderRestoreTest.aSecondRestoreKeepsTheSettingsOrTheDoubtOfTheFirst`, and `DeploymentKeeperTest`.

@@ -1,6 +1,6 @@
 # One jar at a time
 
-Status: in force.
+Status: partly replaced by [Settings are part of a deployment](settings-in-the-deployment.md).
 
 ## The problem
 

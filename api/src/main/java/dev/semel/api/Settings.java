@@ -10,8 +10,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An application's settings from the cluster file. Read them in {@link Application#register}: a bad
- * value stops the node from starting, and so does a setting that was not read by then.
+ * An application's settings, which are part of its deployment. Read them in {@link
+ * Application#register}: a bad value refuses the deployment, and so does a setting that was not
+ * read by then.
  */
 public final class Settings {
   public static final Settings NONE = new Settings(Map.of());
@@ -48,11 +49,6 @@ public final class Settings {
   /** The names of the settings that nobody has asked for, which are likely misspelt. */
   public List<String> unread() {
     return values.keySet().stream().filter(name -> !read.contains(name)).sorted().toList();
-  }
-
-  /** The names that were asked for, and are set. */
-  public List<String> given() {
-    return read.stream().filter(values::containsKey).sorted().toList();
   }
 
   /** The names that were asked for, and took their defaults. */

@@ -17,25 +17,59 @@ import java.util.concurrent.atomic.AtomicReference;
  * Thread-safe.
  */
 public final class NodeApplications {
-  /** How far a node's jars have come. */
+  /** How far a node's jars and their settings have come. */
   public enum Standing {
+    /** The node could not load what its cluster file names, and has loaded nothing since. */
+    REFUSED,
     /** Its cluster file names them. */
     LISTED,
     /** Most nodes' files name them, so a group whose log names no jars may take them. */
     AGREED,
+    /** The jars are committed without settings, so those are the cluster file's. */
+    SETTINGS_LISTED,
+    /** The nodes have agreed on those settings, so a group may log them. */
+    SETTINGS_AGREED,
     COMMITTED
   }
 
-  /** A deployment's handlers, by their application's name. */
+  /**
+   * A deployment's handlers, by their application's name.
+   *
+   * @param deployment with the settings that the handlers were given, even if none are logged
+   */
   public record Installed(Deployment deployment, Standing standing, Map<String, Handlers> apps) {
-    /** The deployment if it is committed, and otherwise {@link Deployment#NONE}. */
+    /** As much of the deployment as is committed, which may be {@link Deployment#NONE}. */
     public Deployment committed() {
-      return standing == Standing.COMMITTED ? deployment : Deployment.NONE;
+      return switch (standing) {
+        case REFUSED, LISTED, AGREED -> Deployment.NONE;
+        case SETTINGS_LISTED, SETTINGS_AGREED -> deployment.withoutSettings();
+        case COMMITTED -> deployment;
+      };
     }
 
-    /** Whether a group whose log names this deployment must switch to these handlers. */
-    public boolean replaces(Deployment named) {
-      return standing == Standing.AGREED ? named.number() == 0 : committed().comesAfter(named);
+    /** Whether a group whose log names this deployment may run these handlers. */
+    public boolean runs(Deployment named) {
+      return standing != Standing.REFUSED
+          && named.isMetBy(deployment.jars(), deployment.settings());
+    }
+
+    /**
+     * What a group's log must name next, which is most often what it names now.
+     *
+     * @param logsSettings whether the group's feature level allows that. First jars wait for it,
+     *     since a node with a stray file would otherwise run them with its own settings.
+     */
+    public Deployment successorOf(Deployment named, boolean logsSettings) {
+      Deployment own = committed();
+      Deployment next = named.later(logsSettings ? own : own.withoutSettings());
+      if (!logsSettings || next.hasSettings()) {
+        return next;
+      }
+      return switch (standing) {
+        case AGREED -> next.number() == 0 ? deployment : next;
+        case SETTINGS_AGREED -> next.equals(own) ? deployment : next;
+        case REFUSED, LISTED, SETTINGS_LISTED, COMMITTED -> next;
+      };
     }
   }
 
@@ -65,6 +99,18 @@ public final class NodeApplications {
     return builtIn;
   }
 
+  /**
+   * What a group may run while the node lacks its jars. A refused cluster file may have misspelt
+   * the outbox's table, and the outbox would then refuse its clients' calls for good.
+   */
+  public Map<String, Handlers> withoutJars() {
+    Map<String, Handlers> apps = new HashMap<>(builtIn);
+    if (installed.standing == Standing.REFUSED && newest().number() == 0) {
+      apps.remove(Handlers.OUTBOX);
+    }
+    return apps;
+  }
+
   public Installed installed() {
     return installed;
   }
@@ -89,13 +135,13 @@ public final class NodeApplications {
     return now.standing == Standing.LISTED && now.deployment.number() > newest().number();
   }
 
-  /** Whether some group may name jars that this node has not loaded. */
+  /** Whether some group may name jars or settings that this node has not loaded. */
   public boolean isBehind() {
     Deployment wanted = newest();
     Installed now = installed;
-    return awaitsAgreement()
-        || (wanted.comesAfter(now.committed())
-            && !Deployment.same(wanted.jars(), now.deployment.jars()));
+    return now.standing == Standing.REFUSED
+        || awaitsAgreement()
+        || (!now.runs(wanted) && wanted.comesAfter(now.committed()));
   }
 
   private static Map<String, Handlers> add(

@@ -1,13 +1,18 @@
 package dev.semel.cli;
 
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.cli.terminal.Output;
 import dev.semel.format.Deployment;
+import dev.semel.format.JarSettings;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.deploy.Deployer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "deploy",
     description = {
-      "Replaces the cluster's jars, with no restart, and waits until every group runs them.",
+      "Replaces the cluster's jars or their settings, with no restart, and waits until every group runs them.",
       "Nothing changes unless every node that answers can load them."
           + " A node that is down fetches them when it returns."
     })
@@ -29,32 +34,80 @@ final class DeployCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "JAR",
-      description = "All the jars that are to run: the cluster file's `applications` unless told.")
+      description =
+          "All the jars that are to run. Unless told, the present ones with --settings,"
+              + " and otherwise the cluster file's `applications`.")
   private @Nullable List<Path> jars;
 
-  @Option(names = "--rollback", description = "Go back to the jars that ran before these.")
+  @Option(
+      names = "--settings",
+      paramLabel = "FILE",
+      description =
+          "A file with all the jars' [settings.APP] tables, such as the cluster file."
+              + " Without it, the present settings stay.")
+  private @Nullable Path settingsFile;
+
+  @Option(
+      names = "--show-settings",
+      description = "Only print the deployed settings, in the form that --settings takes.")
+  private boolean shows;
+
+  @Option(
+      names = "--rollback",
+      description = "Go back to the jars and the settings that ran before these.")
   private boolean rollsBack;
 
   @Option(
       names = "--drop",
       description =
-          "Go on although the jars lack an application, an outcome handler or a setting that is in use.")
+          "Go on although the jars lack an application or an outcome handler that is in use.")
   private boolean mayDrop;
 
   @Override
   public Integer call() throws Exception {
     ClusterFile file = config.read();
-    List<Path> files = jars == null ? file.applications() : jars;
-    if (rollsBack ? jars != null : files.isEmpty()) {
-      throw new IllegalArgumentException("give either the jars to deploy, or --rollback");
+    boolean hasContent = jars != null || settingsFile != null;
+    if (shows ? hasContent || rollsBack : hasContent && rollsBack) {
+      throw new IllegalArgumentException(
+          "give either the jars and settings to deploy, or --rollback, or --show-settings");
     }
+    JarSettings settings = settingsFile == null ? null : ClusterFile.settingsToDeploy(settingsFile);
+    Set<Deployer.Leave> leaves = mayDrop ? Set.of(Deployer.Leave.DROP) : Set.of();
     Duration timeout = wait.orElse(Duration.ofMinutes(1));
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
       Deployer deployer = new Deployer(admin, output::progress);
-      Deployment made = rollsBack ? deployer.rollBack(mayDrop) : deployer.deploy(files, mayDrop);
+      if (shows) {
+        show(deployer.current().settings());
+        return 0;
+      }
+      Deployment made =
+          rollsBack
+              ? deployer.rollBack(leaves)
+              : deployer.deploy(files(file, deployer.current()), settings, leaves);
       deployer.await(made, timeout);
-      output.result(made, "Every group runs " + made + ".");
+      output.result(made.withoutSettings(), "Every group runs " + made + ".");
       return 0;
     }
+  }
+
+  /** It is empty for the present jars. */
+  private List<Path> files(ClusterFile file, Deployment current) {
+    if (jars != null) {
+      return jars;
+    } else if (settingsFile != null && current.number() > 0) {
+      return List.of();
+    } else if (file.applications().isEmpty()) {
+      throw new IllegalArgumentException("give either the jars to deploy, or --rollback");
+    }
+    return file.applications();
+  }
+
+  private void show(@Nullable JarSettings logged) throws IOException {
+    if (logged == null) {
+      throw new IOException(
+          "no node gave logged settings: either none are logged yet, and the nodes run with their cluster files', or you lack operator.token");
+    }
+    var tables = Map.of("settings", logged.applications());
+    output.result(tables, new TomlMapper().writeValueAsString(tables).strip());
   }
 }

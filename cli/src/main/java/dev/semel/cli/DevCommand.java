@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -124,12 +125,14 @@ final class DevCommand implements Callable<Integer> {
     }
   }
 
-  /** Unlike a real cluster, this one runs whatever its file names at each start. */
+  /** Unlike a real cluster, this one runs the jars and the settings of its file at each start. */
   private void deploy(ClusterFile file) throws Exception {
     if (!file.applications().isEmpty()) {
       try (ClusterAdmin admin = new ClusterAdmin(file)) {
         Deployer deployer = new Deployer(admin, _ -> {});
-        deployer.await(deployer.deploy(file.applications(), true), PATIENCE);
+        var leaves = EnumSet.allOf(Deployer.Leave.class);
+        deployer.await(
+            deployer.deploy(file.applications(), file.writtenSettings(), leaves), PATIENCE);
       }
     }
   }

@@ -477,6 +477,7 @@ public final class GroupEngine {
         primaryLog.view(),
         opened,
         parts == null ? 0 : parts.runner.deployment(),
+        parts == null ? 0 : parts.log.featureLevel(),
         parts == null ? 0 : parts.runner.commandCount(),
         requests.size() + begun(),
         parts == null ? 0 : parts.outbox.pendingOutcomes(),

@@ -106,7 +106,8 @@ class WorkerRunsTest {
     assertThat(details()).containsExactly("the outcome handler paid waits: it is down");
 
     var node = group.engine.applications();
-    Deployment next = Deployment.NONE.next(List.of(new Deployment.Jar("a", "0".repeat(64), 1)));
+    Deployment next =
+        Deployment.NONE.next(List.of(new Deployment.Jar("a", "0".repeat(64), 1)), null);
     node.install(new Installed(next, Standing.COMMITTED, node.builtIn()));
     group.runSeconds(1);
     group.applications = List.of();

@@ -10,6 +10,8 @@ public enum GroupField implements Fields.Field {
   FULL_RESTART(5),
   /** The {@link Deployment} whose jars the group runs. */
   DEPLOYMENT(3),
+  /** The {@link JarSettings} of that deployment, from feature level 12 on. */
+  DEPLOYED_SETTINGS(90),
 
   /** The group time in seconds before which no new lifetime starts. */
   LIFETIMES_START(20),

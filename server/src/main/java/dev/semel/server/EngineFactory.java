@@ -44,7 +44,7 @@ record EngineFactory(
     List<Application> all = new ArrayList<>(applications.builtIn(ports::applications));
     Map<String, Settings> settings = new TreeMap<>();
     for (Application app : all) {
-      settings.put(app.name(), new Settings(file.settings().getOrDefault(app.name(), Map.of())));
+      settings.put(app.name(), file.settingsOf(app.name()));
     }
     all.add(new MapAuthority());
     Secrets secrets = new Secrets(file.folder(), System.getenv());

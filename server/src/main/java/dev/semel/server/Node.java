@@ -27,7 +27,6 @@ import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
-import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.DataFolder.MapFile;
 import dev.semel.server.deploy.DeploymentCalls;
@@ -171,14 +170,14 @@ public final class Node implements AutoCloseable {
             options.data(),
             engineFactory.applications(),
             applications,
-            () -> ClusterFile.settingsIn(options.config()),
+            options.config(),
             next -> {
               Host host = supervisor.host();
               ArchiveSetup.storeJars(
                   next, archive, maps.map(), host == null ? null : host.archiveStatus());
             });
     List<NodeEntry> peers = listed.stream().filter(it -> it.id() != self.id()).toList();
-    jars.start(options.file(), startedBlank, () -> DeploymentCalls.newestNumbers(jarCalls, peers));
+    jars.start(options.file(), startedBlank, () -> DeploymentCalls.isAnyFounded(jarCalls, peers));
     deployments =
         new DeploymentKeeper(
             applications,
@@ -188,6 +187,7 @@ public final class Node implements AutoCloseable {
             supervisor::submit,
             threads.blocking("jars"),
             random);
+    deployments.loadStored();
     reporter =
         new StatusReporter(
             self,
@@ -371,8 +371,9 @@ public final class Node implements AutoCloseable {
       state = supervisor.host() == null ? NodeStatus.State.STARTING : NodeStatus.State.SERVING;
     }
     List<String> warnings = new ArrayList<>(jars.warnings());
-    deployments.warning().ifPresent(warnings::add);
-    return reporter.status(state, map, deployments.newest(), healer.liveness(), warnings);
+    warnings.addAll(deployments.warnings());
+    return reporter.status(
+        state, map, deployments.newest().withoutSettings(), healer.liveness(), warnings);
   }
 
   /**

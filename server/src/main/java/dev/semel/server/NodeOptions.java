@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node is started with.
  *
- * @param config where the cluster file is; a deployment reads its settings again
+ * @param config where the cluster file is, so that a change of its applications' settings is
+ *     noticed
  * @param bind the host to listen on, if not those of the cluster file
  * @param insecure whether the operator accepts unprotected traffic beyond this machine
  */

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Deployments beside an archive that takes requests and answers none. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ArchiveSetupTest {
-  private static final Deployment NEXT = Deployment.NONE.next(List.of());
+  private static final Deployment NEXT = Deployment.NONE.next(List.of(), null);
 
   private final Semaphore asked = new Semaphore(0);
   private volatile CompletableFuture<Boolean> answers = CompletableFuture.completedFuture(true);

@@ -3,13 +3,15 @@ package dev.semel.engine.command;
 import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
 import dev.semel.format.Deployment;
+import dev.semel.format.FeatureLevel;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The handlers that a primary may run: the built-in ones, and those of the jars that its log names.
+ * The handlers that a primary may run: the built-in ones, and those of the jars and the settings
+ * that its log names.
  */
 public final class GroupApplications {
   private final NodeApplications node;
@@ -33,15 +35,16 @@ public final class GroupApplications {
   /** Logs the switch to the node's jars if they are later ones. Call it between two decisions. */
   public void follow() {
     NodeApplications.Installed installed = node.installed();
-    Deployment offered = installed.deployment();
-    if (installed.replaces(named)) {
-      named = offered;
+    Deployment next =
+        installed.successorOf(named, log.featureLevel() >= FeatureLevel.FEWER_CHOICES);
+    if (!next.equals(named)) {
+      named = next;
       log.setGroupFields(named.addedTo(log.groupFields()));
       log.requestFlush();
       namedOp = log.tipOp();
     }
-    hasJars = Deployment.same(offered.jars(), named.jars());
-    apps = hasJars ? installed.apps() : node.builtIn();
+    hasJars = installed.runs(named);
+    apps = hasJars ? installed.apps() : node.withoutJars();
     if (log.isCommitted(namedOp)) {
       node.onCommitted(named);
     }
@@ -68,9 +71,10 @@ public final class GroupApplications {
     if (handlers == null && !hasJars) {
       return new GroupReply.Failure(
           GroupReply.Problem.OVERLOADED,
-          named.number() == 0
-              ? "most nodes have yet to start with the same jars; if theirs differ, run `semel deploy`"
-              : "the primary has yet to load " + named);
+          (named.number() == 0
+                  ? "the nodes have yet to load and agree on their first jars and settings"
+                  : "the primary has yet to load " + named)
+              + "; try again, and see `semel status` if this lasts");
     }
     return new GroupReply.Failure(
         GroupReply.Problem.NOT_FOUND,

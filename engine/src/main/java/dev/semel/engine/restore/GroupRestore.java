@@ -1,7 +1,6 @@
 package dev.semel.engine.restore;
 
 import dev.semel.format.EntryTime;
-import dev.semel.format.GroupField;
 import dev.semel.format.Range;
 import dev.semel.format.RowKey;
 import dev.semel.format.destination.DestinationKind;
@@ -18,7 +17,6 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +38,6 @@ public final class GroupRestore {
    * @param wallMillis the time of the last entry that was kept, or 0 if it has none
    * @param messageGaps the other groups that have lost messages or answers that this one has heard
    * @param highestView among all the entries that were read
-   * @param undoesDeployment whether the group ran another deployment after the cut
    */
   public record Result(
       int group,
@@ -48,8 +45,7 @@ public final class GroupRestore {
       long openEffects,
       long droppedCommands,
       List<Integer> messageGaps,
-      long highestView,
-      boolean undoesDeployment) {}
+      long highestView) {}
 
   /** The state once the last entry to be kept has been stored. */
   private record AfterCut(HistoryStart start, RestoreLedger ledger, CarriedRows carried) {}
@@ -63,7 +59,6 @@ public final class GroupRestore {
   private @Nullable EntryScanner scanner;
 
   private long highestView;
-  private boolean undoesDeployment;
 
   /** {@code store} applies entries to the rows. */
   public GroupRestore(Cut cut, Rows rows, Consumer<List<Entry>> store, Consumer<Finding> findings) {
@@ -124,7 +119,6 @@ public final class GroupRestore {
     found.values().forEach(row -> after.carried.add(row, metadata.clockMillis()));
     after.ledger.bridgeGap(checkpoint, metadata);
     scanner = new EntryScanner(rows, metadata.encode());
-    noteDeployment(metadata);
   }
 
   /** Whether every entry that is to be kept has been added. */
@@ -146,8 +140,7 @@ public final class GroupRestore {
         open,
         after.carried.droppedCommands(),
         after.start.messageGaps(),
-        highestView,
-        undoesDeployment);
+        highestView);
   }
 
   private boolean isKept(Entry entry) {
@@ -208,11 +201,5 @@ public final class GroupRestore {
     after.ledger.add(scanner.scan(entry, CarriedRows::isCarried, written::add), scanner.metadata());
     long clockMillis = scanner.metadata().clockMillis();
     written.forEach(row -> after.carried.add(row, clockMillis));
-    noteDeployment(scanner.metadata());
-  }
-
-  private void noteDeployment(GroupMetadata later) {
-    byte[] restored = afterCut().start.restored().fields().bytes(GroupField.DEPLOYMENT);
-    undoesDeployment |= !Arrays.equals(restored, later.fields().bytes(GroupField.DEPLOYMENT));
   }
 }

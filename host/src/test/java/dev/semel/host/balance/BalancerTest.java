@@ -223,7 +223,7 @@ class BalancerTest {
             false,
             "");
     return new PrimaryReport(
-        0, 1, true, 0, 0, 0, 0, MessageCounts.NONE, List.of(pay), Map.of(), TimerStatus.NONE);
+        0, 1, true, 0, 0, 0, 0, 0, MessageCounts.NONE, List.of(pay), Map.of(), TimerStatus.NONE);
   }
 
   private void node(int id, int groups) {

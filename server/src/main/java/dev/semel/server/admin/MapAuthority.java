@@ -91,7 +91,11 @@ public final class MapAuthority implements Application {
 
   private static Object deploy(Transaction transaction, byte[] json) {
     Deployment next = StatusJson.read(json, Deployment.class);
-    Deployment last = transaction.get(DEPLOYMENT, Deployment.class).orElse(Deployment.NONE);
+    Deployment last =
+        transaction
+            .get(DEPLOYMENT, byte[].class)
+            .map(it -> StatusJson.read(it, Deployment.class))
+            .orElse(Deployment.NONE);
     if (next.number() <= last.number() && !next.equals(last)) {
       throw Refusal.conflict("another deployment came first");
     }

@@ -1,5 +1,7 @@
 package dev.semel.server.config;
 
+import dev.semel.api.Settings;
+import dev.semel.format.JarSettings;
 import dev.semel.server.destinations.Secrets;
 import dev.semel.server.settings.BadSetting;
 import java.nio.file.Path;
@@ -9,32 +11,27 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Fills in the secrets in applications' settings. Only a node does so, since only it has them. */
-final class ApplicationSecrets {
+public final class ApplicationSecrets {
   /** Any other text in braces is the application's own, such as a template. */
-  private static final Pattern REFERENCE = Pattern.compile("\\$\\{(env|file):[^}]*}?");
+  public static final Pattern REFERENCE = Pattern.compile("\\$\\{(env|file):[^}]*}?");
 
   private ApplicationSecrets() {}
 
-  static Map<String, Map<String, String>> fill(
-      Map<String, Map<String, String>> settings, Path folder) {
+  /** One application's settings. Relative paths start at the cluster file's {@code folder}. */
+  public static Settings fill(JarSettings written, String app, Path folder) {
     Secrets secrets = new Secrets(folder, System.getenv());
-    Map<String, Map<String, String>> filled = new TreeMap<>();
-    settings.forEach(
-        (app, written) -> {
-          Map<String, String> values = new TreeMap<>(written);
-          values.replaceAll(
-              (name, text) -> {
-                try {
-                  return REFERENCE
-                      .matcher(text)
-                      .replaceAll(it -> Matcher.quoteReplacement(secrets.expand(it.group())));
-                } catch (IllegalArgumentException e) {
-                  throw new BadSetting(
-                      "settings." + app + "." + name + " is not valid: " + e.getMessage());
-                }
-              });
-          filled.put(app, values);
+    Map<String, String> values = new TreeMap<>(written.of(app));
+    values.replaceAll(
+        (name, text) -> {
+          try {
+            return REFERENCE
+                .matcher(text)
+                .replaceAll(it -> Matcher.quoteReplacement(secrets.expand(it.group())));
+          } catch (IllegalArgumentException e) {
+            throw new BadSetting(
+                "settings." + app + "." + name + " is not valid: " + e.getMessage());
+          }
         });
-    return filled;
+    return new Settings(values);
   }
 }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import dev.semel.api.Settings;
+import dev.semel.format.JarSettings;
 import dev.semel.primary.port.Limits;
 import dev.semel.server.apps.remote.RemoteSettings;
 import dev.semel.server.destinations.DestinationSettings;
@@ -56,7 +58,7 @@ public record ClusterFile(
     List<NodeEntry> nodes,
     List<String> hostNames,
     List<Path> applications,
-    Map<String, Map<String, String>> writtenSettings,
+    JarSettings writtenSettings,
     List<DestinationSettings> destinations,
     List<RemoteSettings> remotes,
     Webhooks webhooks,
@@ -90,16 +92,33 @@ public record ClusterFile(
     }
   }
 
-  /** Reads only the applications' settings, which a deployment takes with no restart. */
-  public static Map<String, Map<String, String>> settingsIn(Path file) throws IOException {
+  /** Reads only the applications' settings, whatever else the file has. */
+  public static JarSettings settingsIn(Path file) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
-    return ApplicationSecrets.fill(
-        settings(new SettingsTable(parse(file), folder).table("settings")), folder);
+    return settings(new SettingsTable(parse(file), folder).table("settings"));
   }
 
-  /** Each application's settings, with their secrets. */
-  public Map<String, Map<String, String>> settings() {
-    return ApplicationSecrets.fill(writtenSettings, folder);
+  /**
+   * Reads the applications' settings from a cluster file, or from a file that has nothing else. A
+   * misspelt table is refused, since its settings would otherwise take their defaults.
+   */
+  public static JarSettings settingsToDeploy(Path file) throws IOException {
+    SettingsTable top = new SettingsTable(parse(file), file.toAbsolutePath().resolveSibling(""));
+    if (top.has("nodes")) {
+      return read(file).writtenSettings;
+    }
+    try {
+      JarSettings settings = settings(top.table("settings"));
+      top.refuseUnknown();
+      return settings;
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting(file + ": " + e.getMessage());
+    }
+  }
+
+  /** An application's settings, with their secrets. */
+  public Settings settingsOf(String application) {
+    return ApplicationSecrets.fill(writtenSettings, application, folder);
   }
 
   /** The node with this number, which must be listed. */
@@ -260,7 +279,7 @@ public record ClusterFile(
     return region.isEmpty() ? zone : region + "/" + zone;
   }
 
-  private static Map<String, Map<String, String>> settings(SettingsTable all) {
+  private static JarSettings settings(SettingsTable all) {
     Map<String, Map<String, String>> settings = new TreeMap<>();
     for (String application : all.names()) {
       SettingsTable own = all.table(application);
@@ -268,7 +287,7 @@ public record ClusterFile(
       own.names().forEach(name -> values.put(name, own.scalar(name)));
       settings.put(application, values);
     }
-    return settings;
+    return new JarSettings(settings);
   }
 
   /** How many groups {@code semel init} founds. */

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.base.Digests;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.JarSettings;
 import dev.semel.http.HttpResponse;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.MapAuthority;
@@ -22,6 +25,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +36,22 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deploys jars from outside the cluster. Nothing changes until one request commits the deployment,
- * and after that the nodes finish it by themselves. Every method blocks.
+ * Deploys jars and their settings from outside the cluster. Nothing changes until one request
+ * commits the deployment, and after that the nodes finish it by themselves. Every method blocks.
  */
 public final class Deployer {
   private static final int MOST_ATTEMPTS = 10;
+
+  /** Groups reach the new level by themselves, a moment after their last member has. */
+  private static final Duration RAISE_PATIENCE = Duration.ofSeconds(10);
+
+  /** What an operator lets a deployment do, though it is most often a mistake. */
+  public enum Leave {
+    /** To lack what {@link DroppedParts} lists. */
+    DROP,
+    /** To log values that look like secrets. */
+    LOG_SECRETS
+  }
 
   /** One attempt to commit a deployment. It gives null if no answer came. */
   interface Proposal {
@@ -47,7 +62,7 @@ public final class Deployer {
   private final Consumer<String> progress;
   private final ClusterStatus status;
   private final List<NodeEntry> nodes;
-  private Deployment current = Deployment.NONE;
+  private final Deployment current;
 
   public Deployer(ClusterAdmin admin, Consumer<String> progress)
       throws IOException, InterruptedException {
@@ -59,18 +74,111 @@ public final class Deployer {
             .filter(node -> status.isServing(node.id()))
             .map(node -> admin.addressOf(node.id(), status.map()))
             .toList();
-    for (var known : onEach(nodes, node -> DeploymentCalls.newest(admin.client(), node))) {
-      current = current.later(known.deployment());
-    }
+    current =
+        onEach(nodes, node -> DeploymentCalls.newest(admin.client(), node)).stream()
+            .map(DeploymentCalls.Known::deployment)
+            .reduce(Deployment.NONE, Deployment::later);
+  }
+
+  /** The latest deployment that any node knew of at the start. */
+  public Deployment current() {
+    return current;
   }
 
   /**
-   * Commits a deployment of these files. If they run already, nodes only read their settings again.
+   * Commits a deployment of these files, or of the present jars if there are none. Even if nothing
+   * changes, nodes read their secrets again.
    *
-   * @param mayDrop whether they may lack what {@link DroppedParts} lists
+   * @param settings null to keep the present ones. If none are logged, the nodes' files give them.
    */
-  public Deployment deploy(List<Path> files, boolean mayDrop)
+  public Deployment deploy(List<Path> files, @Nullable JarSettings settings, Set<Leave> leaves)
       throws IOException, InterruptedException {
+    boolean logsSettings = mayLogSettings(settings != null || current.hasSettings());
+    List<Jar> jars = files.isEmpty() ? resend(current.jars()) : send(files);
+    List<DeploymentCalls.Checked> checks =
+        check(jars, settings == null ? current.settings() : settings, leaves);
+    SettingsChoice choice = new SettingsChoice(current, checks, progress);
+    JarSettings chosen = settings == null ? choice.present() : choice.given(settings);
+    if (!leaves.contains(Leave.LOG_SECRETS)) {
+      JarSettings logged = Objects.requireNonNullElse(current.settings(), JarSettings.NONE);
+      refuse(SettingsFindings.secretsIn(chosen.without(logged::has)));
+    }
+    return commit(current.next(jars, logsSettings ? chosen : null));
+  }
+
+  /** Commits a deployment of the jars and the settings that ran before the present ones. */
+  public Deployment rollBack(Set<Leave> leaves) throws IOException, InterruptedException {
+    Deployment next = current.rolledBack();
+    var _ = mayLogSettings(true);
+    var _ = check(resend(next.jars()), next.settings(), leaves);
+    return commit(next);
+  }
+
+  /** Waits until every group runs this deployment. */
+  public void await(Deployment deployment, Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    try {
+      var _ = admin.await(it -> it.groupsBefore(deployment).isEmpty(), timeout);
+    } catch (TimeoutException e) {
+      throw new TimeoutException(
+          "deployment %d is committed, and the remaining groups will switch by themselves; %s"
+              .formatted(deployment.number(), e.getMessage()));
+    }
+    Deployment last = newest();
+    if (last.comesAfter(deployment) && !deployment.isMetBy(last.jars(), last.settings())) {
+      throw new IOException("this deployment has already been replaced, by " + last);
+    }
+  }
+
+  static void refuse(List<String> findings) {
+    if (!findings.isEmpty()) {
+      throw new BadSetting("nothing was deployed, because " + String.join("; ", findings));
+    }
+  }
+
+  /** A node that no longer answers is left out. */
+  private Deployment newest() {
+    return nodes.stream()
+        .map(node -> DeploymentCalls.newest(admin.client(), node).thenApply(it -> it.deployment()))
+        .toList()
+        .stream()
+        .map(answer -> answer.exceptionally(_ -> Deployment.NONE).join())
+        .reduce(Deployment.NONE, Deployment::later);
+  }
+
+  /** A group below level 12 may get a primary that knows only its own cluster file's settings. */
+  private boolean mayLogSettings(boolean must) throws IOException, InterruptedException {
+    boolean isUpgraded =
+        status.unreachable().isEmpty()
+            && status.answers().values().stream()
+                .map(it -> it.condition().featureLevel())
+                .allMatch(level -> level == 0 || level >= FeatureLevel.FEWER_CHOICES);
+    try {
+      if (!logsSettings(status)) {
+        var _ = admin.await(this::logsSettings, isUpgraded ? RAISE_PATIENCE : Duration.ZERO);
+      }
+      return true;
+    } catch (TimeoutException notYet) {
+      if (must) {
+        throw new IOException(
+            "nothing was deployed, because some groups cannot log settings yet. A group can once all its members have been up together on this release, so start or upgrade the other nodes"
+                + (current.hasSettings()
+                    ? ""
+                    : ". Until then, put the settings into each node's cluster file, and deploy without --settings"),
+            notYet);
+      }
+      return false;
+    }
+  }
+
+  /** Once settings are logged, a group that is between two primaries need not be waited for. */
+  private boolean logsSettings(ClusterStatus now) {
+    List<PrimaryReport> reports = now.primaries();
+    return (current.hasSettings() || reports.size() == now.map().groups())
+        && reports.stream().allMatch(it -> it.featureLevel() >= FeatureLevel.FEWER_CHOICES);
+  }
+
+  private List<Jar> send(List<Path> files) throws IOException {
     Map<Jar, byte[]> contents = new LinkedHashMap<>();
     for (Path file : files) {
       Jar jar = JarFiles.describe(file);
@@ -83,44 +191,14 @@ public final class Deployer {
     for (var each : contents.entrySet()) {
       upload(each.getKey(), each.getValue());
     }
-    List<Jar> jars = List.copyOf(contents.keySet());
-    return commit(
-        Deployment.same(jars, current.jars()) ? keepingPrevious(jars) : current.next(jars),
-        mayDrop);
+    return List.copyOf(contents.keySet());
   }
 
-  /**
-   * Commits a deployment of the jars that ran before the present ones. They stay its previous jars,
-   * so a rollback that is run again does not return to those that it replaced.
-   */
-  public Deployment rollBack(boolean mayDrop) throws IOException, InterruptedException {
-    if (current.previous().isEmpty()) {
-      throw new IllegalArgumentException("no jar was deployed before the present ones");
-    }
-    for (Jar jar : current.previous()) {
+  private List<Jar> resend(List<Jar> jars) throws IOException {
+    for (Jar jar : jars) {
       upload(jar, download(jar));
     }
-    return commit(keepingPrevious(current.previous()), mayDrop);
-  }
-
-  private Deployment keepingPrevious(List<Jar> jars) {
-    return new Deployment(current.number() + 1, jars, current.previous(), current.first());
-  }
-
-  /** Waits until every group runs this deployment. */
-  public void await(Deployment deployment, Duration timeout)
-      throws IOException, InterruptedException, TimeoutException {
-    try {
-      Deployment last =
-          admin.await(it -> it.groupsBefore(deployment).isEmpty(), timeout).deployment();
-      if (last.comesAfter(deployment) && !Deployment.same(last.jars(), deployment.jars())) {
-        throw new IOException("these jars have already been replaced, by " + last);
-      }
-    } catch (TimeoutException e) {
-      throw new TimeoutException(
-          "deployment %d is committed, and the remaining groups will switch by themselves; %s"
-              .formatted(deployment.number(), e.getMessage()));
-    }
+    return jars;
   }
 
   private void upload(Jar jar, byte[] content) throws IOException {
@@ -129,7 +207,7 @@ public final class Deployer {
   }
 
   /** A node that joined after a jar was replaced does not have it. */
-  private byte[] download(Jar jar) throws IOException {
+  public byte[] download(Jar jar) throws IOException {
     for (NodeEntry node : nodes) {
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       byte[] part;
@@ -149,8 +227,8 @@ public final class Deployer {
         "no node gave " + jar + "; check that you have operator.token, or deploy its file");
   }
 
-  private Deployment commit(Deployment next, boolean mayDrop)
-      throws IOException, InterruptedException {
+  private List<DeploymentCalls.Checked> check(
+      List<Jar> jars, @Nullable JarSettings settings, Set<Leave> leaves) throws IOException {
     for (ClusterStatus.Group group : status.groups()) {
       if (group.members().stream().filter(status::isServing).count()
           <= group.members().size() / 2) {
@@ -159,22 +237,33 @@ public final class Deployer {
       }
     }
     // One node goes first, so that a jar which ends its process ends only one.
+    List<DeploymentCalls.Checked> checks = new ArrayList<>();
     Set<String> dropped = new TreeSet<>();
     for (List<NodeEntry> some : List.of(nodes.subList(0, 1), nodes.subList(1, nodes.size()))) {
-      onEach(some, node -> DeploymentCalls.check(admin.client(), node, next.jars()))
-          .forEach(dropped::addAll);
-      if (!dropped.isEmpty() && !mayDrop) {
+      checks.addAll(
+          onEach(some, node -> DeploymentCalls.check(admin.client(), node, jars, settings)));
+      checks.forEach(it -> dropped.addAll(it.dropped()));
+      if (!dropped.isEmpty() && !leaves.contains(Leave.DROP)) {
         throw new IllegalArgumentException(
             "nothing was deployed, because these jars lack %s. If that is meant, add --drop. Outcomes that need a missing handler then wait until it is back, so look at `semel effects list` first"
                 .formatted(String.join(", ", dropped)));
       }
     }
+    return checks;
+  }
+
+  private Deployment commit(Deployment next) throws IOException, InterruptedException {
+    JarSettings before = current.settings();
+    JarSettings after = next.settings();
+    if (before != null && after != null && !before.equals(after)) {
+      progress.accept("This changes " + String.join(", ", after.differencesFrom(before)) + ".");
+    }
     progress.accept("Every node that answers can run it. Switching the groups.");
-    propose(() -> send(next));
+    propose(() -> submit(next));
     return next;
   }
 
-  private @Nullable HttpResponse send(Deployment next) throws IOException, InterruptedException {
+  private @Nullable HttpResponse submit(Deployment next) throws IOException, InterruptedException {
     ClusterStatus now = admin.settledStatus();
     Integer primary = now.groups().get(MapAuthority.groupIn(now.map())).primary();
     return primary == null

@@ -3,13 +3,13 @@ package dev.semel.server.deploy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.format.JarSettings;
 import dev.semel.http.HttpResponse;
 import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +25,31 @@ public final class DeploymentCalls {
    * @param cluster empty until the node is in one
    * @param deployment the latest that is committed
    * @param loaded the jars that the node has loaded
-   * @param settings see {@link JarStore#settingNames}; null from an earlier release
+   * @param given the settings that those jars were given; null from an earlier release
    */
   public record Known(
-      String cluster, Deployment deployment, List<Jar> loaded, @Nullable List<String> settings) {}
+      String cluster, Deployment deployment, List<Jar> loaded, @Nullable JarSettings given) {
+    Known withoutSettings() {
+      return new Known(cluster, deployment.withoutSettings(), loaded, null);
+    }
+  }
 
-  record Candidate(List<Jar> jars) {
+  /** Without settings, a node tries those of its cluster file. */
+  record Candidate(List<Jar> jars, @Nullable JarSettings settings) {
     Candidate {
       jars = List.copyOf(jars);
     }
   }
 
-  /** What the node runs now, and the candidate lacks. */
-  record Dropped(List<String> dropped) {}
+  /**
+   * A node has loaded a candidate. An earlier release names no settings.
+   *
+   * @param dropped what the node runs now, and the candidate lacks
+   * @param given the settings that its jars got, which leave out the built-in applications'
+   * @param listed the same of the node's cluster file
+   */
+  public record Checked(
+      List<String> dropped, @Nullable JarSettings given, @Nullable JarSettings listed) {}
 
   private DeploymentCalls() {}
 
@@ -47,14 +59,13 @@ public final class DeploymentCalls {
         .thenApply(it -> StatusJson.read(it, Known.class));
   }
 
-  /** The number of each node's latest deployment, or nothing for a silent node. It blocks. */
-  public static List<Optional<Long>> newestNumbers(OperatorClient calls, List<NodeEntry> nodes) {
+  /** Whether any of these nodes says that it is in a cluster. It blocks. */
+  public static boolean isAnyFounded(OperatorClient calls, List<NodeEntry> nodes) {
     return nodes.stream()
-        .map(node -> newest(calls, node).handle((it, _) -> Optional.ofNullable(it)))
+        .map(node -> newest(calls, node).handle((it, _) -> it != null && !it.cluster.isEmpty()))
         .toList()
         .stream()
-        .map(answer -> answer.join().map(it -> it.deployment.number()))
-        .toList();
+        .anyMatch(CompletableFuture::join);
   }
 
   static CompletableFuture<byte[]> download(
@@ -76,12 +87,12 @@ public final class DeploymentCalls {
                     : upload(calls, node, jar, content, end).thenApply(_ -> jar));
   }
 
-  /** Has a node load jars, and completes with what it runs now and they lack. */
-  public static CompletableFuture<List<String>> check(
-      OperatorClient calls, NodeEntry node, List<Jar> jars) {
+  /** Has a node load jars with these settings, or else with those of its cluster file. */
+  public static CompletableFuture<Checked> check(
+      OperatorClient calls, NodeEntry node, List<Jar> jars, @Nullable JarSettings settings) {
     return calls
-        .ask(node, "POST", CHECK, StatusJson.write(new Candidate(jars)))
-        .thenApply(it -> StatusJson.read(it, Dropped.class).dropped);
+        .ask(node, "POST", CHECK, StatusJson.write(new Candidate(jars, settings)))
+        .thenApply(it -> StatusJson.read(it, Checked.class));
   }
 
   /** The node must lead the map's group. */

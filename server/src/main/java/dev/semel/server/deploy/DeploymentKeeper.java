@@ -2,14 +2,13 @@ package dev.semel.server.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.semel.app.Handlers;
 import dev.semel.app.NodeApplications;
 import dev.semel.app.NodeApplications.Installed;
-import dev.semel.app.NodeApplications.Standing;
 import dev.semel.app.json.ValueJson;
 import dev.semel.base.LogLimiter;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.format.JarSettings;
 import dev.semel.host.port.Loop;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -22,14 +21,12 @@ import dev.semel.server.map.StatusJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +54,8 @@ public final class DeploymentKeeper {
     void submit(int group, GroupRequest request, Consumer<GroupReply> then);
   }
 
-  private record Checked(List<Jar> jars, Map<String, Handlers> apps, long untilTick) {}
+  /** A candidate that has loaded. It {@code isListed} if it took the cluster file's settings. */
+  private record Checked(LoadedJars loaded, boolean isListed, long untilTick) {}
 
   private final NodeApplications applications;
   private final JarStore store;
@@ -67,11 +65,7 @@ public final class DeploymentKeeper {
   private final Loop loop;
   private final RandomGenerator random;
   private final LogLimiter logLimiter = LogLimiter.onChange();
-
-  /** The other nodes that began with this node's jars, and those that are being asked. */
-  private final Set<Integer> agreeing = new HashSet<>();
-
-  private final Set<NodeEntry> polled = new HashSet<>();
+  private final FileAgreement agreement;
 
   private long ticks;
   private long retryTick;
@@ -80,6 +74,12 @@ public final class DeploymentKeeper {
   private boolean isFetching;
   private @Nullable Checked checked;
   private volatile String trouble = "";
+
+  /** The last peer to say that it runs the newest deployment. */
+  private DeploymentCalls.@Nullable Known runningPeer;
+
+  /** How the cluster file's settings differ from those that count, if they do. */
+  private volatile @Nullable String ignoredSettings;
 
   public DeploymentKeeper(
       NodeApplications applications,
@@ -96,21 +96,29 @@ public final class DeploymentKeeper {
     this.groups = groups;
     this.loop = loop;
     this.random = random;
+    agreement = new FileAgreement(applications, maps, calls, loop, this::onCommitted);
+  }
+
+  /** Loads the deployment that the node last ran, so that it can lead as soon as it listens. */
+  public void loadStored() {
+    if (newest().jars().stream().allMatch(it -> store.has(it.sha256()))) {
+      catchUp();
+    }
   }
 
   public void start() {
     loop.execute(this::tick);
   }
 
-  /** Why this node does not run the latest deployment, if it does not. */
-  public Optional<String> warning() {
-    if (applications.awaitsAgreement()) {
-      return Optional.of(
-          "most nodes have not started with its jars; if theirs differ, run `semel deploy`");
-    }
-    return applications.isBehind()
-        ? Optional.of("it has yet to load deployment " + newest().number() + trouble)
-        : Optional.empty();
+  /** Why this node does not run the latest deployment, and which of its settings do not count. */
+  public List<String> warnings() {
+    String behind =
+        newest().number() > 0 && applications.isBehind()
+            ? "it has yet to load deployment " + newest().number() + trouble
+            : null;
+    return Stream.of(agreement.warning(), behind, ignoredSettings)
+        .<String>flatMap(Stream::ofNullable)
+        .toList();
   }
 
   public Deployment newest() {
@@ -119,29 +127,43 @@ public final class DeploymentKeeper {
 
   DeploymentCalls.Known known() {
     ClusterMap map = maps.map();
+    Deployment loaded = applications.installed().deployment();
     return new DeploymentCalls.Known(
-        map == null ? "" : map.cluster(),
-        newest(),
-        applications.installed().deployment().jars(),
-        store.settingNames());
+        map == null ? "" : map.cluster(), newest(), loaded.jars(), loaded.settings());
   }
 
   void execute(Runnable task) {
     loop.execute(task);
   }
 
-  /** Loads jars that are not deployed yet, and returns what the node runs now and they lack. */
-  List<String> check(List<Jar> jars) throws IOException {
-    Map<String, Handlers> next = store.load(jars, true);
-    checked = new Checked(jars, next, ticks + EXPECTANT_TICKS);
-    return DroppedParts.of(
-        applications.installed().apps(), next, Deployment.same(jars, newest().previous()));
+  /** Loads jars that are not deployed yet, with these settings or else the cluster file's. */
+  DeploymentCalls.Checked check(List<Jar> jars, @Nullable JarSettings settings) throws IOException {
+    refuseToForget(settings);
+    JarSettings listed = store.listedSettings();
+    JarSettings given =
+        settings == null
+            ? listed
+            : settings.without(it -> applications.builtIn().containsKey(it.application()));
+    LoadedJars next = LoadedJars.of(store, jars, given);
+    checked = new Checked(next, settings == null, ticks + EXPECTANT_TICKS);
+    return new DeploymentCalls.Checked(
+        DroppedParts.of(applications.installed().apps(), next.apps()), given, listed);
+  }
+
+  private void refuseToForget(@Nullable JarSettings settings) {
+    if (settings == null && newest().hasSettings()) {
+      throw new IllegalArgumentException(
+          "this cluster now logs settings with its jars, and the request has none; run this release's `semel deploy`");
+    }
   }
 
   /** Submits a deployment to the authority, which this node must lead, if its jars load here. */
   void propose(Deployment next, ClusterMap map, Consumer<GroupReply> then) throws IOException {
-    if (loaded(next.jars()) == null) {
-      var _ = check(next.jars());
+    refuseToForget(next.settings());
+    if (loaded(next) == null) {
+      JarSettings settings = requireNonNullElse(next.settings(), store.listedSettings());
+      LoadedJars loaded = LoadedJars.of(store, next.jars(), settings);
+      checked = new Checked(loaded, !next.hasSettings(), ticks + EXPECTANT_TICKS);
     }
     store.archive(next);
     LOG.warn("an operator proposed {}", next);
@@ -166,10 +188,11 @@ public final class DeploymentKeeper {
     if (map != null && (checked != null || !hasHeardAPeer || ticks % QUIET_TICKS == 0)) {
       ask(map);
     }
-    if (applications.awaitsAgreement()) {
-      seekAgreement();
-    }
+    agreement.tick();
     catchUp();
+    if (ticks % QUIET_TICKS == 1) {
+      compareSettings();
+    }
     if (ticks % PRUNE_TICKS == 0) {
       prune();
     }
@@ -187,39 +210,27 @@ public final class DeploymentKeeper {
     }
   }
 
-  /** A jar that only a few nodes have may be a mistake, and would be lost with their disks. */
-  private void seekAgreement() {
-    agreeIfMost();
-    for (NodeEntry node : maps.others().toList()) {
-      if (!agreeing.contains(node.id()) && polled.add(node)) {
-        var _ =
-            DeploymentCalls.newest(calls, node)
-                .whenCompleteAsync((known, _) -> onPolled(node, known), loop);
+  /** An operator who edits the cluster file's settings must hear that they do not count. */
+  private void compareSettings() {
+    JarSettings running = applications.installed().deployment().settings();
+    String warning = null;
+    try {
+      JarSettings listed = store.listedSettings();
+      if (running != null && !applications.isBehind() && !listed.equals(JarSettings.NONE)) {
+        List<String> names = listed.differencesFrom(running);
+        warning =
+            names.isEmpty()
+                ? null
+                : "its jars do not run with its cluster file's %s; roll those out with `semel deploy --settings FILE`, or take the jars' tables out of that file"
+                    .formatted(String.join(", ", names));
       }
+    } catch (IOException | IllegalArgumentException e) {
+      warning = "its cluster file can no longer be read: " + e.getMessage();
     }
-  }
-
-  private void onPolled(NodeEntry node, DeploymentCalls.@Nullable Known theirs) {
-    polled.remove(node);
-    DeploymentCalls.Known own = known();
-    if (theirs == null) {
-      return;
-    } else if (theirs.deployment().number() == 0
-        && Deployment.same(theirs.loaded(), own.loaded())) {
-      agreeing.add(node.id());
-      agreeIfMost();
-    } else if (!own.cluster().isEmpty() && theirs.cluster().equals(own.cluster())) {
-      onCommitted(theirs.deployment());
+    if (warning != null && !warning.equals(ignoredSettings)) {
+      LOG.warn("this node goes on, but {}", warning);
     }
-  }
-
-  private void agreeIfMost() {
-    ClusterMap map = maps.map();
-    long nodes = map == null ? maps.others().count() + 1 : map.nodes().size();
-    if (applications.awaitsAgreement() && agreeing.size() + 1 > nodes / 2) {
-      Installed own = applications.installed();
-      applications.install(new Installed(own.deployment(), Standing.AGREED, own.apps()));
-    }
+    ignoredSettings = warning;
   }
 
   private void ask(ClusterMap map) {
@@ -247,7 +258,10 @@ public final class DeploymentKeeper {
   private void onPeer(DeploymentCalls.@Nullable Known known, ClusterMap map) {
     if (known != null && known.cluster().equals(map.cluster())) {
       hasHeardAPeer = true;
-      store.addSettingNames(requireNonNullElse(known.settings(), List.of()));
+      if (!newest().comesAfter(known.deployment())
+          && Deployment.same(known.loaded(), known.deployment().jars())) {
+        runningPeer = known;
+      }
       onCommitted(known.deployment());
     }
     if (--asking == 0 && !isFetching && checked == null) {
@@ -258,8 +272,7 @@ public final class DeploymentKeeper {
 
   private void onCommitted(Deployment deployment) {
     // Jars that are loaded go first, or the node would count as behind and hand its groups over.
-    Map<String, Handlers> ready =
-        deployment.comesAfter(newest()) ? loaded(deployment.jars()) : null;
+    LoadedJars ready = deployment.comesAfter(newest()) ? loaded(deployment) : null;
     if (ready != null) {
       install(deployment, ready);
     }
@@ -273,7 +286,7 @@ public final class DeploymentKeeper {
     if (!wanted.comesAfter(now.committed())) {
       return;
     }
-    Map<String, Handlers> ready = loaded(wanted.jars());
+    LoadedJars ready = loaded(wanted);
     if (ready == null && (isFetching || ticks < retryTick)) {
       return;
     }
@@ -286,28 +299,57 @@ public final class DeploymentKeeper {
       return;
     }
     try {
-      install(wanted, ready == null ? store.load(wanted.jars(), false) : ready);
+      install(wanted, ready == null ? load(wanted) : ready);
     } catch (IOException | IllegalArgumentException e) {
-      onTrouble(String.valueOf(e.getMessage()));
+      ValueJson.forgetApplicationClasses();
+      onTrouble(
+          e.getMessage()
+              + ". It runs none of those jars until that is mended, or `semel deploy` replaces them");
     }
   }
 
-  private @Nullable Map<String, Handlers> loaded(List<Jar> jars) {
-    Installed now = applications.installed();
-    if (checked != null && Deployment.same(checked.jars, jars)) {
-      return checked.apps;
+  /**
+   * A deployment of an earlier release has no settings, so it takes the cluster file's. That may
+   * have leftover names, which are no mistake only if the jars are known to have run without them.
+   */
+  private LoadedJars load(Deployment wanted) throws IOException {
+    if (wanted.settings() != null) {
+      return LoadedJars.of(store, wanted.jars(), wanted.settings());
     }
-    // A later deployment of the jars that run must read their settings again.
-    return now.standing() != Standing.COMMITTED && Deployment.same(now.deployment().jars(), jars)
-        ? now.apps()
+    boolean hasRun = store.hasRun(wanted);
+    DeploymentCalls.Known peer =
+        runningPeer != null && runningPeer.deployment().equals(wanted) ? runningPeer : null;
+    return LoadedJars.of(
+        store,
+        wanted.jars(),
+        store.listedSettings(),
+        read -> hasRun || (peer != null && requireNonNullElse(peer.given(), read).equals(read)));
+  }
+
+  private @Nullable LoadedJars loaded(Deployment wanted) {
+    if (checked != null
+        && checked.loaded.meet(wanted)
+        && (wanted.hasSettings() || checked.isListed)) {
+      return checked.loaded;
+    }
+    // A later deployment of the jars that run must read their secrets again.
+    Installed now = applications.installed();
+    long number = now.committed().number();
+    JarSettings given = now.deployment().settings();
+    return given != null && now.runs(wanted) && (number == 0 || number == wanted.number())
+        ? new LoadedJars(now.deployment().jars(), given, now.apps())
         : null;
   }
 
-  private void install(Deployment deployment, Map<String, Handlers> apps) {
-    applications.install(new Installed(deployment, Standing.COMMITTED, apps));
-    LOG.info("running {}", deployment);
-    checked = checked == null || Deployment.same(checked.jars, deployment.jars()) ? null : checked;
+  private void install(Deployment deployment, LoadedJars loaded) {
+    applications.install(loaded.as(deployment));
+    LOG.info(
+        "running {}, with {} settings",
+        deployment,
+        deployment.hasSettings() ? "its logged" : "the cluster file's");
+    checked = checked == null || checked.loaded.meet(deployment) ? null : checked;
     trouble = "";
+    loop.execute(this::compareSettings);
     // By then every group has switched, so no run of the old jars fills the caches again.
     loop.schedule(QUIET_TICKS * TICK_NANOS, ValueJson::forgetApplicationClasses);
     try {

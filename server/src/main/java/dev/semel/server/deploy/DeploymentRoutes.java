@@ -50,8 +50,11 @@ public final class DeploymentRoutes {
     router.add("PUT", DeploymentCalls.JARS + "{sha256}", Access.OPERATOR, onLoop(this::upload));
   }
 
+  /** Settings are only for nodes and operators, since an earlier file may have held a secret. */
   private void newest(RouteRequest request, Responder out) {
-    out.respond(ok(keeper.known()));
+    DeploymentCalls.Known known = keeper.known();
+    boolean mayRead = request.granted() == Access.NODE || request.granted() == Access.OPERATOR;
+    out.respond(ok(mayRead ? known : known.withoutSettings()));
   }
 
   private void propose(RouteRequest request, Responder out) throws IOException {
@@ -61,7 +64,7 @@ public final class DeploymentRoutes {
 
   private void check(RouteRequest request, Responder out) throws IOException {
     var candidate = StatusJson.read(request.body(), DeploymentCalls.Candidate.class);
-    out.respond(ok(new DeploymentCalls.Dropped(keeper.check(candidate.jars()))));
+    out.respond(ok(keeper.check(candidate.jars(), candidate.settings())));
   }
 
   private void download(RouteRequest request, Responder out) throws IOException {

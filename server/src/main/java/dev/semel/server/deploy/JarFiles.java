@@ -35,8 +35,8 @@ import java.util.stream.Stream;
 
 /** The folder of a node's jars. A file there is named by its SHA-256, and never changes. */
 public final class JarFiles {
-  /** Among the settings' names, it stands for every one that may have been set. */
-  static final String ANY_SETTING = "*";
+  /** A restore puts it into the file {@link #SETTINGS}, where earlier releases kept names too. */
+  private static final String RESTORED = "*";
 
   private static final String DEPLOYMENT = "deployment";
   private static final String SETTINGS = "settings";
@@ -101,20 +101,22 @@ public final class JarFiles {
         var _ = write(jar, 0, content);
       }
     }
-    keep(deployment);
+    keepRestored(deployment);
     return deployment.jars().stream().filter(jar -> !Files.exists(pathOf(jar.sha256()))).toList();
   }
 
-  /**
-   * The cluster file may be for later jars than the restored ones, and the archive does not say
-   * which settings these had. So until they have loaded, any that is unset may have been renamed.
-   */
-  public void doubtDefaults() throws IOException {
-    keepSettingNames(List.of(ANY_SETTING));
+  void keepRestored(Deployment deployment) throws IOException {
+    if (!deployment.hasSettings()) {
+      Folders.replace(
+          folder.resolve(SETTINGS),
+          ChecksummedFile.wrap(
+              FORMAT, out -> out.list(List.of(RESTORED), (it, to) -> to.text(it))));
+    }
+    keep(deployment);
   }
 
   /** Describes any jar, wherever it lies. */
-  static Jar describe(Path file) throws IOException {
+  public static Jar describe(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new BadSetting(file + " is not a file");
     }
@@ -187,7 +189,7 @@ public final class JarFiles {
   }
 
   /** The last deployment that the node ran. Its groups and its peers know it too. */
-  Deployment deployment() throws IOException {
+  public Deployment deployment() throws IOException {
     try {
       return ChecksummedFile.read(
               folder.resolve(DEPLOYMENT),
@@ -204,25 +206,27 @@ public final class JarFiles {
     Files.deleteIfExists(folder.resolve(SETTINGS));
   }
 
-  List<String> settingNames() throws IOException {
+  /**
+   * Whether the folder was restored to jars whose settings the archive lacks, and none have been
+   * logged since. The cluster file may then be meant for other jars.
+   */
+  public boolean awaitsSettings() throws IOException {
     try {
       return ChecksummedFile.read(folder.resolve(SETTINGS), FORMAT, in -> in.list(it -> it.text()))
-          .orElse(List.of());
-    } catch (DamagedDisk toBeLearntAgain) {
-      return List.of();
+          .orElse(List.of())
+          .contains(RESTORED);
+    } catch (DamagedDisk unknown) {
+      return true;
     }
-  }
-
-  void keepSettingNames(List<String> names) throws IOException {
-    Folders.replace(
-        folder.resolve(SETTINGS),
-        ChecksummedFile.wrap(FORMAT, out -> out.list(names, (name, it) -> it.text(name))));
   }
 
   void keep(Deployment deployment) throws IOException {
     Folders.replace(
         folder.resolve(DEPLOYMENT),
         ChecksummedFile.wrap(FORMAT, out -> out.bytes(StatusJson.write(deployment))));
+    if (deployment.hasSettings()) {
+      Files.deleteIfExists(folder.resolve(SETTINGS));
+    }
     prune(deployment);
   }
 

@@ -3,6 +3,7 @@ package dev.semel.server.deploy;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
 import dev.semel.format.Deployment;
+import dev.semel.format.JarSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -26,19 +27,17 @@ public interface JarStore {
   byte[] read(String sha256, long offset) throws IOException;
 
   /**
-   * Loads jars that are here, and registers their applications.
+   * Loads jars that are here, and registers their applications with these settings.
    *
-   * @param isNew whether an operator is about to deploy them, so that a misspelt setting can still
-   *     be refused
    * @throws IllegalArgumentException saying why this node cannot run them
    */
-  Map<String, Handlers> load(List<Deployment.Jar> jars, boolean isNew) throws IOException;
+  Map<String, Handlers> load(List<Deployment.Jar> jars, JarSettings settings) throws IOException;
 
-  /** The settings that jars are known to have read, which are therefore not misspelt. */
-  List<String> settingNames();
+  /** The cluster file's settings as they are now, without the built-in applications'. */
+  JarSettings listedSettings() throws IOException;
 
-  /** Takes those of a peer, since this node may have missed the jars that read them. */
-  void addSettingNames(List<String> read);
+  /** Whether this node has run a deployment that logs no settings. A restored folder has not. */
+  boolean hasRun(Deployment deployment) throws IOException;
 
   /** Puts a proposal's jars into the archive, if there is one, so that a restore has them. */
   void archive(Deployment next) throws IOException;

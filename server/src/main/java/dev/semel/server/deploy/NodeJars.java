@@ -1,7 +1,5 @@
 package dev.semel.server.deploy;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
@@ -10,7 +8,9 @@ import dev.semel.app.NodeApplications.Installed;
 import dev.semel.app.NodeApplications.Standing;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.format.JarSettings;
 import dev.semel.server.apps.Applications;
+import dev.semel.server.config.ApplicationSecrets;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
@@ -20,22 +20,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A real node's jars: its files, and how they are loaded with the cluster file's settings. */
+/** A real node's jars: its files, and how they are loaded. */
 public final class NodeJars implements JarStore {
   private static final Logger LOG = LoggerFactory.getLogger(NodeJars.class);
 
@@ -44,11 +40,6 @@ public final class NodeJars implements JarStore {
 
   /** So long after a load began, its jars may run even if their classes are still loading. */
   private static final Duration LONGEST_PRELOAD = Duration.ofSeconds(10);
-
-  /** Reads the {@code [settings.APPLICATION]} tables as the cluster file has them now. */
-  public interface SettingsSource {
-    Map<String, Map<String, String>> read() throws IOException;
-  }
 
   /** See {@link JarStore#archive}. */
   public interface Archiver {
@@ -59,19 +50,7 @@ public final class NodeJars implements JarStore {
   private final JarFiles files;
   private final Applications loader;
   private final NodeApplications applications;
-  private final SettingsSource source;
-
-  /**
-   * The settings that any jar has been given on this node, as "APPLICATION.NAME". One that has
-   * since taken its default no longer counts.
-   */
-  private final Set<String> knownSettings = ConcurrentHashMap.newKeySet();
-
-  /** Those that a peer or the previous jars are known to have read. They refuse no deployment. */
-  private final Set<String> readElsewhere = ConcurrentHashMap.newKeySet();
-
-  /** A warning for each unread name that is not among {@link #knownSettings}. */
-  private volatile Map<String, String> unreadSettings = Map.of();
+  private final Path config;
 
   /** The cluster file's jars, for as long as no deployment is known to have had them. */
   private volatile List<Jar> undeployed = List.of();
@@ -83,45 +62,38 @@ public final class NodeJars implements JarStore {
       Path dataFolder,
       Applications loader,
       NodeApplications applications,
-      SettingsSource source,
+      Path config,
       Archiver archiver) {
     this.archiver = archiver;
     this.files = new JarFiles(dataFolder);
     this.loader = loader;
     this.applications = applications;
-    this.source = source;
+    this.config = config;
   }
 
   /**
-   * Loads the cluster file's jars, unless others are known to be deployed. The keeper loads those.
+   * Loads the cluster file's jars, unless a deployment is known. The keeper loads that. Only a node
+   * of a cluster that is yet to be founded may stop for its jars. Any other has replicas to hold,
+   * and must be there for the deployment that mends them.
    *
-   * @param askPeers see {@link DeploymentCalls#newestNumbers}
+   * @param isAnyPeerFounded see {@link DeploymentCalls#isAnyFounded}
    * @throws BadSetting naming the jar or the setting at fault
    */
-  public void start(ClusterFile file, boolean isBlank, Supplier<List<Optional<Long>>> askPeers)
+  public void start(ClusterFile file, boolean isBlank, BooleanSupplier isAnyPeerFounded)
       throws IOException {
     if (isBlank) {
       files.forgetDeployment();
     }
     Deployment last = files.deployment();
-    if (last.number() > 0) {
-      knownSettings.addAll(files.settingNames());
-    }
     try {
       start(file, last);
     } catch (IllegalArgumentException e) {
-      // A node that has missed a deployment may have older jars, and the settings for the latest.
-      // A silent peer may know of one, unless a majority knows of none at all. At a cluster's first
-      // start silence is usual.
-      List<Optional<Long>> peers = askPeers.get();
-      long silent = peers.stream().filter(Optional::isEmpty).count();
-      boolean hasMajority = 2 * silent <= peers.size();
-      long ifSilent = isBlank || (last.number() == 0 && hasMajority) ? 0 : Long.MAX_VALUE;
-      if (peers.stream().allMatch(it -> it.orElse(ifSilent) <= last.number())) {
+      if (isBlank && !isAnyPeerFounded.getAsBoolean()) {
         throw new BadSetting(String.valueOf(e.getMessage()));
       }
-      LOG.info("fetching the deployed jars in place of the cluster file's: {}", e.getMessage());
       refusal = String.valueOf(e.getMessage());
+      applications.install(
+          new Installed(Deployment.NONE, Standing.REFUSED, applications.builtIn()));
     }
     onDeployed(last);
     applications.onCommitted(last);
@@ -141,26 +113,25 @@ public final class NodeJars implements JarStore {
       for (int i = 0; i < jars.size(); i++) {
         files.copy(listed.get(i), jars.get(i));
       }
-      // Before a deployment, the file has settings that only the next jar reads.
-      Map<String, Handlers> apps = register(jars, file.settings(), isFirst);
-      Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
-      applications.install(
-          new Installed(own, isFirst ? Standing.LISTED : Standing.COMMITTED, apps));
+    }
+    if (isFirst) {
+      JarSettings settings = listedSettings();
+      // A cluster with neither, such as that of `semel dev`, keeps its log only beside this file.
+      if (file.credentials() != null || file.backup() != null) {
+        SettingsFindings.refuse(SettingsFindings.secretsIn(settings));
+      }
+      applications.install(LoadedJars.of(this, jars, settings).asFirst());
     }
   }
 
   /** What the cluster file says that the node does not obey. */
   public List<String> warnings() {
     List<String> all = new ArrayList<>();
-    unreadSettings.forEach(
-        (name, why) -> {
-          if (!readElsewhere.contains(name)) {
-            all.add(why);
-          }
-        });
     // Once a deployment is known, the keeper warns of whatever keeps its jars from loading.
     if (refusal != null && applications.newest().number() == 0) {
-      all.add("it runs no jars until it hears of a deployment or is restarted: " + refusal);
+      all.add(
+          "it runs neither jars nor the outbox until it hears of a `semel deploy`, or is restarted with a mended cluster file: "
+              + refusal);
     }
     if (!undeployed.isEmpty()
         && applications.newest().number() > 0
@@ -197,13 +168,14 @@ public final class NodeJars implements JarStore {
   }
 
   @Override
-  public List<String> settingNames() {
-    return Stream.concat(knownSettings.stream(), readElsewhere.stream()).distinct().toList();
+  public JarSettings listedSettings() throws IOException {
+    return ClusterFile.settingsIn(config)
+        .without(it -> applications.builtIn().containsKey(it.application()));
   }
 
   @Override
-  public void addSettingNames(List<String> read) {
-    readElsewhere.addAll(read);
+  public boolean hasRun(Deployment deployment) throws IOException {
+    return files.deployment().equals(deployment) && !files.awaitsSettings();
   }
 
   @Override
@@ -215,15 +187,14 @@ public final class NodeJars implements JarStore {
    * A jar's code runs on a thread of its own, so that one which hangs blocks no later deployment.
    */
   @Override
-  public Map<String, Handlers> load(List<Jar> jars, boolean isNew) throws IOException {
+  public Map<String, Handlers> load(List<Jar> jars, JarSettings settings) throws IOException {
     for (Jar jar : jars) {
       if (!files.isWhole(jar)) {
         throw new BadSetting(jar + " is missing or damaged on this node");
       }
     }
     long startNanos = System.nanoTime();
-    FutureTask<Map<String, Handlers>> loading =
-        new FutureTask<>(() -> register(jars, source.read(), isNew));
+    FutureTask<Map<String, Handlers>> loading = new FutureTask<>(() -> register(jars, settings));
     Thread.ofPlatform().daemon().name("jar-loader").start(loading);
     try {
       Map<String, Handlers> apps = loading.get(LONGEST_LOAD.toSeconds(), TimeUnit.SECONDS);
@@ -241,114 +212,19 @@ public final class NodeJars implements JarStore {
     }
   }
 
-  private Map<String, Handlers> register(
-      List<Jar> jars, Map<String, Map<String, String>> given, boolean refusesUnread)
-      throws IOException {
-    Map<String, Map<String, String>> tables = new TreeMap<>(given);
-    tables.keySet().removeAll(applications.builtIn().keySet());
-    Map<String, Settings> settings = settingsOf(tables);
-    List<Application> found = applicationsIn(jars);
-    found.forEach(app -> settings.putIfAbsent(app.name(), new Settings(Map.of())));
-    Map<String, Handlers> apps = applications.register(found, settings);
-
-    Set<String> unset = new TreeSet<>();
-    settings.forEach((app, own) -> own.unset().forEach(name -> unset.add(app + "." + name)));
-    // A name that another jar read can take a setting's place only when the jars change.
-    boolean jarsChange = !Deployment.same(jars, files.deployment().jars());
-    List<String> read = new ArrayList<>();
-    Map<String, String> unknown = new TreeMap<>();
-    tables.forEach(
-        (app, table) -> {
-          List<String> unread = requireNonNull(settings.get(app)).unread();
-          for (String name : new TreeSet<>(table.keySet())) {
-            if (!unread.contains(name)) {
-              read.add(app + "." + name);
-              continue;
-            }
-            String why = Applications.notASetting(app, name, apps.keySet());
-            boolean isUnknown = !knownSettings.contains(app + "." + name);
-            if (isUnknown || jarsChange) {
-              refuseIfItDisplaces(app + "." + name, unset, why);
-            }
-            if (isUnknown) {
-              unknown.put(app + "." + name, why);
-            }
-          }
-        });
-    if (refusesUnread) {
-      if (!readElsewhere.containsAll(unknown.keySet())) {
-        learnNamesOf(files.deployment().previous(), tables);
-      }
-      for (Map.Entry<String, String> it : unknown.entrySet()) {
-        if (!readElsewhere.contains(it.getKey())) {
-          throw new BadSetting(it.getValue());
-        }
-        read.add(it.getKey());
-      }
+  private Map<String, Handlers> register(List<Jar> jars, JarSettings written) {
+    List<Application> found =
+        jars.stream()
+            .flatMap(jar -> loader.load(jar.name(), files.pathOf(jar.sha256())).stream())
+            .toList();
+    Path folder = config.toAbsolutePath().resolveSibling("");
+    Map<String, Settings> settings = new TreeMap<>();
+    for (Application app : found) {
+      settings.put(app.name(), ApplicationSecrets.fill(written, app.name(), folder));
     }
-    unreadSettings = unknown;
-    remember(read, unset);
+    Map<String, Handlers> apps = applications.register(found, settings);
     loader.preloader().add(found);
     return apps;
-  }
-
-  /** After an upgrade or a restore, only the previous jars know which names they read. */
-  private void learnNamesOf(List<Jar> previous, Map<String, Map<String, String>> tables) {
-    Map<String, Settings> settings = settingsOf(tables);
-    try {
-      var _ = applications.register(applicationsIn(previous), settings);
-    } catch (RuntimeException | LinkageError e) {
-      LOG.info("cannot tell which settings {} would read: {}", previous, e.toString());
-    }
-    tables.forEach(
-        (app, table) ->
-            table.keySet().stream()
-                .filter(name -> !requireNonNull(settings.get(app)).unread().contains(name))
-                .forEach(name -> readElsewhere.add(app + "." + name)));
-  }
-
-  private static Map<String, Settings> settingsOf(Map<String, Map<String, String>> tables) {
-    Map<String, Settings> settings = new TreeMap<>();
-    tables.forEach((app, table) -> settings.put(app, new Settings(table)));
-    return settings;
-  }
-
-  private List<Application> applicationsIn(List<Jar> jars) {
-    return jars.stream()
-        .flatMap(jar -> loader.load(jar.name(), files.pathOf(jar.sha256())).stream())
-        .toList();
-  }
-
-  /**
-   * An unread name may be for another jar, so it may be there. But no setting may take its default
-   * in its place: neither one that was set until now, nor one with the same letters and digits.
-   */
-  private void refuseIfItDisplaces(String unread, Set<String> unset, String why) {
-    for (String setting : unset) {
-      if (knownSettings.contains(setting)
-          || knownSettings.contains(JarFiles.ANY_SETTING)
-          || lettersOf(setting).equalsIgnoreCase(lettersOf(unread))) {
-        throw new BadSetting(
-            why + ", and settings." + setting + " is missing; set that one, or remove the other");
-      }
-    }
-  }
-
-  private static String lettersOf(String name) {
-    return name.replaceAll("[-_. ]", "");
-  }
-
-  private void remember(List<String> read, Set<String> unset) {
-    knownSettings.addAll(read);
-    knownSettings.removeAll(unset);
-    knownSettings.remove(JarFiles.ANY_SETTING);
-    try {
-      if (!knownSettings.equals(Set.copyOf(files.settingNames()))) {
-        files.keepSettingNames(List.copyOf(knownSettings));
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot store the names of this node's settings: {}", e.toString());
-    }
   }
 
   private void onDeployed(Deployment it) {

@@ -133,12 +133,14 @@ public final class FolderRestore {
         progress.accept(
             "The archive lacks " + lacking + ", so run `semel deploy` once the nodes run");
       }
-      if (builder.deployment().number() > 0
-          && groups.stream().anyMatch(GroupRestore.Result::undoesDeployment)) {
-        folder.jars().doubtDefaults();
+      if (builder.deployment().number() > 0) {
         progress.accept(
-            "A later deployment is undone, so the nodes will run %s. Give the cluster file the [settings] for that"
-                .formatted(builder.deployment().jars()));
+            "The nodes will run %s, with %s"
+                .formatted(
+                    builder.deployment(),
+                    builder.deployment().hasSettings()
+                        ? "the settings that it logged"
+                        : "their cluster file's [settings], since it logged none. They refuse a name that these jars do not read"));
       }
       List<Integer> gaps =
           groups.stream().flatMap(it -> it.messageGaps().stream()).distinct().sorted().toList();

@@ -52,7 +52,8 @@ class ClusterFileTest {
     assertThat(file.node(1).zone()).isEqualTo("zürich");
     assertThat(read(SAMPLE.replace("Zürich", "ZU\u0308RICH "))).isEqualTo(file);
     assertThat(file.node(2).http()).isEqualTo(new Address("[::1]", 7002));
-    assertThat(file.settings()).isEqualTo(Map.of("shop", Map.of("limit", "3")));
+    assertThat(file.writtenSettings().applications())
+        .isEqualTo(Map.of("shop", Map.of("limit", "3")));
     assertThat(file.credentials()).isNull();
     assertThat(read("\uFEFF" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(file);
   }
@@ -92,7 +93,8 @@ class ClusterFileTest {
   @ParameterizedTest
   @ValueSource(strings = {"1.10", "100.0", "0.0000001", "12345678901234567890.5"})
   void anApplicationGetsItsNumberAsWritten(String number) throws IOException {
-    assertThat(read(SAMPLE.replace("limit = 3", "limit = " + number)).settings())
+    assertThat(
+            read(SAMPLE.replace("limit = 3", "limit = " + number)).writtenSettings().applications())
         .isEqualTo(Map.of("shop", Map.of("limit", number)));
   }
 

@@ -28,7 +28,7 @@ class DetachedLineTest {
 
   @Test
   void anApplicationMayHaveASettingOfThatName() throws IOException {
-    assertThat(read(FILE + "detached = \"garage\"").settings().get("shop"))
+    assertThat(read(FILE + "detached = \"garage\"").writtenSettings().of("shop"))
         .containsEntry("detached", "garage");
   }
 

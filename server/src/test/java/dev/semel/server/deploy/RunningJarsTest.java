@@ -35,7 +35,7 @@ class RunningJarsTest {
       Path file = Files.writeString(folder.resolve(name + ".jar"), name);
       Jar jar = JarFiles.describe(file);
       files.copy(file, jar);
-      deployed = Deployment.NONE.next(List.of(jar));
+      deployed = Deployment.NONE.next(List.of(jar), null);
     }
     files.keep(deployed);
     var _ = new RunningJars(files, List.of()).putInto(history);

@@ -20,7 +20,9 @@ import dev.semel.backup.store.Vault;
 import dev.semel.engine.Engine;
 import dev.semel.format.Deployment;
 import dev.semel.format.FeatureLevel;
+import dev.semel.format.Fields;
 import dev.semel.format.GroupField;
+import dev.semel.format.JarSettings;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.message.Contact;
@@ -28,6 +30,7 @@ import dev.semel.format.message.Epochs.Epoch;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.server.data.DataFolder;
+import dev.semel.server.deploy.JarFiles;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
@@ -41,7 +44,6 @@ import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -360,24 +362,32 @@ class FolderRestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"15, true", "25, false"})
-  void onlyARestoreThatUndoesADeploymentDoubtsTheSettingsDefaults(int second, boolean doubts)
-      throws IOException {
-    deployAt10And20();
+  @CsvSource({"15, 10", "25, 20"})
+  void aRestoreBringsBackTheSettingsOfItsTime(int second, int deployedAt) throws IOException {
+    deployAt10And20(true);
 
     restore(planner(true, millis(second), Trust.AS_FOUND));
 
-    assertThat(Files.exists(folder.resolve("new-0/jars/settings"))).isEqualTo(doubts);
+    assertThat(jarsOf(0).deployment().settings()).isEqualTo(settingsAt(deployedAt));
+    assertThat(jarsOf(0).awaitsSettings()).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: second-restore-runs-the-old-jar-with-a-default",
-      withExceptions = AssertionError.class)
-  void aSecondRestoreKeepsTheDoubtOfTheFirst() throws Exception {
-    deployAt10And20();
-    ArchivedHistory next =
-        archive.history(restore(planner(true, millis(15), Trust.AS_FOUND)).history());
+  @ParameterizedTest
+  @CsvSource({"15", "25"})
+  void jarsThatLoggedNoSettingsAreCheckedStrictlyAfterAnyRestore(int second) throws IOException {
+    deployAt10And20(false);
+
+    restore(planner(true, millis(second), Trust.AS_FOUND));
+
+    assertThat(jarsOf(0).awaitsSettings()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aSecondRestoreKeepsTheSettingsOrTheDoubtOfTheFirst(boolean areLogged) throws Exception {
+    deployAt10And20(areLogged);
+    String name = restore(planner(true, millis(15), Trust.AS_FOUND)).history();
+    ArchivedHistory next = archive.history(name);
     next.publish(new Description(archive.placeAt("here"), 2, Map.of(), Map.of(), Map.of()), 0);
     try (DataFolder data = DataFolder.open(folder.resolve("new-0"));
         StoreFolder built = StoreFolder.open(data.store(), BlockStore.Settings.DEFAULT, false)) {
@@ -389,20 +399,38 @@ class FolderRestoreTest {
       }
     }
 
-    restore(planner(true, null, Trust.AS_FOUND));
+    var request = new RestoreRequest(NODES, true, name, null, Trust.AS_FOUND, true, 60, null);
+    restore(new Planner(archive, "here", archive.vault(), request, (_, _) -> List.of()));
 
-    assertThat(folder.resolve("new-1/jars/settings")).exists();
+    assertThat(jarsOf(1).deployment().settings()).isEqualTo(areLogged ? settingsAt(10) : null);
+    assertThat(jarsOf(1).awaitsSettings()).isEqualTo(!areLogged);
   }
 
-  private void deployAt10And20() throws IOException {
+  private JarFiles jarsOf(int restore) {
+    return new JarFiles(folder.resolve("new-" + restore));
+  }
+
+  /** The second deployment renames the setting. */
+  private static JarSettings settingsAt(int second) {
+    return new JarSettings(Map.of("app", Map.of("fee-" + second, "${env:FEE}")));
+  }
+
+  private void deployAt10And20(boolean logsSettings) throws IOException {
     Deployment deployment = Deployment.NONE;
     for (int at : List.of(10, 20)) {
-      deployment = deployment.next(List.of(new Deployment.Jar("app.jar", "0".repeat(62) + at, 1)));
-      byte[] field =
-          deployment
-              .addedTo(GroupMetadata.read(old.store().rows(1)).fields())
-              .bytes(GroupField.DEPLOYMENT);
-      archive(1, decide(1, at, entry -> entry.groupField(GroupField.DEPLOYMENT, field)));
+      deployment =
+          deployment.next(
+              List.of(new Deployment.Jar("app.jar", "0".repeat(62) + at, 1)),
+              logsSettings ? settingsAt(at) : null);
+      Fields<GroupField> fields = deployment.addedTo(Fields.none());
+      archive(
+          1,
+          decide(
+              1,
+              at,
+              entry ->
+                  List.of(GroupField.DEPLOYMENT, GroupField.DEPLOYED_SETTINGS)
+                      .forEach(field -> entry.groupField(field, fields.bytes(field)))));
     }
     archive(1, decide(1, 30));
   }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 
@@ -96,7 +97,7 @@ public enum NodeFault {
     }
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
       Deployer deployer = new Deployer(admin, _ -> {});
-      deployer.await(deployer.deploy(List.of(copy), false), LocalCluster.PATIENCE);
+      deployer.await(deployer.deploy(List.of(copy), null, Set.of()), LocalCluster.PATIENCE);
     }
   }
 

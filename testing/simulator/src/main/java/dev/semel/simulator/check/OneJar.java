@@ -2,6 +2,8 @@ package dev.semel.simulator.check;
 
 import dev.semel.client.Keys;
 import dev.semel.format.Deployment;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.JarSettings;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
@@ -18,12 +20,20 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group commits only what the jar that its log names has decided, and never returns to an earlier
- * deployment. No two accepted deployments share a number, and every group comes to run the last.
+ * A group commits only what the jar that its log names has decided, with the settings that its log
+ * names, and never returns to an earlier deployment. It logs only settings that an operator gave or
+ * the nodes agreed on. No two accepted deployments share a number, and every group comes to run the
+ * last.
  */
 public final class OneJar implements Checker {
   /** Stands for the jar of a handler that runs in a worker. */
   public static final String NO_JAR = "";
+
+  /** The value that most cluster files give the first jar's setting. */
+  public static final String LISTED = "listed";
+
+  /** Begins a jar's name or a setting's value that only one node's cluster file has. */
+  public static final String STRAY = "stray";
 
   private final World world;
   private final CommittedLogs logs;
@@ -33,6 +43,11 @@ public final class OneJar implements Checker {
   public OneJar(World world, CommittedLogs logs) {
     this.world = world;
     this.logs = logs;
+  }
+
+  /** What a decision says of the jar that made it. */
+  public static String label(Deployment.Jar jar, String setting) {
+    return jar.name() + " with " + setting;
   }
 
   @Override
@@ -55,6 +70,12 @@ public final class OneJar implements Checker {
     Deployment last = accepted.isEmpty() ? Deployment.NONE : accepted.lastEntry().getValue();
     boolean isDone =
         named.values().stream().map(Deployment::jars).distinct().count() == 1
+            && named.values().stream()
+                    .map(Deployment::settings)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .count()
+                <= 1
             && named.values().stream().noneMatch(last::comesAfter);
     return isDone ? null : "groups run " + named + " after " + last;
   }
@@ -63,21 +84,49 @@ public final class OneJar implements Checker {
   private void checkJar(Decision decision) {
     List<CommittedLogs.Point> log = logs.of(Keys.groupOf(decision.key(), logs.groups()));
     if (log.subList(log.size() - 2, log.size()).stream()
-        .flatMap(point -> deploymentAt(point).jars().stream())
-        .noneMatch(jar -> jar.name().equals(decision.jar()))) {
+        .noneMatch(point -> allows(deploymentAt(point), decision.jar()))) {
       throw new Violation(
-          "a group runs only the jar that its log names",
+          "a group runs only the jar and the settings that its log names",
           decision + " is by " + decision.jar() + ", under " + deploymentAt(log.getLast()));
+    }
+  }
+
+  /** Until settings are logged, they are those of the primary's cluster file. */
+  private static boolean allows(Deployment deployment, String label) {
+    JarSettings logged = deployment.settings();
+    return deployment.jars().stream()
+        .anyMatch(
+            jar ->
+                logged == null
+                    ? label.equals(label(jar, LISTED)) || label.startsWith(label(jar, STRAY))
+                    : label.equals(label(jar, logged.all().getFirst().value())));
+  }
+
+  private void checkSettings(int group, Deployment now, Deployment before) {
+    JarSettings logged = now.settings();
+    Deployment made = accepted.getOrDefault(now.number(), Deployment.NONE);
+    if (logged == null) {
+      if (made.hasSettings() && now.number() > 1) {
+        throw new Violation("a group logs a deployment with its settings", now.toString());
+      }
+    } else if (logged.all().stream().anyMatch(it -> it.value().startsWith(STRAY))) {
+      throw new Violation("no group logs a setting that only one node's file has", now.toString());
+    } else if (GroupMetadata.read(logs.of(group).getLast().image()).featureLevel()
+        < FeatureLevel.FEWER_CHOICES) {
+      throw new Violation("only a group of level 12 logs settings", now.toString());
+    } else if (before.number() == now.number() && !before.hasSettings()) {
+      world.reached(Rare.LISTED_SETTINGS_LOGGED);
     }
   }
 
   private void checkOrder(int group) {
     Deployment now = deploymentAt(logs.of(group).getLast());
     Deployment before = Objects.requireNonNullElse(named.put(group, now), Deployment.NONE);
+    checkSettings(group, now, before);
     if (now.number() < before.number()) {
       throw new Violation(
           "a group never returns to an earlier deployment", now + " follows " + before);
-    } else if (now.jars().stream().anyMatch(jar -> jar.name().startsWith("stray"))) {
+    } else if (now.jars().stream().anyMatch(jar -> jar.name().startsWith(STRAY))) {
       throw new Violation("no group runs a jar that only one node's file names", now.toString());
     } else if (now.number() > Math.max(1, before.number())) {
       world.reached(Rare.JAR_SWITCHED);

@@ -5,19 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.client.routing.ClientLoop;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
+import dev.semel.format.FeatureLevel;
 import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.deploy.DeploymentCalls;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.Rare;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * An operator who deploys new jars now and then. It builds on what any node knows, may run several
- * deployments at once, and gives one up at its first failure.
+ * An operator who now and then deploys new jars, renames or changes their setting, or rolls back.
+ * It builds on what any node knows, may run several deployments at once, and gives one up at its
+ * first failure.
  */
 public final class JarOperator {
   private final Cluster cluster;
@@ -39,9 +43,11 @@ public final class JarOperator {
         prng.chance(0.3) ? 0 : prng.millis(100, 5_000),
         () -> {
           if (goesOn()) {
-            deploy(FakeJars.named("build " + ++built));
-            start();
+            var _ =
+                DeploymentCalls.newest(client, prng.pick(cluster.nodes))
+                    .thenAccept(known -> deployAfter(known.deployment()));
           }
+          start();
         });
   }
 
@@ -49,28 +55,60 @@ public final class JarOperator {
     isStopped = true;
   }
 
-  /** If most nodes' files differ, nothing runs until an operator deploys, as the status asks. */
+  /** The status asks for a deployment if most nodes' files differ, or a node refuses its jar. */
   private boolean goesOn() {
     return !isStopped
         || cluster.machines().stream()
             .flatMap(machine -> Cluster.statusOf(machine).stream())
-            .noneMatch(group -> group.report() != null && group.report().deployment() > 0);
+            .noneMatch(group -> group.report() != null && group.report().deployment() > 0)
+        || cluster.machines().stream()
+            .flatMap(machine -> Stream.ofNullable(machine.process()))
+            .anyMatch(NodeProcess::needsAnotherDeployment);
   }
 
-  private void deploy(Jar jar) {
+  /** As the command does, it names settings only once every group can log them. */
+  private void deployAfter(Deployment last) {
+    String name = "build " + ++built;
+    if (!logsSettings()) {
+      if (!last.hasSettings()) {
+        deploy(last.next(List.of(FakeJars.named(name)), null));
+      }
+    } else if (last.previousSettings() != null && !last.previous().isEmpty() && prng.chance(0.25)) {
+      cluster.world.reached(Rare.JAR_ROLLED_BACK);
+      deploy(last.rolledBack());
+    } else {
+      Jar jar =
+          last.number() > 0 && prng.chance(0.3)
+              ? last.jars().getFirst()
+              : FakeJars.named(name + prng.oneOf("", "/commission", "/toll"));
+      deploy(last.next(List.of(jar), FakeJars.settingsFor(jar, "value " + built)));
+    }
+  }
+
+  private boolean logsSettings() {
+    return cluster.machines().stream()
+            .flatMap(machine -> Cluster.statusOf(machine).stream())
+            .flatMap(group -> Stream.ofNullable(group.report()))
+            .filter(report -> report.featureLevel() >= FeatureLevel.FEWER_CHOICES)
+            .map(report -> report.group())
+            .distinct()
+            .count()
+        == cluster.assignment().groups().size();
+  }
+
+  private void deploy(Deployment next) {
+    Jar jar = next.jars().getFirst();
     Set<Integer> holders = new TreeSet<>();
     CompletableFuture<?>[] staged =
         cluster.nodes.stream()
             .map(
                 node ->
                     DeploymentCalls.upload(client, node, jar, jar.name().getBytes(UTF_8), 0)
-                        .thenCompose(_ -> DeploymentCalls.check(client, node, List.of(jar)))
+                        .thenCompose(
+                            _ -> DeploymentCalls.check(client, node, next.jars(), next.settings()))
                         .handle((_, failure) -> failure == null && holders.add(node.id())))
             .toArray(CompletableFuture<?>[]::new);
-    var _ =
-        CompletableFuture.allOf(staged)
-            .thenCompose(_ -> DeploymentCalls.newest(client, prng.pick(cluster.nodes)))
-            .thenAccept(known -> propose(known.deployment().next(List.of(jar)), holders));
+    var _ = CompletableFuture.allOf(staged).thenRun(() -> propose(next, holders));
   }
 
   private void propose(Deployment next, Set<Integer> holders) {

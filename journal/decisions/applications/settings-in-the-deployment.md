@@ -1,0 +1,62 @@
+# Settings are part of a deployment
+
+Status: in force.
+
+## The problem
+
+Each node gave its jars whatever its cluster file said at that moment. The log named the jars, but not their settings. So a restart, a blank disk, a rollback or a restore could pair a jar with a file that was meant for another, and a fee took its default in silence.
+
+Sixteen bug pages tell how that was patched: names remembered on disk, names exchanged between peers, the previous jar's `register` run to learn its names, a comparison of letters, a guess at renames, and a doubt after restores. Five bugs stayed open, and each page ends with two runs that look alike. They look alike because one fact was stored nowhere: which settings this deployment was given.
+
+## The rule
+
+A deployment is jars and settings. A primary runs handlers only if its node has loaded exactly what its log names. Any load refuses a name that the jars do not read.
+
+| Option | Verdict |
+|---|---|
+| Go on guessing | Each fix so far had refused an ordinary deployment, or let a default through. |
+| Log only the names | Stops the defaults, but two nodes can still run one group with two values, and a restore still needs the right file. |
+| Log names and values | Chosen. References to secrets are logged as written. |
+
+## Attacks
+
+| Attack | Answer |
+|---|---|
+| An operator follows the old manual: edits the file, and deploys. The new jar takes a default. | A deployment without `--settings` is refused if a node's file has other settings than the deployed ones. A file that still has the first ones is not, which is why their digest is logged. A warning alone would have let a script exit with 0. |
+| `semel deploy --settings FILE` names no jar, and so deploys the cluster file's `applications`, which are the first jars | With that option, no jar means the present ones. |
+| FILE has `[setings.shop]`, and so is empty | Any other table is refused. |
+| The command runs with a short copy of the cluster file, which has no settings | It never takes settings from its own `--config`. The nodes report their files', which must agree. |
+| An earlier release's command proposes a deployment with no settings | A node that knows of logged ones refuses it. |
+| A node of the earlier release leads a group, and ignores its settings | Only a group at level 12 logs them, and the command names them only if every group is. Until then a deployment has none, and each node checks its own file strictly. |
+| Nodes have different files at the upgrade. A majority would change the others' values unasked. | Every node that is not dead must run with the same ones. Otherwise each keeps its own, and says so. |
+| Logging the settings takes a number, and collides with an operator's deployment | It takes none. A deployment with settings comes after the same without. |
+| A leftover name stops an upgraded node | It is left out if the node has run these jars, or a peer runs them with the rest. The jars are then registered again without it, so that they cannot read it later. |
+| A restored folder passes for an upgraded one; or a blank node joins the restored cluster, and does | A restore of jars with no settings marks its folder, whatever it undoes. A blank node needs a peer that runs the jars. |
+| A literal secret enters the log at the upgrade, and the monitor's token reads it | The status has no settings, and `/v1/deployment` gives them only to nodes and operators. The check before an upgrade names such values, and a deployment refuses new ones. The test is a guess, but a wrong refusal has a cure that always works: a reference. |
+| Every checkpoint rewrites the group's fields | At most 32 KiB of settings, twice. A deployment's entry is the only one that holds them. |
+| `[settings.Outbox]` starts a node that has no jars, and every call gets a final 400, [as it once did](../../bugs/applications/misspelt-outbox-table-starts-a-node.md) | A node that refuses its file, and knows of no deployment, leads no group and runs no outbox. It still replicates. |
+
+## A node whose jar is refused
+
+Level 12 refuses some jars that earlier releases ran. A node used to exit if its file listed such a jar, and with every node down nothing could take the deployment that mends it. Now only a blank node that finds no founded cluster exits. The rest was there already, for nodes that are still fetching a jar: they hand their groups over, answer 429, and let outcomes, timers and messages wait. One state was missing. A node with no deployment and no jars answered 404, so that is now `REFUSED`.
+
+## Wrong guesses
+
+- A new group was to log its first jars at once, and their settings when it reached level 12 a moment later. In that moment a node with a stray file would have heard of committed jars with no settings, and run them with its own for up to a second. First jars now wait for level 12. That also deleted a case.
+- A restore of an old archive was to make a deployment from its cluster file. Nodes restore one by one, so two files gave two deployments of one number, and mending a file could lose the tie. The mark on the folder reuses the upgrade's agreement.
+- The test that was expected to fail for [the second restore](../../bugs/restore/second-restore-runs-the-old-jar-with-a-default.md) never restored the second history, which had no stream and so is chosen only by name. That showed when the test began to compare settings.
+
+## What is left
+
+- Until its settings are logged, an upgraded node takes its file's, and only warns of a name that was misspelt in the same restart.
+- `[settings.outbox]` is still read at each start. Once jars are deployed, a misspelt name of that table is only a warning, as before.
+
+## Evidence
+
+The simulator's operator changes, renames and rolls back settings. Nodes restart with stray values and leftover names, forget their deployment, lose their disks, refuse their jar, and are upgraded from level 11. `OneJar` compares each committed run's setting with its log. 300 seeds had 832 switches, 98 rollbacks, 232 refusals and 117 groups that logged their files' settings, and none failed. The simulator's restores run no jars, so `FolderRestoreTest` and `DeployTest` cover those.
+
+| Planted mistake | Caught by seed |
+|---|---|
+| `50e`: a primary runs with its node's settings | 11 |
+| `50f`: a load takes the file's settings | 4 |
+| `50g`: an upgrade logs one node's settings | 98 |
