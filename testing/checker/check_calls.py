@@ -1,18 +1,14 @@
 """The rules for the calls of Flow.java."""
 
-import itertools
 import json
 import math
 
 from journals import Flows
-from records import PLANNED, Case, Json, group_of, many
-
-KEY_IS_TAKEN = "it was not sent, because its idempotency key belongs to a different call"
-KEY_IS_OLD = "another effect may have used its key"
+from records import Case, Json, group_of, many
 
 
 def judge(case: Case, flows: Flows) -> None:
-    """Outcomes, deadlines, cancelling and chosen keys."""
+    """Outcomes, deadlines and cancelling."""
     plan, faults, counts, by, seen = case.plan, case.faults, case.counts, case.by, case.seen
     decisions, listed, drained, restores, lossy = case.decisions, case.listed, case.drained, case.restores, case.lossy
     rewound, findings, need, era = case.rewound, case.findings, case.need, case.era
@@ -30,12 +26,7 @@ def judge(case: Case, flows: Flows) -> None:
     for tag in seen:
         need(tag[0] != "f" or tag in by_tag, "P5 no call is invented", seen[tag])
     for tag, twins in by_tag.items():
-        events, decided, kind, shared = (
-            seen.get(tag, []),
-            decisions.get(tag, []),
-            twins[0]["destination"],
-            tag.startswith("fs"),
-        )
+        events, decided, kind = seen.get(tag, []), decisions.get(tag, []), twins[0]["destination"]
         acts, emitted = [each for each in events if each["e"] == "act"], [each for each in twins if each["emitted"]]
         given_up = [each for each in decided if "status=499" in each["verb"]]
         if events:
@@ -49,21 +40,16 @@ def judge(case: Case, flows: Flows) -> None:
             need(
                 len(
                     {
-                        (each["sum"], each["path"], each["dest"])
-                        + (each["id"], each["key"]) * (not shared and not rewound)
+                        (each["sum"], each["path"], each["dest"]) + (each["id"], each["key"]) * (not rewound)
                         for each in events
                     }
                 )
-                == 1
-                and twins[0].get("key", events[0]["key"]) == events[0]["key"],
+                == 1,
                 "P5/P13 every attempt is the same",
                 events,
             )
-        need(len(acts) <= 1 or shared, "P3 a call acts at most once", events, decided, twins[0])
-        successes = [(each, claim_end(case, stalls, each)) for each in acts if shared and each["status"] == 200]
-        if shared:
-            judge_equal_calls(case, tag, successes, [each["emitted"]["t0"] for each in emitted])
-        for each in given_up if acts and not shared else ():
+        need(len(acts) <= 1, "P3 a call acts at most once", events, decided, twins[0])
+        for each in given_up if acts else ():
             if each["s"] == 200 and not (rewound and era(each) < len(restores)):
                 need(
                     each["found"] or acts[0]["t"] < each["looked"] + 0.3,
@@ -77,7 +63,7 @@ def judge(case: Case, flows: Flows) -> None:
                     each,
                     events,
                 )
-        for t0, _, _, may_have_acted, *_ in listed.get(tag, []) if not shared else ():
+        for t0, _, _, may_have_acted, *_ in listed.get(tag, []):
             need(
                 may_have_acted or not any(each["t"] < t0 and each["status"] == 200 for each in acts),
                 "OP1 ACTED is no only if nothing was done",
@@ -91,30 +77,8 @@ def judge(case: Case, flows: Flows) -> None:
             if end and end["withdrawn"]:
                 counts[f"{kind} withdrawn"] += 1
                 need(
-                    shared or not acts or len(restores) > 1 and tag in findings,
+                    not acts or len(restores) > 1 and tag in findings,
                     "P12 a withdrawn call never acts",
-                    end,
-                    events,
-                    effect,
-                )
-                # The key's group decides between the call's lapse and its handler, which only a fault delays for long.
-                lapsed = min(
-                    max(deadline, effect["emitted"]["t0"]),
-                    effect["cancelled"]["t0"] if effect["cancelled"] else math.inf,
-                )
-                asked = lapsed if restores or any(t < end["t0"] for t in troubles) else max(lapsed, end["t0"] - 1)
-                binding = [act for act, until in successes if effect["emitted"]["t0"] < until]
-                holders = {each["id"] for each in events if each["t"] < min(asked, end["t0"])}
-                need(
-                    restores or not any(act["id"] in holders for act in binding),
-                    "P8/P12 a withdrawal waits for an equal call that holds its key",
-                    end,
-                    events,
-                    effect,
-                )
-                need(
-                    not any(act["t"] < min(asked, end["t0"]) for act in binding),
-                    "P8/P12 a call is not withdrawn once an equal one with its key has succeeded",
                     end,
                     events,
                     effect,
@@ -132,7 +96,7 @@ def judge(case: Case, flows: Flows) -> None:
                 true = [
                     (each["status"] == 200, each["status"], each["n"]) for each in acts if each["t"] < end["t1"]
                 ] + [(False, 499, 0)] * bool(given_up)
-                counts["outcomes of shared keys"] += shared
+                counts["outcomes of once names"] += "once" in effect
                 need(
                     body.get("t") == tag and (end["ok"], end["status"], body.get("n")) in true,
                     "P8 an outcome is the service's or the operator's word",
@@ -167,7 +131,6 @@ def judge(case: Case, flows: Flows) -> None:
             )
             if (
                 first
-                and not shared
                 and not decided
                 and not restores
                 and (kind == "once" or not any(t < first["t"] for t in troubles))
@@ -207,67 +170,6 @@ def judge(case: Case, flows: Flows) -> None:
                 key,
                 events,
             )
-
-
-def judge_shared_unknowns(case: Case, flows: Flows) -> None:
-    """With no fault, a call with a shared key becomes unknown only if the runs show the key to be taken or old."""
-    if not set(case.plan["faults"]) <= PLANNED:
-        return
-    uses = many()
-    for effect in flows.effects.values():
-        if effect["emitted"] and effect.get("tag", "").startswith("fs"):
-            uses[effect["key"]].append((effect["emitted"]["t0"], effect["tag"]))
-    # A key is too old for a call that might arrive after its lifetime, by a clock that is a tenth off.
-    usable = case.plan["key_seconds"] * 0.9 - case.plan["timeout"]
-    for tag, rows in case.listed.items():
-        for row in (each for each in rows if each[2] == "unknown" and tag.startswith("fs")):
-            earlier = [(t, other) for t, other in uses[tag[:-1]] if t < row[1]]
-            taken = any(other != tag for _, other in earlier)
-            old = any(t < row[1] - usable for t, _ in earlier)
-            case.need(
-                taken and row[5].startswith(KEY_IS_TAKEN) or old and row[5].startswith(KEY_IS_OLD),
-                "E26 a shared key's call is unknown only if the key is taken or old",
-                tag,
-                row,
-                earlier,
-            )
-
-
-def claim_end(case: Case, stalls: list[float], act: Json) -> float:
-    """The earliest end of the claim to this act's key, which is twice `key-lifetime` after the last attempt claimed it."""
-    until = -math.inf
-    for attempt in case.seen[act["tag"]]:
-        if attempt is act or act["t"] < attempt["t"] < until:
-            # A pause of up to 20 s may lie between the claim and the call's arrival.
-            delay = case.plan["timeout"] + 1 + 20 * any(-3 < t - attempt["t"] < 8 for t in stalls)
-            until = max(until, attempt["t"] - delay + 2 * case.plan["key_seconds"])
-    return until
-
-
-def judge_equal_calls(case: Case, tag: str, successes: list[tuple[Json, float]], emissions: list[float]) -> None:
-    """A success binds the equal calls that are emitted before its claim ends. A refusal binds none."""
-    for (first, until), (second, _) in itertools.pairwise(successes):
-        case.need(
-            any(until < t < second["t"] for t in emissions)
-            or any(
-                each["id"] == second["id"] and each["verb"].startswith("repeat") for each in case.decisions.get(tag, [])
-            )
-            or case.rewound,
-            "ED9 equal calls succeed once while the claim lasts",
-            first,
-            second,
-        )
-    for row in case.listed.get(tag, []):
-        t0, t1, state, may_have_acted = row[:4]
-        case.need(
-            may_have_acted
-            or state in ("outcome-pending", "refused")  # It may have ended before the other was sent.
-            or not any(act["t"] < t0 and t1 < until for act, until in successes)
-            or case.rewound,
-            "OP1 an open call's ACTED is no only if no equal call has succeeded",
-            row,
-            successes,
-        )
 
 
 def judge_restores(case: Case, flows: Flows) -> None:

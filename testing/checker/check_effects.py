@@ -98,12 +98,7 @@ def judge(case: Case, commands: dict[str, Json]) -> dict[str, Json]:
                 events,
             )
             need(
-                kind != "keyed"
-                or (
-                    first["key"] == call["idempotencyKey"]
-                    if "idempotencyKey" in call
-                    else re.fullmatch("[0-9a-f-]{36}", first["key"])
-                ),
+                kind != "keyed" or re.fullmatch("[0-9a-f-]{36}", first["key"]),
                 "E7/E8 the key is as described",
                 first,
             )

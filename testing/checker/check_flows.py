@@ -41,7 +41,6 @@ def judge(case: Case) -> None:
         judge_repeats,
         judge_messages,
         check_calls.judge,
-        check_calls.judge_shared_unknowns,
         check_calls.judge_restores,
         judge_deployments,
         check_feed.judge,

@@ -16,7 +16,7 @@ def judge(case: Case) -> list[list[Any]]:
     if set(plan["faults"]) <= PLANNED:
         for tag, rows in listed.items():
             need(
-                tag.startswith("fs") or all(row[2] != "unknown" for row in rows),  # Shared keys have their own rule.
+                all(row[2] != "unknown" for row in rows),
                 "E26 a planned hand-over leaves nothing unknown",
                 tag,
                 rows[-1],

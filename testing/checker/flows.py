@@ -41,6 +41,8 @@ def soon(choices: list[int]) -> int:
 
 def call(name: str) -> Json:
     made = {"tag": name, "destination": rng.choice(plan["destinations"]), "no": chance(0.15), "pad": pad()}
+    if chance(plan["once"]):
+        made["once"] = name
     if chance(0.5):
         made["name"] = rng.choice("xyz")
     if chance(0.25):

@@ -4,7 +4,6 @@ import json
 from collections.abc import Callable
 from typing import Any
 
-from check_calls import KEY_IS_TAKEN
 from records import PLANNED, Json
 
 
@@ -88,26 +87,8 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
             lambda line, effect: line.get("withdrawn") and "name" not in effect and effect["tag"] == effect["id"]
         )
 
-    def success_before_withdrawal() -> Any:
-        name = run(
-            lambda line, effect: line.get("withdrawn")
-            and effect.get("tag", "").startswith("fs")
-            and effect["id"].rsplit(".", 1)[0] in lines
-        )
-        emitted = lines[name.rsplit(".", 1)[0]][0]["t0"] / 1e9
-        return act() | {"tag": parts[name[:-1]]["tag"], "t": emitted - 0.1}
-
-    def shared_success() -> Any:
-        return next(each for each in acts.values() if each["tag"].startswith("fs"))
-
-    def unrivalled_success() -> Any:
-        tags = {each["tag"] for each in parts.values() if "tag" in each}
-        return next(
-            each for tag, each in acts.items() if tag.startswith("fs") and tag[-1] == "a" and tag[:-1] + "b" not in tags
-        )
-
-    def listed(act: Json, state: str, reason: str = "") -> Json:
-        row = [act["id"], act["tag"], state, False, 0, reason]
+    def listed(act: Json, state: str) -> Json:
+        row = [act["id"], act["tag"], state, False, 0, ""]
         return {"e": "list", "t0": act["t"] + 0.01, "t1": act["t"] + 0.02, "s": 200, "r": {"effects": [row]}}
 
     def timers_shifted(millis: int) -> Any:
@@ -302,17 +283,6 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
                 )
             ),
         ),
-        "P8/P12": lambda: line(
-            run(lambda line, effect: line.get("ok") and effect.get("tag", "").startswith("fs")), withdrawn=True
-        ),
-        "P8/P12 a call": lambda: (None, success_before_withdrawal()),
-        "P8/P12 a withdrawal": lambda: not restores
-        and (None, (held := success_before_withdrawal()) | {"e": "call", "res": "429/0"}, held | {"t": 10**9}),
-        "ED9": lambda: (None, shared_success() | {"id": "forged", "t": shared_success()["t"] + 0.01}),
-        "OP1 an open": lambda: (None, listed(shared_success(), "waiting")),
-        "E26": lambda: set(plan["faults"]) <= PLANNED and (None, listed(shared_success(), "unknown")),
-        "E26 a shared": lambda: set(plan["faults"]) <= PLANNED
-        and (None, listed(unrivalled_success(), "unknown", KEY_IS_TAKEN)),
         "E26 a planned": lambda: set(plan["faults"]) <= PLANNED and (None, listed(act(), "unknown")),
         "P10 a timer has fired": lambda: timers_shifted(-6000),
         "P10 a timer has fired or": lambda: timers_shifted(30_000),

@@ -79,7 +79,10 @@ parser.add_argument("--old", type=pathlib.Path, help="a built earlier checkout, 
 parser.add_argument("--worker", action="store_true", help="run Flow as a worker, which the fault `services` also hits")
 parser.add_argument("--zones", action="store_true", help="use three zones, and make the stops that Semel permits")
 parser.add_argument(
-    "--shared", type=float, default=0.3, help="the share of keyed calls that choose a key, and of those that share it"
+    "--once",
+    type=float,
+    default=0.3,
+    help="the share of Flow's calls that have a once name; none with --old or a restore",
 )
 parser.add_argument("--cps", type=int, default=0, help="calls-per-second for the fenced and the at-most-once service")
 options = parser.parse_args()
@@ -139,7 +142,7 @@ plan: Json = {
 }
 plan |= {
     "flows": options.flows,
-    "shared": options.shared,
+    "once": 0 if options.old or "restore" in faults else options.once,
     "worker": options.worker,
     "rates": dict.fromkeys(["fenced", "once"], options.cps) if options.cps else {},
     "wall": time.time() - now(),

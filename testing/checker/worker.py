@@ -144,7 +144,7 @@ def emit(tx: Transaction, effect: Json) -> None:
             "destination": effect["destination"],
             "path": "/x/" + effect["tag"],
             "body": padded({"no": effect["no"], "t": effect["tag"]}, effect),
-            "idempotencyKey": effect.get("key"),
+            "once": effect.get("once"),
             "name": effect.get("name"),
             "notAfter": instant(effect["notAfter"]) if "notAfter" in effect else None,
         }
