@@ -37,7 +37,11 @@ abstract class OnceFixture extends RestoreFixture {
   }
 
   static Effect refund(int amount) {
-    return call(amount).once("refund-81").then(Scripted.OUTCOME, "refund");
+    return bareRefund(amount).then(Scripted.OUTCOME, "refund"); }
+
+  /** It has no handler, whose wait would hold back the expiry of every row. */
+  static Effect bareRefund(int amount) {
+    return call(amount).once("refund-81");
   }
 
   /** Runs a command, and returns the status that its client gets. */

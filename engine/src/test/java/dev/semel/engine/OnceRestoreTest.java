@@ -1,4 +1,5 @@
 package dev.semel.engine;
+import dev.semel.primary.request.GroupRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,9 +47,43 @@ class OnceRestoreTest extends OnceFixture {
     theUnknown();
   }
 
-  @ParameterizedTest
-  @EnumSource(DestinationKind.class)
-  void aKeptChainsFollowOnTakesTheOutcomeOfItsTwin(DestinationKind kind) {
+  @Test
+  void thatHoldsForACallThatBeganAndEndedInAGapOfTheArchive() {
+    start(DestinationKind.AT_MOST_ONCE);
+    long before = moment();
+    emit(call(0));
+    int gapAfter = group.commit;
+    emit(refund(1));
+    group.runSeconds(1);
+
+    archive().at(before).withGap(gapAfter, group.commit).run();
+    emit(refund(2));
+    resume();
+
+    assertThat(pay.actions).containsExactly("0", "1");
+    assertThat(reportOfTheUnknown().detail()).contains("has emitted its once name");
+  }
+
+  @Test
+  void aCallThatIsRepeatedUnderANewIdTakesItsNameAlong() {
+    start(DestinationKind.FENCED);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+emit(bareRefund(1).named("first"));
+    long open = moment();
+    app.run(tx -> tx.cancel("first"));
+    group.runSeconds(2);
+    archive().at(open).run();
+    resume();
+
+    repeatTheUnknown(); // The destination is still paused.
+    outlastRetention();
+
+    assertThat(group.unknownEffects()).isZero();
+    assertThat(group.openEffects()).isOne();
+    assertThat(isTaken()).isTrue();
+  }
+
+  @ParameterizedTest @EnumSource(DestinationKind.class) void aKeptChainsFollowOnTakesTheOutcomeOfItsTwin(DestinationKind kind) {
     long open = runAChainThatAsksFirst(kind);
 
     archive().at(open).run();

@@ -86,7 +86,7 @@ class OnceTest extends OnceFixture {
   void aNameOutlastsAnUnknownCallAndExpiresOnlyAfterItHasClosed() {
     start(DestinationKind.AT_MOST_ONCE);
     pay.losesReply = _ -> true;
-    emit(refund(1));
+emit(bareRefund(1));
     outlastRetention();
     assertThat(emit(refund(1))).isEqualTo(409);
 
@@ -116,7 +116,7 @@ class OnceTest extends OnceFixture {
   void aDeclineAndItsDiscardingFreeNothing() {
     start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> FakeServices.response(402, "{}");
-    emit(call(1).once("refund-81"));
+    emit(bareRefund(1));
     group.runSeconds(1);
     assertThat(emit(refund(1))).isEqualTo(409);
 
@@ -124,7 +124,7 @@ class OnceTest extends OnceFixture {
     outlastRetention();
     pay.instead = _ -> null;
     pay.down = true;
-    assertThat(emit(refund(2))).isEqualTo(200);
+assertThat(emit(bareRefund(2))).isEqualTo(200);
     var listed = (GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, true, null, 1));
     assertThat(
             group.ask(
@@ -153,7 +153,7 @@ class OnceTest extends OnceFixture {
   @Test
   void aWithdrawnCallsHandlerMayEmitItsNameAgainAndThatHoldsIt() {
     start(DestinationKind.IDEMPOTENCY_KEY);
-    app.onOutcome = (tx, _) -> tx.emit(call(2).once("refund-81"));
+    app.onOutcome = (tx, _) -> tx.emit(bareRefund(2));
     pay.down = true;
     emit(refund(1).named("first"));
     app.run(tx -> tx.cancel("first"));
@@ -169,13 +169,13 @@ class OnceTest extends OnceFixture {
   @ValueSource(booleans = {false, true})
   void anOutcomeHandlerThatKeepsFailingDoesNotOutlastTheName(boolean asksFirst) {
     start(DestinationKind.AT_MOST_ONCE);
-    emit(call(1).once("refund-81"));
+    emit(bareRefund(1));
     app.onOutcome =
         (tx, _) -> {
           if (asksFirst && tx.hasEmitted("refund-81")) {
             throw new IllegalStateException("a bug");
           }
-          tx.emit(call(1).once("refund-81"));
+          tx.emit(bareRefund(1));
         };
     emit(call(0).then(Scripted.OUTCOME));
     for (int round = 0; round < 3; round++) {

@@ -25,7 +25,6 @@ public final class OpenClaims {
     final Claim claim;
     final Consumer<GroupReply> then;
     final long askedNanos;
-
     long sentNanos;
 
     Open(Claim claim, Consumer<GroupReply> then, long askedNanos) {
