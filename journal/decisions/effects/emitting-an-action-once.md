@@ -40,4 +40,8 @@ After an incomplete restore these calls are held like any others, and `stable-na
 
 **Tests.** `OnceTest`, `OnceRestoreTest`, `FormerChosenKeysTest`, `ParcelTest`, `JarFindingsTest`, and cases in `OutboxApplicationTest` and `WorkerRunsTest`. The simulator's `OnceRun` replaces `SharedKeysRun`: commands, timers, messages and outcome handlers race for each name, under faults, purges and up to two restores, in a jar or a worker. Planted mistakes `25d`, `25f` and `25g` each fail it within ten seeds, and `25h` within 30.
 
-`25h` was missed at first, which showed that the run's worker did nothing: its commands and outcome handlers had the same names, and `FakeWorker` keeps one map. The run now fails if no action is sent.
+`25h` was missed at first, which showed that the run's worker did nothing: its commands and outcome handlers had the same names, and `FakeWorker` keeps one map. The run now fails if no action is sent. 4,500 seeds of it are clean.
+
+Fourteen guards were removed at once, and the tests of twelve failed. Two passed at first: their calls had outcome handlers, whose wait holds back all expiry. They now use calls with none.
+
+Three real nodes were rolled from b3d71c79 while 559 calls with chosen keys were accepted, two to a key. No node halted and nothing acted twice. 135 effects became unknown, among them a stored follower's and a timer's, and all others succeeded.

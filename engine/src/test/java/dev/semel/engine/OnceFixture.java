@@ -37,7 +37,8 @@ abstract class OnceFixture extends RestoreFixture {
   }
 
   static Effect refund(int amount) {
-    return bareRefund(amount).then(Scripted.OUTCOME, "refund"); }
+    return bareRefund(amount).then(Scripted.OUTCOME, "refund");
+  }
 
   /** It has no handler, whose wait would hold back the expiry of every row. */
   static Effect bareRefund(int amount) {

@@ -1,9 +1,9 @@
 package dev.semel.engine;
-import dev.semel.primary.request.GroupRequest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.request.GroupRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -68,7 +68,7 @@ class OnceRestoreTest extends OnceFixture {
   void aCallThatIsRepeatedUnderANewIdTakesItsNameAlong() {
     start(DestinationKind.FENCED);
     group.ask(new GroupRequest.SetPaused("pay", true));
-emit(bareRefund(1).named("first"));
+    emit(bareRefund(1).named("first"));
     long open = moment();
     app.run(tx -> tx.cancel("first"));
     group.runSeconds(2);
@@ -83,7 +83,9 @@ emit(bareRefund(1).named("first"));
     assertThat(isTaken()).isTrue();
   }
 
-  @ParameterizedTest @EnumSource(DestinationKind.class) void aKeptChainsFollowOnTakesTheOutcomeOfItsTwin(DestinationKind kind) {
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void aKeptChainsFollowOnTakesTheOutcomeOfItsTwin(DestinationKind kind) {
     long open = runAChainThatAsksFirst(kind);
 
     archive().at(open).run();

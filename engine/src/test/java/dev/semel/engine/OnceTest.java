@@ -86,7 +86,7 @@ class OnceTest extends OnceFixture {
   void aNameOutlastsAnUnknownCallAndExpiresOnlyAfterItHasClosed() {
     start(DestinationKind.AT_MOST_ONCE);
     pay.losesReply = _ -> true;
-emit(bareRefund(1));
+    emit(bareRefund(1));
     outlastRetention();
     assertThat(emit(refund(1))).isEqualTo(409);
 
@@ -124,7 +124,7 @@ emit(bareRefund(1));
     outlastRetention();
     pay.instead = _ -> null;
     pay.down = true;
-assertThat(emit(bareRefund(2))).isEqualTo(200);
+    assertThat(emit(bareRefund(2))).isEqualTo(200);
     var listed = (GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, true, null, 1));
     assertThat(
             group.ask(

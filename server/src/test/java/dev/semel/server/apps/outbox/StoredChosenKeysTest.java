@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** The built-in outbox, with a timer that an earlier release has accepted. */
 class StoredChosenKeysTest implements Application {
-  private static final String CALL = "{\"destination\": \"bank\", \"idempotencyKey\": \"order ü%\"}";
+  private static final String CALL =
+      "{\"destination\": \"bank\", \"idempotencyKey\": \"order ü%\"}";
 
   @Override
   public String name() {
@@ -47,6 +48,7 @@ class StoredChosenKeysTest implements Application {
 
   @Test
   void itsKeyIsSpeltAsThatReleaseSentIt() {
-    assertThat(ValueJson.read(CALL.getBytes(UTF_8), ChainedCall.class).chosenKey()).isEqualTo("order%20%C3%BC%25");
+    assertThat(ValueJson.read(CALL.getBytes(UTF_8), ChainedCall.class).chosenKey())
+        .isEqualTo("order%20%C3%BC%25");
   }
 }
