@@ -32,6 +32,7 @@ public final class Shop implements Application {
     registry.outcome("charged", this::charged);
     registry.command("delivered", Delivery.class, this::delivered);
     registry.command("cancel", String.class, calls, this::cancel);
+    registry.outcome("refunded", this::refunded);
     registry.query("state", (records, parameters) -> ORDER.of(records));
     registry.query("stock", (records, parameters) -> stock(records));
   }
@@ -74,10 +75,14 @@ public final class Shop implements Application {
   }
 
   private String delivered(Transaction tx, Delivery delivery) {
-    String state = ORDER.expect(tx, "paid", "refunded");
+    String state = ORDER.expect(tx, "paid", "refunding", "refunded", "refund refused");
     tx.unschedule("wait");
     tx.put("delivery", delivery);
-    return ORDER.enter(tx, state.equals("paid") ? "delivered" : "delivered late");
+    return switch (state) {
+      case "paid" -> ORDER.enter(tx, "delivered");
+      case "refunded" -> ORDER.enter(tx, "delivered late");
+      default -> state;
+    };
   }
 
   private String cancel(Transaction tx, String why) {
@@ -87,9 +92,14 @@ public final class Shop implements Application {
     tx.emit(Effect.send("shop", basket.item(), "take", -basket.count()));
     if (wasPaid) {
       tx.cancel("book");
-      tx.emit(Effect.call("payments", "/refunds", Map.of("order", tx.key())));
+      tx.emit(Effect.call("payments", "/refunds", Map.of("order", tx.key())).then("refunded"));
     }
-    return ORDER.enter(tx, wasPaid ? "refunded" : "unpaid");
+    return ORDER.enter(tx, wasPaid ? "refunding" : "unpaid");
+  }
+
+  private void refunded(Transaction tx, Outcome refund) {
+    String done = tx.get("delivery", Delivery.class).isPresent() ? "delivered late" : "refunded";
+    ORDER.enter(tx, refund.succeeded() ? done : "refund refused");
   }
 
   private static int stock(Records records) {

@@ -41,10 +41,11 @@ shop.outcome("charged", (tx, charge) => {
 });
 
 shop.command("delivered", { input: (event) => text(field(event, "signedBy")) }, (tx, signedBy) => {
-  expect(tx, "paid", "refunded");
+  expect(tx, "paid", "refunding", "refunded", "refund refused");
   tx.unschedule("wait");
   tx.put("delivery", { signedBy });
-  return enter(tx, state(tx) === "paid" ? "delivered" : "delivered late");
+  if (state(tx) === "paid") return enter(tx, "delivered");
+  return state(tx) === "refunded" ? enter(tx, "delivered late") : state(tx);
 });
 
 shop.command("cancel", { input: text, destinations }, (tx, why) => {
@@ -54,9 +55,14 @@ shop.command("cancel", { input: text, destinations }, (tx, why) => {
   tx.send({ key: item, command: "take", input: -count });
   if (state(tx) === "paid") {
     tx.cancel("book");
-    tx.call({ destination: "payments", path: "/refunds", body: { order: tx.key } });
+    tx.call({ destination: "payments", path: "/refunds", body: { order: tx.key }, handler: "refunded" });
   }
-  return enter(tx, state(tx) === "paid" ? "refunded" : "unpaid");
+  return enter(tx, state(tx) === "paid" ? "refunding" : "unpaid");
+});
+
+shop.outcome("refunded", (tx, refund) => {
+  const done = tx.get("delivery") === undefined ? "refunded" : "delivered late";
+  enter(tx, refund.state === "succeeded" ? done : "refund refused");
 });
 
 shop.query("state", state).query("stock", stock);

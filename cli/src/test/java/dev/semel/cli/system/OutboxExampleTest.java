@@ -61,6 +61,13 @@ class OutboxExampleTest {
       assertThat(output)
           .containsSubsequence(
               block(manual, "json\n(.*?)").lines().map(json -> "\"result\":" + json).toList());
+
+      String refund =
+          block(manual, "sh\n(curl [^\n]*refund.*?)")
+              .replace("http://127.0.0.1:7001", cluster.urls().getFirst().toString());
+      assertThat(Program.run(folder, "bash", "-ec", refund)).contains("\"value\":\"refunded\"");
+      assertThat(Program.run(folder, "bash", "-ec", refund.replace("order-81", "no-refund")))
+          .contains("\"value\":\"refund refused\"");
     }
   }
 

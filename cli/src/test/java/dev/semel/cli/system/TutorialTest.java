@@ -32,7 +32,7 @@ class TutorialTest {
         Files.readString(EXAMPLES.resolve("tutorial/Shop.java"))
             + Files.readString(EXAMPLES.resolve("tutorial/cluster.toml"));
     assertThat(blocks("(?:java|toml)"))
-        .hasSize(5)
+        .hasSize(6)
         .allSatisfy(block -> assertThat(example).containsSubsequence(block.lines().toList()));
   }
 
@@ -68,7 +68,10 @@ class TutorialTest {
       assertThat(shell(lines.get(4) + " || true")).contains("HTTP 503", "the order is new");
       assertThat(shell(String.join("\n", lines)).replace("\"", ""))
           .containsSubsequence("result:taken", "result:delivered", "result:held", "result:5");
-      assertThat(shell(cancelledAndThenDelivered(lines))).contains("delivered late");
+      assertThat(shell(cancelledAndThenDelivered(lines, "order-4")).replace("\"", ""))
+          .containsSubsequence("result:refunding", "result:delivered late");
+      assertThat(shell(cancelledAndThenDelivered(lines, "no-refund")).replace("\"", ""))
+          .containsSubsequence("result:refunding", "result:taken", "result:refund refused");
 
       Files.writeString(cluster.config(), file.replace("\"2m\"", "\"1ms\""));
       cluster.startAll();
@@ -89,12 +92,12 @@ class TutorialTest {
   }
 
   /** The tutorial's lines for one order, which its client cancels before the courier reports. */
-  private static String cancelledAndThenDelivered(List<String> lines) {
+  private static String cancelledAndThenDelivered(List<String> lines, String order) {
     String cancel =
         "curl -s \"$shop/order-1/cancel?wait=settled\" -H 'Idempotency-Key: c' -d '\"too slow\"'";
     return String.join(
             "\n", lines.get(0), lines.get(1), lines.get(3), cancel, lines.get(4), lines.getLast())
-        .replace("order-1", "order-4");
+        .replace("order-1", order);
   }
 
   private String shell(String commands) throws Exception {

@@ -60,6 +60,8 @@ class TypeScriptTutorialTest {
         try (var _ = worker(shop, "1h")) {
           assertThat(shell(shop, blocks.getLast()))
               .containsSubsequence("paid", "result:delivered", "result:held", "result:5");
+          assertThat(shell(shop, cancelWithNoRefund(cluster.urls().getFirst() + "/v1/apps/shop")))
+              .containsSubsequence("result:refunding", "result:refund refused");
         }
         try (var _ = worker(shop, "1ms")) {
           String url = cluster.urls().getFirst() + "/v1/apps/shop/";
@@ -75,6 +77,17 @@ class TypeScriptTutorialTest {
         }
       }
     }
+  }
+
+  private static String cancelWithNoRefund(String shop) {
+    return """
+        post() { curl -sf "SHOP/no-refund/$1?wait=settled" -H "Idempotency-Key: $1" -d "$2"; }
+        post place '{"item":"jam","count":1}'
+        post pay '{"card":"visa"}'
+        post cancel '"too slow"'
+        curl -s SHOP/no-refund/state
+        """
+        .replace("SHOP", shop);
   }
 
   private Program worker(Path shop, String patience) throws Exception {

@@ -57,7 +57,8 @@ final class Calls {
   }
 
   void undo(Step step) {
-    tx.emit(Effect.call(step.destination, step.undoPath, common));
+    Effect call = Effect.call(step.destination, step.undoPath, common);
+    tx.emit(step == Step.PAYMENT ? call.then("refund", order.id()) : call);
   }
 
   void apologise() {

@@ -30,6 +30,7 @@ public final class Larkfield implements Application {
     registry.command("cancel", Orders.Cancellation.class, SERVICES, orders::cancel);
     registry.query("customer", (records, parameters) -> Customer.of(records));
     registry.query("order", orders::read);
+    registry.outcome("refund", orders::refunded);
     for (Step step : Step.values()) {
       registry.outcome(step.destination, (tx, outcome) -> orders.answered(tx, step, outcome));
     }

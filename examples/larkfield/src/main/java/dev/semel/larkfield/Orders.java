@@ -67,6 +67,13 @@ final class Orders {
     }
   }
 
+  void refunded(Transaction tx, Outcome outcome) {
+    if (!outcome.succeeded()) {
+      Progress owing = new Progress(Status.REFUND_REFUSED, Step.PAYMENT.bit);
+      tx.put(progressRecord(outcome.context()), owing.encode(), retention);
+    }
+  }
+
   /** Splices the submitted bytes into the reply, so that they come back exactly as they were. */
   byte[] read(Records records, Map<String, String> parameters) {
     String id = parameters.get("id");

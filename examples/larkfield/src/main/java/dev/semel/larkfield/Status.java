@@ -10,7 +10,9 @@ enum Status {
   DECLINED("declined"),
   SOLD_OUT("sold-out"),
   UNDELIVERABLE("undeliverable"),
-  CANCELLED("cancelled");
+  CANCELLED("cancelled"),
+  /** It has ended, and the customer is still owed its price. */
+  REFUND_REFUSED("refund-refused");
 
   final String text;
 

@@ -124,6 +124,24 @@ class LarkfieldTest {
     assertThat(status()).isEqualTo(status);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusedRefundShowsInTheOrder(boolean cancelledWhileCharging) {
+    semel.command("ada", "place", ORDER);
+    if (!cancelledWhileCharging) {
+      semel.settle(Call::succeed);
+    }
+    semel.command("ada", "cancel", new Orders.Cancellation("o1"));
+    if (cancelledWhileCharging) {
+      semel.call("payment", "/charge").succeed();
+    }
+
+    semel.call("payment", "/refund").refuse(402);
+    semel.settle(Call::succeed);
+
+    assertThat(status()).isEqualTo("refund-refused");
+  }
+
   @Test
   void whateverRacesAnOrderEndsUpHoldingAllOrNothing() {
     Set<String> endings = new TreeSet<>();
