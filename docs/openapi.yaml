@@ -354,6 +354,7 @@ paths:
             to be unknown, and a refusal needs every attempt to have been turned away.
           schema: { type: string, enum: [waiting, backing-off, in-doubt, unknown] }
         - $ref: "#/components/parameters/Repeats"
+        - $ref: "#/components/parameters/NoBody"
       requestBody:
         description: The response body that the outcome handler sees, at most 64 KiB.
         content:
@@ -876,6 +877,7 @@ paths:
         - $ref: "#/components/parameters/Message"
         - { name: outcome, in: query, required: true, schema: { type: string, enum: [succeeded, refused] } }
         - { name: status, in: query, schema: { type: integer, minimum: 200, maximum: 599 } }
+        - $ref: "#/components/parameters/NoBody"
       requestBody:
         description: The reply that the outcome handler sees, at most 64 KiB.
         content:
@@ -956,6 +958,11 @@ components:
     Group: { name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }
     Effect: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/EffectId" } }
     Message: { name: id, in: path, required: true, schema: { type: string, pattern: "^m[0-9]+-[0-9]+-[0-9]+$" } }
+    NoBody:
+      name: body
+      in: query
+      description: Says that the answer is empty. A success with neither this nor a body gets 409 if a handler may read it.
+      schema: { type: string, enum: [none] }
     Repeats:
       name: repeats
       in: query
@@ -1228,7 +1235,7 @@ components:
         op: { type: integer, format: int64, description: Only in a refusal. }
     Effect:
       type: object
-      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail, name, notAfter, cancelled]
+      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail, name, notAfter, cancelled, needsAnswer]
       additionalProperties: false
       properties:
         id: { $ref: "#/components/schemas/EffectId" }
@@ -1246,6 +1253,7 @@ components:
         name: { type: string, description: By which it can be cancelled. Empty if it has none. }
         notAfter: { type: string, description: Its deadline in ISO 8601. Empty if it has none. }
         cancelled: { type: boolean, description: "Whether it was cancelled, or its deadline has passed." }
+        needsAnswer: { type: boolean, description: "Whether resolving it as succeeded needs a body, or body=none." }
         bodies:
           type: object
           description: Only if this effect or its key was asked for. Credentials in them are replaced by asterisks.

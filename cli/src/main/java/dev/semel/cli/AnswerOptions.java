@@ -22,8 +22,13 @@ final class AnswerOptions {
       names = "--body",
       paramLabel = "TEXT",
       converter = TextOrFile.class,
-      description = "The response body that the handler sees, or @FILE.")
-  private String body = "{}";
+      description =
+          "The response body that the handler sees, or @FILE. A success whose handler may read it"
+              + " needs this or --no-body. A refusal has an empty one unless told.")
+  private @Nullable String body;
+
+  @Option(names = "--no-body", description = "The handler needs no body, and gets an empty one.")
+  private boolean noBody;
 
   private static final class Verdict {
     @Option(names = "--succeeded", description = "It was done.")
@@ -39,7 +44,18 @@ final class AnswerOptions {
 
   /** Resolves what is at this path. Each of the further parameters starts with an ampersand. */
   GroupRequests.Request request(String path, String further) {
-    String query = "?outcome=" + outcome() + (status == null ? "" : "&status=" + status) + further;
-    return new GroupRequests.Request("POST", path + "/resolve" + query, body.getBytes(UTF_8));
+    String text = body == null ? "" : body;
+    if (noBody && !text.isEmpty()) {
+      throw new IllegalArgumentException("give --body or --no-body, and not both");
+    }
+    // Only a success needs the parameter, which nodes of the last release refuse.
+    boolean saysNone = verdict.succeeded && text.isEmpty() && (noBody || body != null);
+    String query =
+        "?outcome="
+            + outcome()
+            + (status == null ? "" : "&status=" + status)
+            + (saysNone ? "&body=none" : "")
+            + further;
+    return new GroupRequests.Request("POST", path + "/resolve" + query, text.getBytes(UTF_8));
   }
 }

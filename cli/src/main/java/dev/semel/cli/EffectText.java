@@ -62,10 +62,15 @@ final class EffectText {
     String repeats = count == 0 ? "" : " --repeats " + count;
     String expect = " --expect " + state;
     String resolve = "  semel effects resolve " + id;
+    boolean needsAnswer = effect.path("needsAnswer").asBoolean();
+    String succeeded = resolve + " --succeeded" + (needsAnswer ? " --body @FILE" : "");
+    String ifFound =
+        "if the service's records have it"
+            + (needsAnswer ? "; FILE holds its answer, or say --no-body if the handler reads none" : "");
     Columns commands = new Columns("What you can do:", "");
     switch (state) {
       case "unknown" -> {
-        commands.add(resolve + " --succeeded" + repeats, "if the service's records have it");
+        commands.add(succeeded + repeats, ifFound);
         commands.add("  semel effects repeat " + id + repeats, "if they do not: send it again");
         commands.add(resolve + " --refused" + expect + repeats, "if they do not: give it up");
       }
@@ -75,7 +80,7 @@ final class EffectText {
         }
         if (mayHaveActed(effect)) {
           commands.add(
-              resolve + " --succeeded" + expect + repeats, "if the service's records have it");
+              succeeded + expect + repeats, ifFound);
         }
         commands.add(resolve + " --refused" + expect + repeats, "give it up");
       }

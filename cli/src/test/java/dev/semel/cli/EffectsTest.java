@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.cli.api.Harness;
 import dev.semel.cli.api.OnHarness;
 import dev.semel.http.HttpRequest;
 import dev.semel.server.admin.ClusterStatus;
@@ -73,6 +74,42 @@ class EffectsTest extends OnHarness {
   }
 
   @Test
+  void aSuccessWhoseAnswerIsReadIsResolvedOnlyWithAWordOnItsBody() throws Exception {
+    String chain =
+        "{'effects':[{'destination':'sms','path':'/lost-read','then':[{'name':'next',"
+            + "'destination':'sms','path':'/after/{id}','fill':{'path.id':'id'}}]}]}";
+    List<String> ids = new ArrayList<>();
+    for (String key : List.of("given", "none")) {
+      HttpRequest request = nodes.command("/v1/apps/outbox/" + key + "/transact", chain);
+      ids.add(Harness.json(nodes.send(1, true, request)).at("/effects/0").asText());
+      awaitDecidable(ids.getLast());
+    }
+    String id = ids.getFirst();
+
+    assertThat(semel("effects", "show", id).succeeded().out())
+        .contains(id + " --succeeded --body @FILE", "--no-body");
+    assertThat(semel("effects", "resolve", id, "--succeeded").exitedWith(2).err())
+        .contains("may read the answer", "--body", "--no-body");
+    assertThat(
+            semel("effects", "resolve", id, "--succeeded", "--no-body", "--body={}")
+                .exitedWith(2)
+                .err())
+        .contains("not both");
+    String resolve = "/v1/effects/" + id + "/resolve?outcome=succeeded";
+    HttpRequest bare = HttpRequest.post(resolve, nodes.asOperator(), new byte[0]);
+    assertThat(nodes.send(nodes.primaryOf("given"), false, bare).bodyText()).contains("body=none");
+
+    semel("effects", "resolve", id, "--succeeded", "--body={\"id\":\"a1\"}").succeeded();
+    semel("effects", "resolve", ids.getLast(), "--succeeded", "--no-body").succeeded();
+
+    eventually(() -> assertThat(nodes.calls).contains("/after/a1"));
+    eventually(
+        () ->
+            assertThat(nodes.get(2, "/v1/apps/outbox/none/outcome?name=next").bodyText())
+                .contains("withdrawn"));
+  }
+
+  @Test
   void aListIsResolvedEffectByEffectAndAMistypedOneChangesNothing(@TempDir Path folder)
       throws Exception {
     List<String> ids = new ArrayList<>();
@@ -99,7 +136,8 @@ class EffectsTest extends OnHarness {
 
     for (int i = 0; i < 3; i++) {
       assertThat(nodes.get(2, "/v1/apps/outbox/many-" + i + "/outcome?name=it").bodyText())
-          .contains(i < 2 ? "succeeded" : "refused");
+          .contains(i < 2 ? "succeeded" : "refused")
+          .doesNotContain("{}");
     }
     assertThat(Collections.frequency(nodes.calls, "/lost-many")).isEqualTo(3);
   }

@@ -112,6 +112,10 @@ class RestoredMessagesTest extends ThreeGroups {
     send("add", 1);
     MessageId unknown = MessageId.parse(list(0, MessageState.UNKNOWN).getFirst().id());
     assertThat(List.of(read(1, "sum"), read(0, "heard"))).containsExactly(2, 1);
+    ServiceAnswer empty = new ServiceAnswer(true, 200, new byte[0]);
+    assertThat(groups.get(0).ask(new ChangeMessage(unknown, Verb.RESOLVE, empty, true)))
+        .asString()
+        .contains("--no-body");
     groups
         .get(0)
         .ask(

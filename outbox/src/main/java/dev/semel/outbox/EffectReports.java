@@ -264,6 +264,7 @@ final class EffectReports {
         terms.name(),
         terms.hasDeadline() ? Instant.ofEpochMilli(terms.notAfterMillis()).toString() : "",
         row.isCancelled(),
+        row.needsAnswer(),
         bodies);
   }
 

@@ -199,6 +199,8 @@ public final class OperatorControls {
       return "it was expected to be " + expected.label();
     } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {
       return "to resolve it so, name the state that you expect";
+    } else if (resolve.lacksBody() && effect.row().needsAnswer()) {
+      return GroupRequest.ResolveEffect.NEEDS_BODY;
     }
     return reports.unseenCall(effect, resolve.repeats());
   }

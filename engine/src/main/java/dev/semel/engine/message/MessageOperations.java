@@ -96,6 +96,11 @@ public final class MessageOperations {
             log.await(
                 Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.NOT_FOUND, why), then));
             return;
+          } else if (change.lacksBody() && page.rows().getFirst().effect().needsAnswer()) {
+            String why = "message " + change.id() + ": " + GroupRequest.ResolveEffect.NEEDS_BODY;
+            log.await(
+                Waiter.ofRead(new GroupReply.Failure(GroupReply.Problem.CONFLICT, why), then));
+            return;
           }
           GroupReply before = reply(List.of(describe(page.rows().getFirst())));
           apply(change, page.rows().getFirst());

@@ -170,6 +170,11 @@ public record EffectRow(
         && !answer.isWithdrawn();
   }
 
+  /** Whether an operator who says that it has succeeded must give a body, or say that none came. */
+  public boolean needsAnswer() {
+    return intent.needsAnswer(appKey.app()) && !isOrphan();
+  }
+
   /** About how much memory it takes. */
   public long heapBytes() {
     long objects = 256;

@@ -20,6 +20,9 @@ public record Intent(
     String idempotencyKey,
     @Nullable Terms terms,
     @Nullable Shape shape) {
+  /** The built-in outbox ends a context so if no call is filled from the body of a success. */
+  public static final String NEEDS_NO_ANSWER = "!";
+
   /**
    * An intent's options are a varint of flags, and then a field for each flag that is set. What the
    * engine adds to an effect is an {@link EffectField} instead.
@@ -67,6 +70,11 @@ public record Intent(
 
   public boolean hasHandler() {
     return !handler.isEmpty();
+  }
+
+  /** Whether a handler of this application may need the body of a success. */
+  boolean needsAnswer(String app) {
+    return hasHandler() && !(app.equals("outbox") && context.endsWith(NEEDS_NO_ANSWER));
   }
 
   void writeHead(ByteWriter out) {

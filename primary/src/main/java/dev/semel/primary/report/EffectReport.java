@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param name by which it can be cancelled, or empty
  * @param notAfter its deadline in ISO 8601, or empty
  * @param cancelled whether it was cancelled, or its deadline has passed
+ * @param needsAnswer whether it is resolved as succeeded only with a word on the answer's body
  * @param bodies null unless this one effect or its key was asked for, since they may be personal
  */
 public record EffectReport(
@@ -39,6 +40,7 @@ public record EffectReport(
     String name,
     String notAfter,
     boolean cancelled,
+    boolean needsAnswer,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bodies bodies) {
   /**
    * What is sent, and the service's last answer. Each is null if there is none, or it was not kept.
@@ -99,6 +101,7 @@ public record EffectReport(
         name,
         notAfter,
         cancelled,
+        needsAnswer,
         shown);
   }
 

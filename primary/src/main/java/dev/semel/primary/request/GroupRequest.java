@@ -171,10 +171,25 @@ public sealed interface GroupRequest {
    * @param expected its state as the operator saw it; if null, a success needs it to be unknown,
    *     and a refusal needs every attempt to have been turned away
    * @param repeats how often the operator knows it to have been repeated
+   * @param lacksBody whether it is a success whose body was neither given nor said to be empty
    */
   record ResolveEffect(
-      EffectId id, ServiceAnswer answer, EffectReport.@Nullable State expected, int repeats)
-      implements EffectChange {}
+      EffectId id,
+      ServiceAnswer answer,
+      EffectReport.@Nullable State expected,
+      int repeats,
+      boolean lacksBody)
+      implements EffectChange {
+    /** Why a success that {@link #lacksBody} is not passed to a handler. */
+    public static final String NEEDS_BODY =
+        "its outcome handler may read the answer, so give that with --body, or say --no-body;"
+            + " over HTTP, send it as the request's body, or add body=none";
+
+    public ResolveEffect(
+        EffectId id, ServiceAnswer answer, EffectReport.@Nullable State expected, int repeats) {
+      this(id, answer, expected, repeats, false);
+    }
+  }
 
   /** Drops a pending outcome without running its handler, or forgets a kept refusal. */
   record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {}
@@ -251,9 +266,14 @@ public sealed interface GroupRequest {
    * A ruling on one message. Answered by a {@link GroupReply.MessageList} of it as it was.
    *
    * @param answer only for {@link Verb#RESOLVE}
+   * @param lacksBody as for {@link ResolveEffect}
    */
-  record ChangeMessage(MessageId id, Verb verb, @Nullable ServiceAnswer answer)
+  record ChangeMessage(MessageId id, Verb verb, @Nullable ServiceAnswer answer, boolean lacksBody)
       implements Operation {
+    public ChangeMessage(MessageId id, Verb verb, @Nullable ServiceAnswer answer) {
+      this(id, verb, answer, false);
+    }
+
     /** What is to be done, to a message in one state. */
     public enum Verb {
       CANCEL(MessageState.STUCK),

@@ -1,5 +1,6 @@
 package dev.semel.server.api;
 
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.message.MessageId;
 import dev.semel.format.message.MessageState;
 import dev.semel.http.server.Responder;
@@ -18,15 +19,7 @@ record MessageRoutes(Gateway gateway) {
     addChange(router, "cancel", (id, request) -> plain(id, Verb.CANCEL, request));
     addChange(router, "repeat", (id, request) -> plain(id, Verb.REPEAT, request));
     addChange(router, "discard", MessageRoutes::discard);
-    addChange(
-        router,
-        "resolve",
-        (id, request) ->
-            new GroupRequest.ChangeMessage(
-                id,
-                Verb.RESOLVE,
-                OperatorRoutes.answerIn(
-                    request, request.parametersAmong(List.of("outcome", "status")))));
+    addChange(router, "resolve", MessageRoutes::resolve);
   }
 
   private void list(RouteRequest request, Responder responder) {
@@ -61,6 +54,13 @@ record MessageRoutes(Gateway gateway) {
   private static GroupRequest plain(MessageId id, Verb verb, RouteRequest request) {
     OperatorRoutes.refuseParameters(request);
     return new GroupRequest.ChangeMessage(id, verb, null);
+  }
+
+  private static GroupRequest resolve(MessageId id, RouteRequest request) {
+    Map<String, String> parameters = request.parametersAmong(List.of("outcome", "status", "body"));
+    ServiceAnswer answer = OperatorRoutes.answerIn(request, parameters);
+    return new GroupRequest.ChangeMessage(
+        id, Verb.RESOLVE, answer, OperatorRoutes.lacksBody(answer, parameters));
   }
 
   private static GroupRequest discard(MessageId id, RouteRequest request) {

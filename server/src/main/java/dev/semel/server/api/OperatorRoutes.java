@@ -120,11 +120,19 @@ final class OperatorRoutes {
   /** The request's body stands for the body of the service's answer. */
   private static GroupRequest resolve(EffectId id, RouteRequest request) {
     Map<String, String> parameters =
-        request.parametersAmong(List.of("outcome", "status", "expect", "repeats"));
+        request.parametersAmong(List.of("outcome", "status", "body", "expect", "repeats"));
     ServiceAnswer answer = answerIn(request, parameters);
     String expected = parameters.get("expect");
     return new GroupRequest.ResolveEffect(
-        id, answer, expected == null ? null : state(expected), repeats(parameters));
+        id, answer, expected == null ? null : state(expected), repeats(parameters), lacksBody(answer, parameters));
+  }
+
+  static boolean lacksBody(ServiceAnswer answer, Map<String, String> parameters) {
+    String body = parameters.get("body");
+    if (body != null && (!body.equals("none") || answer.body().length > 0)) {
+      throw Problem.MALFORMED.raise("the parameter body can only be none, and then send no body");
+    }
+    return answer.succeeded() && answer.body().length == 0 && body == null;
   }
 
   static ServiceAnswer answerIn(RouteRequest request, Map<String, String> parameters) {

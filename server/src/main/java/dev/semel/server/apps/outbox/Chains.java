@@ -9,6 +9,7 @@ import dev.semel.app.OnceRules;
 import dev.semel.app.ShapeRules;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
+import dev.semel.format.effect.Intent;
 import dev.semel.server.template.JsonDocument;
 import java.time.Duration;
 import java.util.List;
@@ -71,7 +72,8 @@ final class Chains {
     }
     List<ChainedCall> taken = outcome.succeeded() ? followers.then() : followers.otherwise();
     List<ChainedCall> skipped = outcome.succeeded() ? followers.otherwise() : followers.then();
-    follow(tx, outcome.context(), taken, skipped, () -> documentOf(outcome));
+    String place = outcome.context().replace(Intent.NEEDS_NO_ANSWER, "");
+    follow(tx, place, taken, skipped, () -> documentOf(outcome));
   }
 
   private static JsonDocument documentOf(Outcome outcome) {
@@ -162,9 +164,11 @@ final class Chains {
   private static void emit(Transaction tx, String place, ChainedCall call) {
     Effect effect = call.effect();
     if (call.needsOutcome()) {
+      boolean fills = call.onSuccess().stream().anyMatch(ChainedCall::isFilled);
+      String context = fills ? place : place + Intent.NEEDS_NO_ANSWER;
       tx.put(
-          FOLLOWERS_PREFIX + place, new Followers(call.name(), call.onSuccess(), call.onRefusal()));
-      effect = effect.then(HANDLER, place);
+          FOLLOWERS_PREFIX + context, new Followers(call.name(), call.onSuccess(), call.onRefusal()));
+      effect = effect.then(HANDLER, context);
     }
     if (call.idempotencyKey() != null && tx instanceof WriteSet<?> run) {
       run.emit(effect, call.chosenKey());

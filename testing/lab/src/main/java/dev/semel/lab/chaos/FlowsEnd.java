@@ -58,7 +58,7 @@ record FlowsEnd(Flows flows, boolean wasRestored) implements Scenario {
                 .map(
                     status ->
                         "resolve?expect=unknown&outcome="
-                            + (status == 200 ? "succeeded&" : "refused&"))
+                            + (status == 200 ? "succeeded&body=none&" : "refused&"))
                 .orElse("repeat?");
         String target =
             "/v1/effects/%s/%srepeats=%s"

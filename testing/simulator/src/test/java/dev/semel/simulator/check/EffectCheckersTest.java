@@ -214,6 +214,7 @@ class EffectCheckersTest {
             "",
             "",
             false,
+            false,
             null);
     return new Event.Answered(
         new Attempt(1, 1, 0, request, null),
