@@ -46,6 +46,9 @@ public final class DestinationSettings {
   /** Why a reference in one of them could not be read. No node starts with that. */
   @Nullable IllegalArgumentException unreadUrl;
 
+  /** The name of its preset in lower case, or empty. */
+  final String provider;
+
   final boolean http2;
   final String method;
   final AsciiString contentType;
@@ -99,6 +102,7 @@ public final class DestinationSettings {
 
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
   private DestinationSettings(String name, SettingsTable table) {
+    this.provider = table.text("provider", "").strip().toLowerCase(Locale.ROOT);
     Preset provider = Preset.of(table);
     Destination declared = declare(name, table, provider);
     boolean fenced = declared.kind() == DestinationKind.FENCED;

@@ -164,6 +164,20 @@ class ReplyRulesTest {
   }
 
   @Test
+  void theAdviceForAnUpgradeKeepsAdyensRefundsUnknown() throws IOException {
+    String adyen = BARE + "provider='Adyen'\n";
+    String finding = DestinationFindings.of(Rig.settings(folder, adyen)).getFirst();
+    String rule = finding.substring(finding.indexOf("replies.unknown"), finding.indexOf("}].") + 2);
+    String reply = "{'status':'received','pspReference':'1'}";
+
+    path = "/payments/1/refunds";
+    assertThat(finding).startsWith("destinations.service: ");
+    assertThat(read(adyen, 201, null, reply).meaning()).isEqualTo(Meaning.DONE);
+    assertThat(read(adyen + rule, 201, null, reply).meaning()).isEqualTo(Meaning.UNKNOWN);
+    assertThat(DestinationFindings.of(Rig.settings(folder, ONCE))).isEmpty();
+  }
+
+  @Test
   void aReplayIsKnownByTheUsualHeaderUnlessTheSettingsNameAnother() throws IOException {
     String own = replies("replayed=[{header='x-cached'}]");
 
