@@ -116,6 +116,9 @@ final class AccessTokens {
   private volatile String lastFailure = "";
   private volatile boolean issuerNamesLives;
 
+  /** The wait that the issuer's last answer named. Only {@link #keepFresh} uses it. */
+  private long retryAfterMillis;
+
   /** Throws an {@link IllegalArgumentException} if a secret or a certificate cannot be read. */
   AccessTokens(OAuthSettings settings, Secrets secrets, SecretMask mask) {
     this.mask = mask;
@@ -159,7 +162,7 @@ final class AccessTokens {
         long pauseNanos = PAUSES.nanos(inARow + 1);
         Token fresh = fetch(client, inARow == 0 ? 0 : NANOSECONDS.toMillis(pauseNanos));
         if (fresh == null) {
-          NANOSECONDS.sleep(pauseNanos);
+          NANOSECONDS.sleep(Math.max(pauseNanos, MILLISECONDS.toNanos(retryAfterMillis)));
         } else {
           fresh.awaitRenewal();
           boolean wasUseless =
@@ -177,10 +180,13 @@ final class AccessTokens {
   private @Nullable Token fetch(HttpClient client, long leastMillis) throws InterruptedException {
     long nanos = System.nanoTime();
     long wallMillis = System.currentTimeMillis();
+    retryAfterMillis = 0;
     try {
       HttpResponse response = client.send(settings.request(secrets), TIMEOUT_MILLIS).get();
       if (response.status() / 100 != 2) {
-        throw new IllegalArgumentException("HTTP " + response.status());
+        retryAfterMillis = CallFailures.retryAfterMillis(response);
+        String wait = retryAfterMillis == 0 ? "" : ", and a wait of " + retryAfterMillis + " ms";
+        throw new IllegalArgumentException("HTTP " + response.status() + wait);
       }
       JsonDocument answer =
           new JsonDocument(ContentCoding.decode(response, MAX_ANSWER_BYTES).body());

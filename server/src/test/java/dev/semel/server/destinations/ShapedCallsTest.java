@@ -23,6 +23,8 @@ import dev.semel.server.tracing.Tracing;
 import dev.semel.server.tracing.TracingSettings;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -152,6 +154,27 @@ class ShapedCallsTest {
           .atMost(Duration.ofSeconds(20))
           .untilAsserted(() -> assertThat(rig.send("/act")).hasToString("HTTP 401"));
     }
+  }
+
+  @Test
+  void anIssuerIsNotAskedAgainWithinItsRetryAfter() throws IOException {
+    List<Long> askedNanos = new CopyOnWriteArrayList<>();
+    String issuer =
+        rig.serve(
+            (_, out) -> {
+              askedNanos.add(System.nanoTime());
+              HttpResponse limited = json(429, "{}");
+              limited.headers().add("retry-after", "2");
+              out.respond(askedNanos.size() == 1 ? limited : json(200, "{'access_token': 't'}"));
+            });
+    String oauth = "oauth = { token-url = '%s/token', client-id = 'shop', client-secret = 's' }";
+    rig.start(ONCE, service(), oauth.formatted(issuer));
+    rig.watch();
+
+    await().until(() -> rig.send("/act") instanceof Result.Response);
+
+    assertThat(Duration.ofNanos(askedNanos.get(1) - askedNanos.get(0)))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
   }
 
   @Test
