@@ -104,6 +104,7 @@
 | [The outbox took a chain that it could not follow](applications/outbox-takes-a-chain-it-cannot-follow.md) | fixed |
 | [The outbox took a message that it could not send](applications/outbox-takes-a-message-it-cannot-send.md) | fixed |
 | [The timer of an upgraded chain lost its record](applications/upgraded-chains-timer-loses-its-record.md) | fixed |
+| [The tutorial called a refused refund refunded](applications/tutorial-calls-a-refused-refund-refunded.md) | fixed |
 | [The tutorial forgot a delivery after a cancel](applications/tutorial-forgets-a-delivery-after-a-cancel.md) | fixed |
 | [Timers, messages and the test kit missed each other's limits](applications/flows-missed-each-others-limits.md) | fixed |
 | [Twenty slow messages starved a worker with one thread](applications/twenty-slow-messages-starve-a-worker.md) | fixed |
@@ -203,7 +204,7 @@
 | [A backup's wrong clock stops keyed retries](effects/backups-clock-stops-keyed-retries.md) | accepted |
 | [A POST that was never sent stopped the retry of an equal one](effects/held-post-stops-its-twin.md) | fixed |
 | [A Stripe object with no ID was unknown](effects/stripe-object-without-an-id-is-unknown.md) | fixed |
-| [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | fixed |
+| [A Stripe schedule succeeded before its first payment](effects/stripe-schedules-first-invoice-reads-as-paid.md) | fixed |
 | [A URL that was down for all hid one node's cut route to another](effects/dead-url-hides-a-cut-route.md) | fixed |
 | [A backlog does not use all of a small limit](effects/small-limit-is-not-used-up.md) | fixed |
 | [A backlog keeps a small receiver flooded](effects/backlog-keeps-a-receiver-flooded.md) | fixed |
@@ -223,12 +224,11 @@
 | [A cancelled call waits for a lost report](effects/cancelled-call-waits-for-a-lost-report.md) | fixed |
 | [A cancelled call was charged after a full restart](effects/cancelled-call-is-charged-after-a-restart.md) | fixed |
 | [A cancelled call was written later](effects/cancelled-call-is-written-later.md) | fixed |
-| [A change to a subscription's item succeeded with its invoice unpaid](effects/items-unpaid-invoice-reads-as-paid.md) | fixed |
-| [A change to a subscription's item was judged by a later invoice](effects/item-is-judged-by-a-later-invoice.md) | fixed |
 | [A chosen key turned a clash into a success](effects/chosen-key-turns-a-clash-into-success.md) | fixed |
 | [A chosen key was not claimed across a destination's URLs](effects/chosen-key-is-not-claimed-across-urls.md) | fixed |
 | [A compressed OAuth token was never read](effects/compressed-token-is-never-read.md) | fixed |
 | [A decline after a full restart freed its key](effects/decline-after-a-restart-frees-its-key.md) | fixed |
+| [A declined Stripe invoice was paid twice](effects/stripe-declined-invoice-is-charged-twice.md) | fixed |
 | [A declined call was decided again at another address](effects/unproven-refusal-loses-its-mark.md) | fixed |
 | [A declined change of a Stripe subscription read as paid](effects/stripe-declined-upgrade-reads-as-paid.md) | fixed |
 | [A drain that left large effects open killed every replica](effects/drain-kills-every-replica.md) | fixed |
@@ -249,7 +249,6 @@
 | [A keyed effect in doubt lost its key behind the backlog](effects/keyed-doubt-waits-behind-the-backlog.md) | fixed |
 | [A late answer about a key halted the primary](effects/late-key-answer-halts-the-primary.md) | fixed |
 | [A late claim took a key that had been given back](effects/late-claim-takes-a-freed-key.md) | fixed |
-| [A late repeat read a pending debit as paid](effects/late-repeat-reads-a-pending-debit-as-paid.md) | fixed |
 | [A list of effects had no bound in bytes](effects/list-of-effects-has-no-size-limit.md) | fixed |
 | [A marked replay under a key from before an upgrade read as a success](effects/marked-replay-of-an-old-key-reads-as-done.md) | fixed |
 | [A new effect did not pass a backlog at calls-per-second](effects/new-effect-waits-at-a-rate-limit.md) | fixed |
@@ -265,6 +264,7 @@
 | [A pause did not hold when a destination went back to an earlier kind](effects/kind-changed-again-ends-a-pause.md) | fixed |
 | [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
 | [A paused primary was forgotten once its group had moved](effects/paused-primary-leaves-its-group.md) | fixed |
+| [A payment at a card reader got a verdict too early](effects/stripe-reader-timeout-reads-as-refused.md) | fixed |
 | [A pending outcome that is due cannot be discarded](effects/due-outcome-cannot-be-discarded.md) | fixed |
 | [A planned stop dropped a keyed provider's refusals](effects/planned-stop-drops-keyed-declines.md) | fixed |
 | [A planned stop drops keyed refusals beyond 8 MiB](effects/planned-stop-drops-large-declines.md) | fixed |
@@ -301,9 +301,6 @@
 | [A short outage let a waiting call pay again](effects/outage-lets-a-waiting-twin-pay-again.md) | fixed |
 | [A slow archive starved chosen keys and events for good](effects/slow-archive-starves-answers.md) | fixed |
 | [A slow outcome handler turned answers into unknowns](effects/answers-pile-up-and-become-unknown.md) | fixed |
-| [A subscription that was made under its customer never settled](effects/customers-subscription-never-settles.md) | fixed |
-| [A subscription whose debit had failed read as paid](effects/void-invoice-reads-as-paid.md) | fixed |
-| [A trial with a pending set-up fee read as paid](effects/trial-with-a-pending-fee-reads-as-paid.md) | fixed |
 | [A waiting effect outlasts another's claim to its key](effects/waiting-effect-outlasts-a-later-claim.md) | fixed |
 | [A waiting repeat ignored a success that an operator had resolved](effects/waiting-repeat-ignores-a-resolved-success.md) | fixed |
 | [A withdrawn fenced call acted](effects/withdrawn-fenced-call-acts.md) | fixed |
@@ -312,7 +309,6 @@
 | [After a power cut, a declined card waited for an operator](effects/decline-after-a-power-cut-needs-an-operator.md) | fixed |
 | [After a restart or a spill, another order's duplicate counted as a success](effects/restart-turns-a-clash-into-success.md) | fixed |
 | [An address that closed every connection was never left](effects/address-that-drops-calls-is-kept.md) | fixed |
-| [An earlier invoice made a change to a subscription unknown](effects/earlier-invoice-makes-an-update-unknown.md) | fixed |
 | [An effect clashes with its own claim](effects/effect-clashes-with-its-own-claim.md) | fixed |
 | [An effect could be given up while an equal keyed call ran](effects/resolve-ignores-an-equal-call.md) | fixed |
 | [An effect could fall into doubt between a look and a resolve](effects/resolve-misses-a-new-doubt.md) | fixed |
@@ -324,6 +320,7 @@
 | [An idle node with many groups ran out of file descriptors](effects/many-groups-use-up-descriptors.md) | fixed |
 | [An open breaker's trial was spent though no call left](effects/unsent-trial-is-spent.md) | fixed |
 | [An operator's repeat was sent while an equal call ran](effects/repeat-overtakes-an-equal-call.md) | fixed |
+| [An order that PayPal was authorizing read as refused](effects/paypal-running-authorization-reads-as-refused.md) | fixed |
 | [An outage made every call unknown whose key the provider ignores](effects/outage-makes-unkeyed-calls-unknown.md) | fixed |
 | [An outage that was reported in 200s made a whole backlog unknown](effects/outage-in-a-200-makes-the-backlog-unknown.md) | fixed |
 | [An outage turned a clash into a success](effects/outage-turns-a-clash-into-success.md) | fixed |
@@ -334,11 +331,9 @@
 | [An upgrade let a running call be repeated](effects/upgrade-lets-a-running-call-be-repeated.md) | fixed |
 | [An upgrade moved a retry to another path](effects/upgrade-moves-a-retry-to-another-path.md) | fixed |
 | [An upgrade paused a destination that had been resumed](effects/upgrade-brings-back-a-pause.md) | fixed |
-| [An upgrade through a Stripe schedule succeeded with its invoice unpaid](effects/schedules-declined-invoice-reads-as-paid.md) | fixed |
 | [Answers that waited for effects filled the heap](effects/waiting-answers-fill-the-heap.md) | fixed |
 | [Answers to calls in flight exhausted the heap](effects/answers-fill-the-heap.md) | fixed |
 | [At-most-once calls went on with a refused OAuth token](effects/refused-token-leaves-more-calls-unknown.md) | fixed |
-| [Behind a gateway that strips the replay header, a pending debit read as paid](effects/stripped-replay-hides-a-pending-debit.md) | fixed |
 | [Calls to a URL with a last slash went to the path without it](effects/url-loses-its-last-slash.md) | fixed |
 | [Clearing an alarm sent cancelled calls](effects/cleared-alarm-sends-cancelled-calls.md) | fixed |
 | [Control calls ignored Retry-After](effects/control-calls-ignore-retry-after.md) | fixed |
@@ -348,6 +343,7 @@
 | [Equal calls could not be repeated after their URL was corrected](effects/corrected-url-bars-equal-calls.md) | fixed |
 | [Equal calls were never sent after their host was corrected](effects/moved-host-strands-equal-calls.md) | fixed |
 | [Fields of events and answers were changed on their way](effects/filled-text-is-changed.md) | fixed |
+| [Final answers of Adyen's v72 waited for an operator](effects/adyen-final-answers-wait-for-an-operator.md) | fixed |
 | [Forbidden calls stalled an at-most-once destination with OAuth](effects/forbidden-calls-stall-the-others.md) | fixed |
 | [Giving up a rejected effect closed one that had become unknown](effects/give-up-closes-a-new-unknown.md) | fixed |
 | [Halfway through an upgrade, an upgraded group paid twice](effects/upgraded-group-pays-twice.md) | fixed |
@@ -371,10 +367,10 @@
 | [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
 | [Paying a paid Stripe invoice read as refused](effects/stripe-paid-invoice-reads-as-refused.md) | fixed |
 | [Pending outcomes on disk waited for a service that they did not need](effects/pending-outcomes-wait-behind-retries.md) | fixed |
-| [Reads of invoices exceeded the declared rate](effects/invoice-reads-exceed-the-declared-rate.md) | fixed |
 | [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
 | [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
 | [Refused calls that are cancelled after a release become unknown](effects/released-refusals-need-an-operator-each.md) | fixed |
+| [Requests for a token ignored `Retry-After`](effects/token-requests-ignore-retry-after.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |
 | [The first discard of a pending outcome on disk was refused](effects/spilled-outcome-cannot-be-discarded.md) | fixed |
@@ -387,8 +383,13 @@
 | [With an archive, a claim that could get no answer took 12 s to fail](effects/upgrade-with-an-archive-delays-calls.md) | fixed |
 | [`Call.at` ignored `maxCallsPerThread`](effects/calls-at-one-url-pass-the-limit.md) | fixed |
 | [`discard-refusals` forgot refusals before it listed them](effects/discard-refusals-forgets-before-it-lists.md) | fixed |
+| [`resolve` gave the handler an answer that nobody had given](effects/resolve-invents-an-answer-for-good.md) | fixed |
+| [A Stripe subscription with a pending bank debit reads as paid](effects/stripe-pending-debit-reads-as-paid.md) | obsolete |
+| [A change to a subscription's item succeeded with its invoice unpaid](effects/items-unpaid-invoice-reads-as-paid.md) | obsolete |
+| [A change to a subscription's item was judged by a later invoice](effects/item-is-judged-by-a-later-invoice.md) | obsolete |
 | [A dead or older node bars repeats of equal keyed calls](effects/absent-node-bars-keyed-repeats.md) | obsolete |
 | [A key that was chosen before an upgrade has no claim](effects/key-chosen-before-an-upgrade-has-no-claim.md) | obsolete |
+| [A late repeat read a pending debit as paid](effects/late-repeat-reads-a-pending-debit-as-paid.md) | obsolete |
 | [A node of an earlier release keeps a lapsed key taken](effects/old-node-keeps-a-lapsed-key.md) | obsolete |
 | [A record expired under the third of a chain of overlapping effects](effects/third-effect-misses-a-record.md) | obsolete |
 | [A repeat is taken after an equal call was resolved as succeeded](effects/repeat-follows-a-resolved-success.md) | obsolete |
@@ -397,13 +398,20 @@
 | [A restart in an outage ended the slow-down](effects/restart-in-an-outage-ends-the-slow-down.md) | obsolete |
 | [A run of untried effects that all fail held up the backlog behind it](effects/untried-failures-hold-up-a-backlog.md) | obsolete |
 | [A short outage starved a provider with steady errors](effects/short-outage-slows-calls-for-a-minute.md) | obsolete |
+| [A subscription that was made under its customer never settled](effects/customers-subscription-never-settles.md) | obsolete |
+| [A subscription whose debit had failed read as paid](effects/void-invoice-reads-as-paid.md) | obsolete |
 | [A third party's answers that suddenly grew passed the memory budget](effects/answers-suddenly-grow.md) | obsolete |
+| [A trial with a pending set-up fee read as paid](effects/trial-with-a-pending-fee-reads-as-paid.md) | obsolete |
+| [An earlier invoice made a change to a subscription unknown](effects/earlier-invoice-makes-an-update-unknown.md) | obsolete |
 | [An effect can be given up while a ninth equal call runs](effects/resolve-ignores-a-ninth-equal-call.md) | obsolete |
 | [An interrupted `recover keep` could not be run again](effects/interrupted-keep-cannot-be-rerun.md) | obsolete |
+| [An upgrade through a Stripe schedule succeeded with its invoice unpaid](effects/schedules-declined-invoice-reads-as-paid.md) | obsolete |
+| [Behind a gateway that strips the replay header, a pending debit read as paid](effects/stripped-replay-hides-a-pending-debit.md) | obsolete |
 | [Calls with chosen keys never left groups whose commits were very slow](effects/slow-commits-starve-chosen-keys.md) | obsolete |
 | [During an upgrade, a call with its own method got 500](effects/upgrade-fails-a-shaped-call.md) | obsolete |
 | [More than eight cancelled equal calls are unknown though none has acted](effects/ninth-equal-call-pins-its-key.md) | obsolete |
 | [One effect that always failed switched off the slow-down at a rate limit](effects/one-bad-effect-floods-a-rate-limit.md) | obsolete |
+| [Reads of invoices exceeded the declared rate](effects/invoice-reads-exceed-the-declared-rate.md) | obsolete |
 | [Retries that needed a new mark took more than half of `concurrency`](effects/retries-take-over-half-the-concurrency.md) | obsolete |
 
 ## Load

@@ -64,22 +64,23 @@
 |---|---|
 | [A call's method, headers, signature and token](effects/call-shapes.md) | in force |
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
-| [A preset knows its operations](effects/presets-know-operations.md) | in force |
 | [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
+| [A reply is final only if it is listed for its operation](effects/final-only-if-listed.md) | in force |
 | [An action belongs to one key, and is emitted once](effects/emitting-an-action-once.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
-| [No default verdicts](effects/no-default-verdicts.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
 | [One test before a call](effects/one-test-before-a-call.md) | in force |
 | [Only a fresh answer says that a time has not passed](effects/fresh-clocks.md) | in force |
 | [Sharing a declared rate in a cluster of any size](effects/sharing-a-rate.md) | in force |
 | [The backlog in its pages, and retries in the due index](effects/backlog-and-retries-on-the-index.md) | in force |
 | [Turns among keys, and one count of failures](effects/turns-among-keys.md) | in force |
+| [A preset knows its operations](effects/presets-know-operations.md) | partly replaced |
 | [An outcome is the service's own verdict](effects/true-outcomes.md) | partly replaced |
 | [Draining a backlog with what is left](effects/drain.md) | partly replaced |
 | [Effects that became unknown for no reason](effects/needless-unknowns.md) | partly replaced |
+| [No default verdicts](effects/no-default-verdicts.md) | partly replaced |
 | [One judge of a destination](effects/one-judge.md) | partly replaced |
 | [One window in place of the controllers of rates](effects/one-window.md) | partly replaced |
 | [Stuck effects, limited services and large backlogs](effects/stuck-effects-and-limits.md) | partly replaced |

@@ -1,6 +1,6 @@
 # An earlier invoice made a change to a subscription unknown
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside. The change billed nothing, and the open invoice was a renewal of six hours before.
 

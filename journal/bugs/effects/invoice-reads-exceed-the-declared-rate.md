@@ -1,6 +1,6 @@
 # Reads of invoices exceeded the declared rate
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside, with a mock of Stripe. With `calls-per-second = 20`, a run of subscriptions made 40 requests a second.
 

@@ -1,6 +1,6 @@
 # A change to a subscription's item was judged by a later invoice
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside, with a mock of Stripe.
 

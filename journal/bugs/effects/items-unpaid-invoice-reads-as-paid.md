@@ -1,6 +1,6 @@
 # A change to a subscription's item succeeded with its invoice unpaid
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside, by reading.
 

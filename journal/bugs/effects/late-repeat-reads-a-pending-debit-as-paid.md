@@ -1,6 +1,6 @@
 # A late repeat read a pending debit as paid
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside, against a mock.
 

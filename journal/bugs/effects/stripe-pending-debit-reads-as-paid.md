@@ -1,6 +1,6 @@
 # A Stripe subscription with a pending bank debit reads as paid
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by.** A model, reading the fix of [a declined change](stripe-declined-upgrade-reads-as-paid.md). It has been shown in a test, and not on real processes.
 

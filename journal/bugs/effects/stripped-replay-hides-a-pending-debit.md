@@ -1,6 +1,6 @@
 # Behind a gateway that strips the replay header, a pending debit read as paid
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model, as a lead, and then shown in a test.
 

@@ -1,6 +1,6 @@
 # A trial with a pending set-up fee read as paid
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside, with a mock of Stripe. A subscription with a trial and a fee succeeded while the fee's bank debit was pending.
 

@@ -1,6 +1,6 @@
 # A subscription whose debit had failed read as paid
 
-Status: fixed.
+Status: obsolete since [A reply is final only if it is listed for its operation](../../decisions/effects/final-only-if-listed.md).
 
 **Found by** a model that tested from outside. The first read of the invoice got 503, and by the second it was void.
 

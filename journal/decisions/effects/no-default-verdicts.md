@@ -1,6 +1,6 @@
 # No default verdicts
 
-Status: in force.
+Status: partly replaced by [A reply is final only if it is listed for its operation](final-only-if-listed.md).
 
 **Problem.** Default rules judged every third party's reply by its status. Tests from outside showed four false outcomes with no setting at fault:
 a 202 and a decline with 200 each shipped an order, [a gateway's JSON](../../bugs/effects/gateway-passes-for-the-provider.md) passed for a refusal, and

@@ -1,6 +1,6 @@
 # A preset knows its operations
 
-Status: in force.
+Status: partly replaced by [A reply is final only if it is listed for its operation](final-only-if-listed.md).
 
 **Problem.** A preset judged a reply without knowing the method, and took every call to honour its key. [An update at PayPal](../../bugs/effects/paypal-update-is-sent-again-and-again.md) was applied about 15 times, and [Adyen's sessions](../../bugs/effects/adyen-session-is-never-heard.md) would have been retried for six days.
 

@@ -66,7 +66,9 @@ final class EffectText {
     String succeeded = resolve + " --succeeded" + (needsAnswer ? " --body @FILE" : "");
     String ifFound =
         "if the service's records have it"
-            + (needsAnswer ? "; FILE holds its answer, or say --no-body if the handler reads none" : "");
+            + (needsAnswer
+                ? "; FILE holds its answer, or say --no-body if the handler reads none"
+                : "");
     Columns commands = new Columns("What you can do:", "");
     switch (state) {
       case "unknown" -> {
@@ -79,8 +81,7 @@ final class EffectText {
           commands.add("  semel effects retry " + id, "try it now");
         }
         if (mayHaveActed(effect)) {
-          commands.add(
-              succeeded + expect + repeats, ifFound);
+          commands.add(succeeded + expect + repeats, ifFound);
         }
         commands.add(resolve + " --refused" + expect + repeats, "give it up");
       }

@@ -37,6 +37,7 @@ class MoneyInExamplesTest {
   }
 
   private static boolean isSource(Path file) {
-    return file.toString().matches(".*\\.(md|java|ts)") && !file.toString().contains("node_modules");
+    return file.toString().matches(".*\\.(md|java|ts)")
+        && !file.toString().contains("node_modules");
   }
 }

@@ -124,7 +124,11 @@ final class OperatorRoutes {
     ServiceAnswer answer = answerIn(request, parameters);
     String expected = parameters.get("expect");
     return new GroupRequest.ResolveEffect(
-        id, answer, expected == null ? null : state(expected), repeats(parameters), lacksBody(answer, parameters));
+        id,
+        answer,
+        expected == null ? null : state(expected),
+        repeats(parameters),
+        lacksBody(answer, parameters));
   }
 
   static boolean lacksBody(ServiceAnswer answer, Map<String, String> parameters) {

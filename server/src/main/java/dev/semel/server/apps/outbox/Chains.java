@@ -167,7 +167,8 @@ final class Chains {
       boolean fills = call.onSuccess().stream().anyMatch(ChainedCall::isFilled);
       String context = fills ? place : place + Intent.NEEDS_NO_ANSWER;
       tx.put(
-          FOLLOWERS_PREFIX + context, new Followers(call.name(), call.onSuccess(), call.onRefusal()));
+          FOLLOWERS_PREFIX + context,
+          new Followers(call.name(), call.onSuccess(), call.onRefusal()));
       effect = effect.then(HANDLER, context);
     }
     if (call.idempotencyKey() != null && tx instanceof WriteSet<?> run) {
