@@ -138,7 +138,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
       int query = target.indexOf('?');
       // Some servers take a semicolon for a separator too.
       for (String pair :
-          (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]")) {
+          (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]", -1)) {
         String[] sides = pair.split("=", 2);
         String name = URLDecoder.decode(sides[0], UTF_8);
         if (all.has(name)) {

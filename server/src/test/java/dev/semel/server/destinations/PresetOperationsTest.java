@@ -71,7 +71,7 @@ class PresetOperationsTest {
       String request,
       String header) {
     Reading readBy(ReplyRules rules) {
-      String[] call = operation.split(" ");
+      String[] call = operation.split(" ", -1);
       return rules.read(call[1], new Shape(call[0], Map.of()), bytes(request), response());
     }
 
@@ -112,7 +112,7 @@ class PresetOperationsTest {
   @MethodSource("rows")
   void aReplyHasItsVerdictWhereverTheUrlEnds(Row row) {
     ReplyRules preset = PRESETS.get(row.provider());
-    String[] call = row.operation().split("[ ?]");
+    String[] call = row.operation().split("[ ?]", -1);
     String query = call.length > 2 ? "?" + call[2] : "";
     ReplyRules single = preset.at(call[0], "/v2" + call[1]);
 
@@ -144,7 +144,7 @@ class PresetOperationsTest {
     assertThat(error.meaning() == Meaning.REFUSED)
         .isEqualTo(kind != Kind.MONEY && kind != Kind.UNLISTED);
     assertThat(error.replay()).as("final even after a lost answer").isEqualTo(isHarmless);
-    String[] call = operation.split(" ");
+    String[] call = operation.split(" ", -1);
     assertThat(preset.allowsRepeat(call[1], new Shape(call[0], Map.of())))
         .isEqualTo(sends.equals("again"));
   }
