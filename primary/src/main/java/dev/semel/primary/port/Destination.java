@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyLifetime how long an {@link DestinationKind#IDEMPOTENCY_KEY} service remembers a key;
  *     otherwise zero
- * @param keyLength the most characters that such a service takes in a key
  * @param concurrency the most calls that one group has in flight
  * @param callsPerSecond the limit for the whole cluster, or {@link #UNLIMITED}
  * @param backlogQuota the open effects in one group at which it refuses commands that lead here
@@ -31,7 +30,6 @@ public record Destination(
     String name,
     DestinationKind kind,
     Duration keyLifetime,
-    int keyLength,
     int concurrency,
     double callsPerSecond,
     long backlogQuota,
@@ -41,9 +39,6 @@ public record Destination(
     ReplyRules replies,
     AllowedShapes allowed) {
   public static final double UNLIMITED = Double.POSITIVE_INFINITY;
-
-  /** No effect has a longer key. */
-  public static final int MAX_KEY_LENGTH = 255;
 
   /** How long a probe of an address may take. */
   public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -74,7 +69,6 @@ public record Destination(
         name,
         kind,
         keyLifetime,
-        MAX_KEY_LENGTH,
         concurrency,
         UNLIMITED,
         1_000_000,
@@ -119,22 +113,6 @@ public record Destination(
     return addresses.size() == 1 ? name : name + " (URL " + (index + 1) + ")";
   }
 
-  public Destination withKeyLength(int length) {
-    return new Destination(
-        name,
-        kind,
-        keyLifetime,
-        length,
-        concurrency,
-        callsPerSecond,
-        backlogQuota,
-        timeout,
-        addresses,
-        account,
-        replies,
-        allowed);
-  }
-
   public Destination withConcurrency(int calls) {
     return with(calls, callsPerSecond, backlogQuota, timeout, addresses, replies);
   }
@@ -160,7 +138,6 @@ public record Destination(
         name,
         kind,
         keyLifetime,
-        keyLength,
         concurrency,
         callsPerSecond,
         backlogQuota,
@@ -176,7 +153,6 @@ public record Destination(
         name,
         kind,
         keyLifetime,
-        keyLength,
         concurrency,
         callsPerSecond,
         backlogQuota,
@@ -194,18 +170,7 @@ public record Destination(
   private Destination with(
       int calls, double rate, long quota, Duration limit, List<String> urls, ReplyRules rules) {
     return new Destination(
-        name,
-        kind,
-        keyLifetime,
-        keyLength,
-        calls,
-        rate,
-        quota,
-        limit,
-        urls,
-        account,
-        rules,
-        allowed);
+        name, kind, keyLifetime, calls, rate, quota, limit, urls, account, rules, allowed);
   }
 
   private static void require(String name, boolean holds, String rule) {

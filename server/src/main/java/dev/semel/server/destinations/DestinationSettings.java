@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class DestinationSettings {
   private static final Set<String> METHODS = Set.of("POST", "PUT", "PATCH", "DELETE", "GET");
 
-  /** A service must take the keys that Semel draws. */
-  private static final int DRAWN_KEY_LENGTH = 36;
-
   final Destination destination;
 
   /** Without trailing slashes. Group g uses the one at g modulo their number. */
@@ -291,9 +288,10 @@ public final class DestinationSettings {
                   "kind", "must be \"fenced\", \"idempotency-key\" or \"at-most-once\"");
         };
     Duration keyLifetime = Duration.ZERO;
-    int keyLength = Destination.MAX_KEY_LENGTH;
+
     if (kind == DestinationKind.IDEMPOTENCY_KEY) {
-      keyLength = table.number("key-length", DRAWN_KEY_LENGTH, keyLength, provider.keyLength());
+      // It limited chosen keys. Cluster files may still have it, and every key has 36 characters.
+      var _ = table.number("key-length", 36, 255, 36);
       keyLifetime = table.duration("key-lifetime", provider.keyLifetime());
       if (keyLifetime.toSeconds() < 1) {
         throw table.bad("key-lifetime", "must say how long the service keeps a key, as in \"24h\"");
@@ -302,7 +300,6 @@ public final class DestinationSettings {
     Destination usual = Destination.of(name, kind, keyLifetime);
     int most = Integer.MAX_VALUE;
     return usual
-        .withKeyLength(keyLength)
         .withTimeout(table.duration("timeout", usual.timeout()))
         .withConcurrency(table.number("concurrency", 1, most, usual.concurrency()))
         .withBacklogQuota(table.number("backlog-quota", 1, most, (int) usual.backlogQuota()))

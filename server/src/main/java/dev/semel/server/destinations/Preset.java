@@ -1,7 +1,6 @@
 package dev.semel.server.destinations;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.server.settings.SettingsTable;
 import java.io.IOException;
@@ -23,7 +22,6 @@ import java.util.stream.Collectors;
 record Preset(
     String kind,
     String keyHeader,
-    int keyLength,
     Duration keyLifetime,
     String contentType,
     Map<String, String> headers,
@@ -45,14 +43,7 @@ record Preset(
   }
 
   private static Preset generic(ReplyRules replies) {
-    return new Preset(
-        "",
-        "idempotency-key",
-        Destination.MAX_KEY_LENGTH,
-        Duration.ZERO,
-        "application/json",
-        Map.of(),
-        replies);
+    return new Preset("", "idempotency-key", Duration.ZERO, "application/json", Map.of(), replies);
   }
 
   private static Preset preset(String name) {
@@ -62,7 +53,6 @@ record Preset(
       return new Preset(
           "idempotency-key",
           preset.text("key-header"),
-          preset.number("key-length", 1, Destination.MAX_KEY_LENGTH),
           preset.duration("key-lifetime", Duration.ZERO),
           preset.text("content-type", "application/json"),
           headers.names().stream().collect(Collectors.toMap(it -> it, headers::text)),

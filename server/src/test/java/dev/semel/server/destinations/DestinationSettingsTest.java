@@ -51,7 +51,6 @@ class DestinationSettingsTest {
     assertThat(declared)
         .containsExactly(
             Destination.of("service", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
-                .withKeyLength(40)
                 .withAllowed(new AllowedShapes(Set.of("POST"), Set.of()))
                 .withAccount(declared.getFirst().account())
                 .withConcurrency(3)

@@ -58,7 +58,6 @@ public final class Configuration {
             nameError == NameError.RENAMED ? provider.mistakenName() : usual.name(),
             usual.kind(),
             usual.keyLifetime(),
-            usual.keyLength(),
             usual.concurrency(),
             usual.callsPerSecond(),
             usual.backlogQuota(),
