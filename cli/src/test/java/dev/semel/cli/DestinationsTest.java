@@ -105,7 +105,9 @@ class DestinationsTest extends ProcessTest {
         .contains(givenUp, "declares no destination");
     // Until the restart is released, a lost history may have sent it.
     semel("effects", "resolve", givenUp, "--refused").exitedWith(2);
-    semel("effects", "resolve", givenUp, "--refused", "--expect=waiting").succeeded();
+    // Such a call may also be running, for the destination's timeout.
+    eventually(
+        () -> semel("effects", "resolve", givenUp, "--refused", "--expect=waiting").succeeded());
     awaitOutcome("given-up", "refused");
     assertThat(actions).containsExactly("/new");
 
