@@ -37,6 +37,7 @@ A standstill before the connection opened shows in the echoes, or has ended the 
 | Reads start rounds so fast that a distant member never answers the last | Only one round in 200 ms is timed, unless something waits, and never two at once |
 | A group with no majority blocks the queue that all groups of a loop share | Its calls wait outside the queue, and fail as unsent after 2 s |
 | A server closes each connection, and a call finds a newer one after every round | Over HTTP/1.1 it keeps the one that it has |
+| The wait makes the connection stale, since a server that restarts teaches an idle limit of 50 ms | A first version then never sent a call while rounds took longer than that. A connection beside which a call has waited may now be idle for 500 ms. |
 | A sleeping group has no recent round for `tx.now()` | Its last round runs on by the monotonic clock, and each heartbeat tests it. If it is void or too wide, the run waits for one round before it is refused. |
 | Retries that wait for the clocks count as failures, and slow the destination | They are stopped before their first byte, which blames nobody |
 | One clock makes erasure late | It is due by most of the clocks that the node hears |
@@ -51,7 +52,7 @@ Its backups echo no clock, and its primaries cannot read one. A backup sends its
 | Take the fastest clock that is heard | Safe, but one clock that is 6 s fast refuses every `tx.now()` during the roll |
 | **Take a heartbeat of that backup which arrived after the round began** | Calls go on. A new connection waits up to about 100 ms. |
 
-That is a guess, since the heartbeat may have queued. It still needs all that the old release lacked: a confirmed view after the connection, and a live majority that has been heard since. The three scripts of a woken machine pass at level 11 too, and the old code fails all of them.
+That is a guess, since the heartbeat may have queued. It still needs all that the old release lacked: a confirmed view after the connection, and a live majority that has been heard since. The scripts of a woken machine pass at level 11 too. The old code failed the three that were run on it.
 
 It is not safer in *every* run. The old code doubted all peers for a second once any one's clock had jumped. Now, if two machines of a group with a member down stand still together, a third backup's echo may come with only stale heartbeats, while the fourth's are fresh before its echo. The old code acted twice whenever no fresh heartbeat had come at all, which takes far less.
 
@@ -76,4 +77,4 @@ A primary with a slow clock now counts a delay from the last heartbeats, so that
 
 ## Tests
 
-`TimedRoundsTest`, `HeldRequestTest`, `WrongClockTest` and `PausedPrimaryScriptsTest`; planted mistakes 92a to 92f.
+`TimedRoundsTest`, `HeldRequestTest`, `WrongClockTest` and `PausedPrimaryScriptsTest`. The simulator checks every seed with `ExactlyOnce` and `StartsInTime`. Planted mistakes 92a to 92g.

@@ -54,6 +54,24 @@ class HeldRequestTest extends Loopback {
   }
 
   @Test
+  void itsWaitDoesNotMakeItsConnectionStaleThoughTheServerOnceClosedOneEarly() throws Exception {
+    URI url =
+        serve(
+            new ServerOptions(),
+            (request, out) ->
+                out.respond(HttpResponse.text(200, "").with("keep-alive", "timeout=0")));
+    HttpClient client = client(url, new ClientOptions().http2(false));
+    client.send(post(new byte[0]), WAIT).get();
+    var wary = sendWary(client, "/");
+    Runnable again = waiters.poll(30, SECONDS);
+    clearedNanos = System.nanoTime();
+    Thread.sleep(100);
+    again.run();
+
+    assertThat(wary.get().status()).isEqualTo(200);
+  }
+
+  @Test
   void itKeepsItsConnectionFromOthersThatWouldUseItUp() throws Exception {
     closesConnections = true;
     HttpClient client = client(serve(), new ClientOptions().http2(false));

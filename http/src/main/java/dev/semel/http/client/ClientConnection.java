@@ -19,6 +19,9 @@ interface ClientConnection {
   /** Whether a request written now could meet a connection that is dead or about to be closed. */
   boolean isStale();
 
+  /** A request has begun to wait beside it, which must not make it stale so soon. */
+  default void onHeld() {}
+
   /** Takes no more requests, and closes once the open ones have ended. */
   void retire();
 

@@ -52,6 +52,7 @@ final class HeldRequests {
   void add(Exchange exchange, ClientConnection connection) {
     long nowNanos = System.nanoTime();
     long endNanos = nowNanos + Math.min(LONGEST_NANOS, exchange.timeoutAtNanos() - nowNanos);
+    connection.onHeld();
     held.add(new Held(exchange, connection, endNanos));
     alarm.cover(endNanos);
   }

@@ -88,6 +88,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private boolean ready;
   private long openedNanos;
   private boolean retired;
+
+  /** Whether a request has waited beside it since it was last used. */
+  private boolean wasHeld;
+
   private boolean closed;
 
   /**
@@ -161,7 +165,12 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public boolean isStale() {
-    return idle.isStale(idleLimit.millis());
+    return idle.isStale(Math.max(idleLimit.millis(), wasHeld ? IdleLimit.HELD_MILLIS : 0));
+  }
+
+  @Override
+  public void onHeld() {
+    wasHeld = true;
   }
 
   @Override
@@ -195,6 +204,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       return;
     }
     current = exchange;
+    wasHeld = false;
     alarm.cover(exchange.timeoutAtNanos());
     writing = true;
     channel.write(start); // If this fails, so does the write that follows it.

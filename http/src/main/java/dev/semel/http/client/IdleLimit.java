@@ -14,6 +14,13 @@ final class IdleLimit {
   /** Half of the shortest common default, which is gunicorn's. */
   static final long USUAL_MILLIS = 1000;
 
+  /**
+   * The least limit for a connection beside which a request has waited: half of the shortest
+   * timeout that a server can announce. A lower one could end every such wait with a new
+   * connection.
+   */
+  static final long HELD_MILLIS = 500;
+
   /** A restart closes connections at any age, and must not stop a busy client from reusing any. */
   private static final long LEAST_MILLIS = 50;
 

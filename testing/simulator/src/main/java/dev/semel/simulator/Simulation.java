@@ -40,6 +40,7 @@ import dev.semel.simulator.check.PromptRefusal;
 import dev.semel.simulator.check.Rejoining;
 import dev.semel.simulator.check.RestartHolds;
 import dev.semel.simulator.check.RestoreNoticed;
+import dev.semel.simulator.check.StartsInTime;
 import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TimersFire;
 import dev.semel.simulator.check.TrueFeed;
@@ -176,6 +177,7 @@ public final class Simulation {
             new BarsHold(world),
             new TimersFire(world, cluster.founders().getFirst().size(), atWorker),
             clocks,
+            new StartsInTime(shape.groupSize(), world::now),
             new TrueVerdicts(world),
             new OneJar(world, logs),
             new OneMap(cluster))

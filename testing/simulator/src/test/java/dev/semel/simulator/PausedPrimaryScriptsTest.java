@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.HostSettings;
+import dev.semel.host.port.Network;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
@@ -16,6 +17,7 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.service.ServiceTrouble;
+import dev.semel.simulator.world.FakeNetwork.Route;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +82,24 @@ class PausedPrimaryScriptsTest {
     primary = semel.primary(group);
     call(Provider.CARDS, 0);
     semel.await("a call with no deadline goes on", () -> !writtenNanos.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.SPACED_RESTORES, FeatureLevel.HIGHEST})
+  void norThatOneIfEchoesReachItBeforeAnyHeartbeat(int level) {
+    start(level);
+    semel.services.whenKeyedCallWaits(
+        _ -> {
+          Route heartbeats =
+              (_, to, channel) -> to == primary.node() && channel == Network.HEARTBEAT_CHANNEL;
+          semel.world.after(20_150 * MILLI, semel.cluster.network().sever(heartbeats));
+          backups.subList(2, 4).forEach(Machine::cutPower);
+          primary.standStill(20_000);
+        });
+    call(Provider.CARDS, 10_000);
+    semel.run(25 * SECOND);
+
+    assertThat(writtenNanos).isEmpty();
   }
 
   /** The two that have died were heard a moment ago, by the primary's monotonic clock. */
