@@ -45,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       WebhooksCommand.class,
       HandlersCommand.class,
       CheckReceiverCommand.class,
+      CheckUpgradeCommand.class,
     })
 public final class Semel implements Supplier<Ports> {
   /** What {@code --version} prints. */

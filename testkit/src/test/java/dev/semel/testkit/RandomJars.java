@@ -128,7 +128,7 @@ final class RandomJars {
     return Stream.of(
             pair.place.holder,
             isSubtype
-                ? "@JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface Base%1$d {}"
+                ? "@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = \"kind\") sealed interface Base%1$d {}"
                 : "",
             random.nextBoolean() ? "@JsonInclude(JsonInclude.Include.NON_NULL)" : "",
             "public record Fields%1$d(" + String.join(", ", components) + ")",

@@ -151,6 +151,13 @@ public final class Codecs {
     }
   }
 
+  /** Why no value of a class can be stored, or null. */
+  static @Nullable String refusalOf(Class<?> type) {
+    return BY_CLASS.get(type).codec instanceof Refusing it
+        ? it.why.copy().at(type.getTypeName()).getMessage()
+        : null;
+  }
+
   /** As {@link StoredJson#read}. */
   public static <T> StoredJson.Bound<T> read(byte[] json, Class<T> type) {
     T value = readIfOrdinary(json, type, true);

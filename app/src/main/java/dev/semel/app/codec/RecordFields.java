@@ -181,6 +181,12 @@ record RecordFields(
     }
   }
 
+  /** The names of the fields that a storable record's getters add to its replies. */
+  static List<String> namesOfGetters(Class<?> record, ObjectMapper mapper) {
+    RecordFields fields = of(mapper.constructType(record), mapper, (_, _) -> (_, _) -> {});
+    return fields.all.stream().skip(fields.components).map(Part::name).toList();
+  }
+
   private static Part component(
       RecordComponent component,
       Field field,

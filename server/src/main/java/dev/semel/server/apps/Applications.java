@@ -39,9 +39,23 @@ public final class Applications implements AutoCloseable {
    * @throws BadSetting if it has no application that can be constructed, or has {@link JarFindings}
    */
   public List<Application> load(String name, Path jar) {
+    return load(name, jar, true);
+  }
+
+  /** The same for a report on a jar, which goes on past its {@link JarFindings}. */
+  public List<Application> loadToInspect(String name, Path jar) {
+    return load(name, jar, false);
+  }
+
+  /** The jar's own class of an application that was loaded here. */
+  public static Class<?> classOf(Application loaded) {
+    return ((GuardedApplication) loaded).type();
+  }
+
+  private List<Application> load(String name, Path jar, boolean isToRun) {
     try {
       JarLoader loader = new JarLoader(name, jar);
-      List<String> findings = JarFindings.of(jar);
+      List<String> findings = isToRun ? JarFindings.of(jar) : List.of();
       if (!findings.isEmpty()) {
         throw new IOException(String.join(". Also, ", findings));
       }

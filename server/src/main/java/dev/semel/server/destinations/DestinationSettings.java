@@ -160,7 +160,7 @@ public final class DestinationSettings {
     tls = tls(table, urls);
   }
 
-  String name() {
+  public String name() {
     return destination.name();
   }
 

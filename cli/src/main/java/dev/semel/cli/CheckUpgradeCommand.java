@@ -1,0 +1,153 @@
+package dev.semel.cli;
+
+import dev.semel.app.Handlers;
+import dev.semel.cli.GroupRequests.Request;
+import dev.semel.cli.terminal.Output;
+import dev.semel.cli.upgrade.ClusterChecks;
+import dev.semel.cli.upgrade.JarChecks;
+import dev.semel.cli.upgrade.UpgradeReport;
+import dev.semel.format.Deployment;
+import dev.semel.format.Deployment.Jar;
+import dev.semel.server.admin.ClusterAdmin;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.deploy.Deployer;
+import dev.semel.server.deploy.JarFiles;
+import dev.semel.server.destinations.DestinationFindings;
+import dev.semel.storage.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "check-upgrade",
+    description = {
+      "Names all that this version would refuse or hold in a running cluster of an earlier one, and how to mend each.",
+      "It changes nothing, but runs the applications' `register` in this process."
+          + " It exits with 0 only if it has checked all that it can, and nothing is left."
+    })
+final class CheckUpgradeCommand implements Callable<Integer> {
+  @Mixin private ConfigOption config;
+  @Mixin private Output output;
+
+  @Parameters(
+      paramLabel = "JAR",
+      description = "Try these jars in place of the deployed ones, which are fetched unless told.")
+  private @Nullable List<Path> given;
+
+  @Option(names = "--reviewed", description = "You have dealt with the points to review.")
+  private boolean isReviewed;
+
+  private final UpgradeReport report = new UpgradeReport();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile file = readFile();
+    if (file != null) {
+      check(file);
+    }
+    output.result(report, report.text(isReviewed));
+    return report.isClear(isReviewed) ? 0 : 1;
+  }
+
+  /** Returns null if a node of this version would not start with it. */
+  private @Nullable ClusterFile readFile() throws IOException {
+    try {
+      return config.read();
+    } catch (IllegalArgumentException refused) {
+      report.mend().add(String.valueOf(refused.getMessage()));
+      report.unchecked().add("all else, until this version can read the cluster file");
+      return null;
+    }
+  }
+
+  private void check(ClusterFile file) throws IOException, InterruptedException {
+    ClusterStatus status = checkCluster(file);
+    if (given != null) {
+      checkGivenJars(given, file, status);
+    } else if (status == null || status.deployment().number() == 0) {
+      // Until the first deployment is logged, nodes run what their files name.
+      new JarChecks(file, report).run(file.applications());
+    } else {
+      checkDeployedJars(file, status);
+    }
+    report.review().addAll(DestinationFindings.of(file.destinations()));
+    noteWhatIsBeyondReach(file);
+  }
+
+  /** Returns null if the cluster does not answer. */
+  private @Nullable ClusterStatus checkCluster(ClusterFile file) {
+    try (GroupRequests primaries = new GroupRequests(file)) {
+      new ClusterChecks(primaries.clusterStatus(), it -> primaries.ask(Request.get(it)), report)
+          .run();
+      return primaries.clusterStatus();
+    } catch (IOException e) {
+      report
+          .unchecked()
+          .add(
+              "the nodes' versions, the groups, the open calls and which jars run: "
+                  + e.getMessage());
+      return null;
+    }
+  }
+
+  private void checkGivenJars(List<Path> jars, ClusterFile file, @Nullable ClusterStatus status)
+      throws IOException, InterruptedException {
+    List<Jar> described = new ArrayList<>();
+    for (Path jar : jars) {
+      described.add(JarFiles.describe(jar));
+    }
+    new JarChecks(file, report).run(jars);
+    if (status != null && !Deployment.same(described, status.deployment().jars())) {
+      report
+          .unchecked()
+          .add(
+              "the jars that run, which are not these but %s; deploy these with the running version, and check again"
+                  .formatted(status.deployment().jars()));
+    }
+  }
+
+  private void checkDeployedJars(ClusterFile file, ClusterStatus status)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory("semel-jars");
+    try (ClusterAdmin admin = new ClusterAdmin(file)) {
+      Deployer deployer = new Deployer(admin, output::progress);
+      List<Path> jars = new ArrayList<>();
+      for (Jar jar : status.deployment().jars()) {
+        // Findings name a jar by its file, and two jars may have one name.
+        Path own = Files.createDirectory(folder.resolve(Integer.toString(jars.size())));
+        String name = jar.name().replaceAll("[^\\w.-]|^\\.", "_");
+        jars.add(Files.write(own.resolve(name), deployer.download(jar)));
+      }
+      new JarChecks(file, report).run(jars);
+    } catch (IOException e) {
+      report.unchecked().add("the jars and their settings: " + e.getMessage());
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private void noteWhatIsBeyondReach(ClusterFile file) {
+    List<String> notes = report.beyondReach();
+    if (!file.remotes().isEmpty()) {
+      notes.add(
+          "workers' code: a call that gives idempotencyKey will fail its run. "
+              + JarChecks.BEFORE_ONCE);
+    }
+    if (!file.writtenSettings().of(Handlers.OUTBOX).isEmpty()) {
+      notes.add(
+          "the outbox's clients: a transact that gives idempotencyKey will get 400, and a stored follower or scheduled call that has one will become unknown. "
+              + JarChecks.BEFORE_ONCE);
+    }
+    notes.add("other copies of the cluster file: every node's must have the same [settings]");
+    notes.add("clients' lists of URLs: most of each list must be nodes of this cluster");
+  }
+}
