@@ -15,6 +15,7 @@ import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -150,12 +151,21 @@ class AmbiguousServiceTest {
     assertThat(group.report("pay").breaker()).contains("HTTP 200");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400})
+  void theOperatorReadsWhyAPresetLeavesACallUnknown(int status) {
+    orderFiftyThatTheServiceLeavesUnknown(status, presetThatCallsItUnknown(status));
+    var stuck = new GroupRequest.ListEffects("pay", null, true, null, 1);
+    assertThat(((GroupReply.Effects) group.ask(stuck)).effects().getFirst().detail())
+        .contains("HTTP " + status, ": expand its invoice");
+  }
+
   private static Match isOpen(int status) {
     return new Match(Set.of(status), null, "/open", Set.of());
   }
 
   private static ReplyRules presetThatCallsItUnknown(int status) {
-    var rule = new Rule(isOpen(status), Meaning.UNKNOWN);
+    var rule = new Rule(isOpen(status), Meaning.UNKNOWN, "expand its invoice");
     return new ReplyRules(
         List.of(), List.of(), List.of(rule), List.of(), ReplyRules.NONE.operations(), false);
   }

@@ -167,8 +167,10 @@ class ShapedCallsTest {
               limited.headers().add("retry-after", "2");
               out.respond(askedNanos.size() == 1 ? limited : json(200, "{'access_token': 't'}"));
             });
-    String oauth = "oauth = { token-url = '%s/token', client-id = 'shop', client-secret = 's' }";
-    rig.start(ONCE, service(), oauth.formatted(issuer));
+    rig.start(
+        ONCE,
+        service(),
+        "oauth = { token-url = '" + issuer + "/token', client-id = 'shop', client-secret = 's' }");
     rig.watch();
 
     await().until(() -> rig.send("/act") instanceof Result.Response);
