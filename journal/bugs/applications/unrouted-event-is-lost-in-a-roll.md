@@ -21,10 +21,10 @@ Status: fixed.
 **Attacks.**
 - *The only node with the route goes down.* Its last answer stands until it returns, or is dead or removed. Nodes also ask every 2 s with no event, to have such an answer.
 - *A peer of level 11.* It answers 404, and may have any route, so unrouted events get 503 until the upgrade ends. That peer itself still drops what it has no route for, so routes must not change in that roll.
-- *A flood of ignored events.* They share rounds, which are at least 50 ms apart.
+- *A flood of ignored events.* They share rounds, which are at least 10 ms apart. With 50 ms, a provider that sends one event at a time waited 54 ms for each.
 - *A peer's filter reads a field that is not valid Unicode.* That threw, which would have halted the node. It now counts as a match.
 
-**Cost.** An ignored event waits for up to two rounds: about 50 ms, or 2 s beside a peer that is silent but refuses no connection.
+**Cost.** An ignored event waits for up to two rounds: about 10 ms, or 2 s beside a peer that is silent but refuses no connection.
 
 **What remains.** An event is ignored if it comes before any node has its route, or while all that have it are a minority which this node has never heard with it.
 

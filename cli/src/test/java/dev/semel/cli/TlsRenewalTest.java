@@ -34,17 +34,6 @@ import org.junit.jupiter.api.Test;
 
 /** Running nodes take new TLS files. One folder serves them for every purpose. */
 class TlsRenewalTest extends ProcessTest {
-  private static final String SETTINGS =
-      """
-      groups = 1
-      loops = 1
-      security.directory = "certs"
-      settings.outbox.destinations = "sms,bank"
-      webhook-tls = { certificate = "certs/node-2.pem", key = "certs/node-2-key.pem" }
-      webhooks.sms = { scheme = "token", secret = "s", id = "{id}", app = "outbox", key = "k", input = "{}" }
-      destinations.sms = { kind = "at-most-once", provider = "http-status", url = "%1$s", %2$s, oauth = { token-url = "%1$s/token", client-id = "a", client-secret = "b", %2$s } }
-      destinations.bank = { kind = "idempotency-key", key-lifetime = "24h", provider = "http-status", url = "%1$s", %2$s }
-      """;
   private static final String TLS =
       "tls = { authority = 'certs/ca.pem', certificate = 'certs/node-1.pem', key = 'certs/node-1-key.pem' }";
 
@@ -61,7 +50,7 @@ class TlsRenewalTest extends ProcessTest {
     Credentials next = new Credentials(folder.resolve("next"));
     cluster.configure("", 3);
     Authority.complete(next, cluster.file().nodes());
-    cluster.configure(SETTINGS.formatted(serviceOf(next), TLS), 3).declareWebhookPort();
+    cluster.configure(settingsFor(serviceOf(next)), 3).declareWebhookPort();
     Run.on(cluster, "certs").succeeded();
     Credentials files = cluster.file().credentials();
     cluster.startAll();
@@ -95,6 +84,20 @@ class TlsRenewalTest extends ProcessTest {
     eventually(() -> assertThat(calls).contains("/token", "/hi"));
     assertThat(Run.on(cluster, "status").out())
         .contains("stands for the account of destinations.bank");
+  }
+
+  private static String settingsFor(String service) {
+    return """
+      groups = 1
+      loops = 1
+      security.directory = "certs"
+      settings.outbox.destinations = "sms,bank"
+      webhook-tls = { certificate = "certs/node-2.pem", key = "certs/node-2-key.pem" }
+      webhooks.sms = { scheme = "token", secret = "s", id = "{id}", app = "outbox", key = "k", input = "{}" }
+      destinations.sms = { kind = "at-most-once", provider = "http-status", url = "%1$s", %2$s, oauth = { token-url = "%1$s/token", client-id = "a", client-secret = "b", %2$s } }
+      destinations.bank = { kind = "idempotency-key", key-lifetime = "24h", provider = "http-status", url = "%1$s", %2$s }
+      """
+        .formatted(service, TLS);
   }
 
   /** It takes only callers that this authority has certified. */

@@ -2,7 +2,6 @@ package dev.semel.http;
 
 import io.netty.handler.ssl.SslContext;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,7 +60,7 @@ public final class LiveTls {
 
   /** Replaces every context, or throws an {@link IllegalArgumentException} and replaces none. */
   public synchronized void replace(TlsContents next) {
-    Map<Context, SslContext> made = new IdentityHashMap<>();
+    Map<Context, SslContext> made = new HashMap<>();
     contexts.values().forEach(context -> made.put(context, context.maker.apply(next)));
     made.forEach((context, fresh) -> context.present = fresh);
     contents = next;

@@ -202,7 +202,7 @@ public final class ArchivedHistory {
    */
   public boolean beginImport(String digest) throws IOException {
     byte[] claim = digest.getBytes(StandardCharsets.UTF_8);
-    return index.list(folder).isEmpty() && !isSealed()
+    return (index.list(folder).isEmpty() && !isSealed())
         ? vault.put(folder + "/import", claim)
         : Arrays.equals(vault.find(folder + "/import"), claim);
   }

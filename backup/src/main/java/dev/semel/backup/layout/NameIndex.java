@@ -18,8 +18,8 @@ record NameIndex(Vault vault) {
   /** Like {@link Vault#put}. */
   boolean put(String name, byte[] contents) throws IOException {
     Series<List<String>> versions = versions();
-    for (boolean isIndexed = false; !isIndexed; ) {
-      long last = versions.last();
+    boolean isIndexed = false;
+    for (long last = versions.last(); !isIndexed; last++) {
       List<String> names = new ArrayList<>(namesIn(last));
       isIndexed = names.contains(name);
       if (!isIndexed) {

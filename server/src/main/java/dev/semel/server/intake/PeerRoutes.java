@@ -36,7 +36,7 @@ public final class PeerRoutes {
   public static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** Events that arrive within this time after one round of questions share the next. */
-  private static final long PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** It also asks with no event, so that it knows the routes of a node that goes down. */
   private static final long REFRESH_NANOS = Duration.ofSeconds(2).toNanos();

@@ -142,8 +142,9 @@ class PeerRoutesTest {
   }
 
   private static HttpResponse routesFor(String type) {
-    String json = "{\"webhooks\":{\"cards\":[{\"field\":\"type\",\"values\":[\"%s\"]}]}}";
-    return HttpResponse.json(200, json.formatted(type).getBytes(UTF_8));
+    String json =
+        "{\"webhooks\":{\"cards\":[{\"field\":\"type\",\"values\":[\"%s\"]}]}}".formatted(type);
+    return HttpResponse.json(200, json.getBytes(UTF_8));
   }
 
   private final class QueueLoop implements Loop {
