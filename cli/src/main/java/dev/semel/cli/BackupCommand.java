@@ -146,7 +146,7 @@ public final class BackupCommand {
   int attach() throws IOException {
     ClusterFile file = config.read();
     try (GroupRequests requests = new GroupRequests(file)) {
-      DetachmentEnd end = new DetachmentEnd(file, requests.clusterStatus());
+      DetachmentEnd end = new DetachmentEnd(file, requests.clusterStatus().map());
       GroupRequests.Round<Integer> round = ask(requests, "attach", end.name());
       if (round.failures().isEmpty()) {
         end.note(round.answers().values().stream().map(it -> it.required("op").asLong()).toList());

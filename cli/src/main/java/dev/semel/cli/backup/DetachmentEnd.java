@@ -1,9 +1,6 @@
 package dev.semel.cli.backup;
 
 import dev.semel.backup.layout.HeldOps;
-import dev.semel.format.Attachment;
-import dev.semel.format.FeatureLevel;
-import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
 import java.io.IOException;
@@ -17,19 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class DetachmentEnd {
   private final ClusterFile file;
   private final String cluster;
-  private final boolean allLogNames;
   private @Nullable HeldOps held;
   private @Nullable IOException failure;
 
   /** Make it before the groups are attached, so that entries are sure to follow what it reads. */
-  public DetachmentEnd(ClusterFile file, ClusterStatus status) {
-    ClusterMap map = status.map();
+  public DetachmentEnd(ClusterFile file, ClusterMap map) {
     this.file = file;
     cluster = map.cluster();
-    allLogNames =
-        status.answers().values().stream()
-            .mapToInt(it -> it.condition().featureLevel())
-            .allMatch(level -> level == 0 || level >= FeatureLevel.RECORDED_DOUBTS);
     try {
       if (!name().isEmpty()) {
         held = HeldOps.read(ConfiguredArchive.open(file).history(cluster), map.groups());
@@ -47,10 +38,6 @@ public final class DetachmentEnd {
 
   /** Takes the op at which each group was attached. */
   public void note(List<Long> attachedOps) throws IOException {
-    if (!allLogNames && name().endsWith(Attachment.LOGGED_NAME_SUFFIX)) {
-      throw new IOException(
-          "the groups are attached, but the archive counts as incomplete until you run this again with every node upgraded");
-    }
     try {
       if (failure != null) {
         throw failure;

@@ -87,14 +87,11 @@ final class SharingCheck {
 
   /**
    * Takes the news of a peer with this node's fingerprint, and returns whether this node reads what
-   * that one stores. A node of level 7 can show no more than its fingerprint.
+   * that one stores.
    */
   boolean onNews(int node, ArchiveNews news) {
-    if (news.token() == 0 || news.found().contains(token)) {
+    if (news.found().contains(token)) {
       readers.add(node);
-    }
-    if (news.token() == 0) {
-      return true;
     }
     announced.put(node, news.token());
     boolean isFound = found.getOrDefault(node, 0L) == news.token();

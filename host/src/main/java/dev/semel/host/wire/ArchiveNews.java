@@ -9,7 +9,7 @@ import java.util.List;
  * which entries to keep, and where to go on if it takes over.
  *
  * @param archive the archive's fingerprint
- * @param token what the sender's process has stored in the archive; 0 from level 7, which has none
+ * @param token what the sender's process has stored in the archive
  * @param found the peers' tokens that the sender has found there
  */
 public record ArchiveNews(long archive, List<Reached> groups, long token, List<Long> found) {
@@ -44,7 +44,7 @@ public record ArchiveNews(long archive, List<Reached> groups, long token, List<L
             item ->
                 new Reached(
                     item.varint32(), item.varint(), item.int64(), item.varint32(), item.varint())),
-        in.hasMore() ? in.int64() : 0,
-        in.hasMore() ? in.list(ByteReader::int64) : List.of());
+        in.int64(),
+        in.list(ByteReader::int64));
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
 import dev.semel.format.Attachment.Sighting;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
@@ -88,9 +87,7 @@ public final class ArchiveGate {
         && attachment.mode() != Mode.FORKED
         && attachment.archive() != 0
         && !attachment.sighting().uncompared()
-        && !isNamed(ports.archive())
-        // A primary of level 7 would upload all the same.
-        && log.featureLevel() >= FeatureLevel.RECORDED_DOUBTS) {
+        && !isNamed(ports.archive())) {
       setUncompared(true);
     }
     review();
@@ -222,7 +219,7 @@ public final class ArchiveGate {
   /** Logs that bound, so that a later primary can tell this outage from a lost end. */
   private void hold() {
     Sighting seen = attachment.sighting();
-    if (!seen.held() && log.hasRoom() && log.featureLevel() >= FeatureLevel.ASKED_HOLDERS) {
+    if (!seen.held() && log.hasRoom()) {
       write(attachment.with(seen.reaching(seen.archivedOp(), true)));
     }
   }
