@@ -543,13 +543,9 @@
 
 | Page | Status |
 |---|---|
-| [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | open |
-| [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | open |
-| [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | open |
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
 | [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
-| [Groups fork although no disk was put back, after their archive had another name](restore/endpoint-put-back-forks.md) | open |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
@@ -560,6 +556,7 @@
 | [A cancelled call waits for a holder of its key that a restore dropped](restore/cancelled-call-waits-for-a-dropped-holder.md) | fixed |
 | [A card is charged at two providers if a backup is restored with its own cluster file](restore/restore-with-an-earlier-url.md) | fixed |
 | [A card was charged twice after a restore, if the url had changed](restore/restore-after-a-change-of-url.md) | fixed |
+| [A checkpoint of an abandoned log bars a restore to the archive's end](restore/checkpoint-of-an-abandoned-log-bars-the-end.md) | fixed |
 | [A chosen key took a dropped call's answer](restore/chosen-key-takes-a-dropped-calls-answer.md) | fixed |
 | [A cluster moved silently to a copy of its archive](restore/all-nodes-on-a-copy-split-the-archive.md) | fixed |
 | [A cluster that was called shut out went on acknowledging](restore/shut-out-cluster-goes-on-acknowledging.md) | fixed |
@@ -578,7 +575,9 @@
 | [A drill of a log with no destination made real calls](restore/drill-of-an-early-log-made-calls.md) | fixed |
 | [A drill's folders were imported, and could never be released](restore/imported-drill-is-never-released.md) | fixed |
 | [A fork went unnoticed once the log was trimmed](restore/fork-goes-unnoticed-while-the-archive-is-away.md) | fixed |
+| [A forked group answers with old values unless its archive proves the loss](restore/forked-group-answers.md) | fixed |
 | [A gap hid an operator's repeat from the findings](restore/gap-hides-a-repeat.md) | fixed |
+| [A group can fork again just after its fork was accepted](restore/accepted-fork-forks-again.md) | fixed |
 | [A group that had been quiet repeated a message's call](restore/quiet-group-repeats-a-messages-call.md) | fixed |
 | [A hand-over undid an operator's repeat after a restore](restore/repeat-after-a-restore-is-undone.md) | fixed |
 | [A handler heard of a withdrawal after another history had made the call](restore/pending-withdrawal-outlives-a-repeat.md) | fixed |
@@ -648,6 +647,7 @@
 | [Eight sound restarts make a message unknown](restore/eight-restarts-hold-a-message.md) | fixed |
 | [Findings list one action twice, if an operator resolved it in another history](restore/findings-list-a-resolved-call-twice.md) | fixed |
 | [Findings listed one action twice if two effects shared its key](restore/findings-list-a-shared-key-twice.md) | fixed |
+| [Groups fork although no disk was put back, after their archive had another name](restore/endpoint-put-back-forks.md) | fixed |
 | [Held effects shut out the retries that their release waited for](restore/held-twins-shut-out-the-retries.md) | fixed |
 | [New certificates silenced the old nodes](restore/new-certificates-silence-the-witnesses.md) | fixed |
 | [Nodes answered each other's notes of a loss without end](restore/notes-of-a-loss-never-end.md) | fixed |

@@ -163,7 +163,6 @@
 
 | Page | Status |
 |---|---|
-| [A call leaves only when this log is in the storage that the log names](restore/the-named-storage.md) | in force |
 | [A name that a listing lacks proves nothing](restore/listings-prove-nothing.md) | in force |
 | [A release is checked for the whole cluster](restore/release-for-the-cluster.md) | in force |
 | [A trial before the seal](restore/trial-before-the-seal.md) | in force |
@@ -175,9 +174,11 @@
 | [Holds, full restarts and silent primaries](restore/holds.md) | in force |
 | [Importing data folders](restore/importing-folders.md) | in force |
 | [Keys that name actions](restore/action-keys.md) | in force |
+| [One history holds one log](restore/one-history-one-log.md) | in force |
 | [Restoring into a new history](restore/restoring-into-a-new-history.md) | in force |
 | [Returning to a history that withdrew a call](restore/returning-to-a-withdrawal.md) | in force |
 | [The archive, and why effects wait for it](restore/archive.md) | in force |
+| [A call leaves only when this log is in the storage that the log names](restore/the-named-storage.md) | partly replaced |
 | [A restore sends a call only if it can prove that safe](restore/proving-a-call-safe.md) | partly replaced |
 | [Going on after the cluster is restored](restore/going-on-after-a-restore.md) | replaced |
 

@@ -14,7 +14,7 @@ and 5 boot. In the second, volume 3 is snapshotted at T, a command is acknowledg
 Their disks and all their messages are equal in both. The first has only two faults, so the group must serve; then it serves in the second too. By the
 same two runs, with 4 and 5 up throughout, members that saw node 3 stop at T cannot tell whether it then ran on behind a partition.
 
-**With an archive the two runs can differ.** If the lost command was uploaded, the archive has it only in the second. The group then shows `forked`, holds its effects and [refuses its clients](../restore/forked-group-answers.md). The runs still look alike if the command was not yet uploaded, and until the restarted nodes have read the archive. The first run must serve even if they never can, so the second gives old answers meanwhile.
+**With an archive the two runs can differ.** If the lost command was uploaded, the archive has it only in the second. The group then shows `forked`, holds its effects and [refuses its clients](../../decisions/restore/one-history-one-log.md), even if its new primary ran all along (`ForkScriptsTest.membersThatRanAllAlongFindWhatAbsentHoldersHaveArchived`). The runs still look alike if the command was not yet uploaded, and until the restarted nodes have read the archive. The first run must serve even if they never can, so the second gives old answers meanwhile.
 
 **Any two faults are safe with no mark on the disk,** because the third holder's log is awaited. That holder counts as a third fault only once it has been away for `restart-wait`.
 

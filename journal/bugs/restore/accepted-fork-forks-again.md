@@ -1,6 +1,6 @@
 # A group can fork again just after its fork was accepted
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model that tested from outside.
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Fixes weighed, not built.** To attach only on a stored mark would keep an idle group `attaching` for up to a minute, until its next upload. To read each group's last checkpoint whenever a stream opens is left to try.
 
-**Tests.** `ArchiveGateScriptsTest.anAcceptedForkDoesNotForkAgain` is expected to fail. `aGroupServesAfterANoteHasOvertakenItsAcceptedFork` passes.
+**Fix.** [One history holds one log](../../decisions/restore/one-history-one-log.md): a loss is accepted only with an empty archive, which has no marks of the abandoned log.
+
+**Test.** `ForkScriptsTest.aLossIsAcceptedOnlyWithAnEmptyArchiveAndThenForGood`, which has the absent node and the note.

@@ -1,6 +1,6 @@
 # A checkpoint of an abandoned log bars a restore to the archive's end
 
-Status: open.
+Status: fixed.
 
 **Found by** seed 6040977, once [the restore no longer joined two branches](restore-joins-two-branches.md).
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** `GroupArchiver.forksAt` compares the log with the archive at one op only, and in the seed that was evidently not the checkpoint's. A model that showed it on real processes read the reason: `StreamUploader.open` learns only the streams' marks, and `KnownArchive.learn` drops the checkpoint once the new log has passed its op. A restore to the end starts only from the latest checkpoint.
 
-**Left to try.** The primary could compare its log with that checkpoint, and count a difference as a fork. Or the restore could start from an earlier checkpoint, and count the archive as incomplete. Neither has been tried.
+**Fix.** [One history holds one log](../../decisions/restore/one-history-one-log.md): each view compares the latest checkpoint too. The group forks and uploads nothing, so the archive's end stays that checkpoint. An archive that an earlier release left with two branches is still refused, until its next checkpoint.
 
-**Test.** `ForkedArchiveTest.theEndIsReachedFromTheCheckpointThatARestoreChooses` is expected to fail.
+**Tests.** `ForkScriptsTest.aCheckpointAloneShowsAFork`, and `ForkedArchiveTest` for such an old archive.

@@ -1,6 +1,6 @@
 # Groups fork although no disk was put back, after their archive had another name
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model that tested from outside.
 
@@ -12,4 +12,6 @@ Status: open.
 
 **Fixes weighed, not built.** To upload nothing to a copy would let the copy pass for complete, since only an upload tells it that effects no longer wait for it. To drop the inference would let a true fork send calls. To log how far a copy was given this log needs a new field.
 
-**Tests.** `ArchiveGateScriptsTest.anArchiveThatHadAnotherNameForAWhileIsNoFork` is expected to fail. `aGroupServesAfterItsArchiveHadAnotherNameForAWhile` passes.
+**Fix.** [One history holds one log](../../decisions/restore/one-history-one-log.md): a supposed copy gets a note, and no upload.
+
+**Test.** `ForkScriptsTest.anArchiveThatHadAnotherNameForAWhileIsNoFork`.

@@ -1,6 +1,6 @@
 # A forked group answers with old values unless its archive proves the loss
 
-Status: open.
+Status: fixed.
 
 **Found by.** A model that tested from outside.
 
@@ -16,10 +16,12 @@ Status: open.
 
 **What failed.** At first every forked group refused. A model that tested from outside showed that two false verdicts, [after another host name](endpoint-put-back-forks.md) and [after an accepted fork](accepted-fork-forks-again.md), were then outages. It also got old values from `semel export`, with exit 0. So the feed is refused too, and a refusal takes proof: the archive names an op beyond the log, or it has other entries and reaches the op of the attachment. The log's byte for "not compared" keeps which kind a fork is.
 
-**What is left.** If the archive is away until the log has outgrown its end and been trimmed, no hash can be compared. The group forks and holds its effects, but answers, because it looks as it does after another host name. The fix is to remove that false verdict first.
+**What was left.** If the archive is away until the log has outgrown its end and been trimmed, no hash can be compared. The group forks and holds its effects, but answers, because it looks as it does after another host name. The fix is to remove that false verdict first.
 
 **Cost.** A group with a proved loss is down until an operator decides. Its nodes stay ready, and `semel status` counts it among those that serve, beside its warning.
 
 **Before the group knows.** It answers until its nodes have read the archive, because a start must not wait for an archive that may be away. That belongs to [holders that stay away](../replication/holders-that-stay-away.md). In two runs on real processes with a sound archive, a client that asked without pause got no old answer. With `effects-wait = false`, no group compares its log with the archive.
 
-**Tests.** `ForkedGroupTest`, `ForwardedRefusalTest`, `ArchiveGateScriptsTest.aGroupThatKnowsOfAForkGivesNoOldAnswer` and `BackupTest.disksThatWereAllPutBackUnmarkedServeNothingUntilAnOperatorAcceptsTheLoss`. `ArchiveGateScriptsTest.aForkThatIsFoundAfterTheLogHasBeenTrimmedRefusesClients` is expected to fail.
+**Fix.** [One history holds one log](../../decisions/restore/one-history-one-log.md): the false verdicts are gone, so every fork refuses. Groups whose effects do not wait compare too.
+
+**Tests.** `ForkedGroupTest`, `ForwardedRefusalTest`, and `ForkScriptsTest.aForkIsToldFromAnOutageAfterTheLogHasBeenTrimmed`.

@@ -12,4 +12,6 @@ Status: open.
 
 **What was considered.** Keeping closed messages for a time would only move the limit, since snapshots can be any time apart, and would keep purged keys' inputs. An archive has both logs, and its restore cuts them so that they fit.
 
+**With an archive** the target's answer left only once its run was archived. So the target [forks](../../decisions/restore/one-history-one-log.md), and gives no answer without the run: `RestartedMessagesTest.withAnArchiveATargetThatRestartsFromOlderDisksGivesNoAnswerWithoutTheRun`.
+
 **Test.** `RestartedMessagesTest.aClosedMessageKeepsItsRunIfItsTargetRestartsFromOlderDisks` is expected to fail.

@@ -1,6 +1,6 @@
 # A call leaves only when this log is in the storage that the log names
 
-Status: in force.
+Status: partly replaced by [One history holds one log](one-history-one-log.md).
 
 **Problem.** The gate trusted the archive's ID and an op. A [copy](../../bugs/restore/node-on-a-copy-splits-the-archive.md) shares the first, and a [fork](../../bugs/restore/accepted-fork-passes-for-complete.md) the second. All else was in a process's memory, so [a restart](../../bugs/restore/restarted-nodes-hide-the-archives-lost-end.md) forgot it. Seven scripts made a call act twice in these ways.
 

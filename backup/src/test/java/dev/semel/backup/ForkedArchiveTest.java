@@ -3,7 +3,6 @@ package dev.semel.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.backup.layout.Archive;
-import dev.semel.backup.layout.ArchivedCheckpoint;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest.Description;
 import dev.semel.backup.layout.Mark;
@@ -25,9 +24,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A checkpoint was ahead of the stream when the disks were put back, and the stream went on. */
+/**
+ * An earlier release's checkpoint was ahead of the stream when the disks were put back, and the
+ * stream went on.
+ */
 class ForkedArchiveTest {
   private static final Members MEMBERS = new Members(0, List.of(new Member(1, 1)));
 
@@ -85,13 +86,5 @@ class ForkedArchiveTest {
     new Verification(history, faults::add).run(true);
 
     assertThat(faults).singleElement().asString().contains("lacks entry 3 of group 0");
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: checkpoint-of-an-abandoned-log-bars-the-end")
-  void theEndIsReachedFromTheCheckpointThatARestoreChooses() throws IOException {
-    ArchivedCheckpoint chosen = new HistoryReader(history).end(0).latest();
-
-    assertThat(reachedFrom(chosen.op(), chosen.checkpoint().hash())).isEqualTo(3);
   }
 }

@@ -214,9 +214,15 @@ class BackupTest extends ProcessTest {
 
     semel("backup", "detach").succeeded();
     emitAndAwait();
+    assertThat(semel("backup", "attach").exitedWith(2).err()).contains("an empty backup.url");
+    assertThat(semel("backup", "status").exitedWith(3).out()).contains("incomplete");
+
+    edit("url = \"archive\"", "url = \"next\"");
+    cluster.startAll();
     semel("backup", "attach").succeeded();
     eventually(() -> semel("status").succeeded());
     emitAndAwait();
+    eventually(() -> semel("backup", "status").succeeded());
     semel("backup", "verify").succeeded();
   }
 

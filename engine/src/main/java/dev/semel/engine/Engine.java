@@ -202,7 +202,7 @@ public final class Engine {
     GroupMetadata metadata = applier.metadata();
     GroupClock clock = new GroupClock(ports, metadata);
     DecisionLog log = new DecisionLog(primaryLog, ports, limits, counters, memory, clock, metadata);
-    ArchiveGate gate = new ArchiveGate(group.cluster(), ports, log, metadata);
+    ArchiveGate gate = new ArchiveGate(group.cluster(), primaryLog.view(), ports, log, metadata);
     Turn turn = new Turn();
     PendingState pending =
         new PendingState(

@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
+import dev.semel.format.Comparisons;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupField;
+import dev.semel.format.entry.EntryWriter;
+import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.request.GroupRequest.SetDetached;
 import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.ViewFailures;
+import dev.semel.vsr.log.Entry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +27,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A primary whose archive names an op that its log has never had. */
+/** What a primary logs and refuses, given its node's reading of the archive. */
 class ForkedGroupTest {
   private final TestGroup group = new TestGroup(1);
   private Use use = Use.EFFECTS_WAIT;
   private List<Long> origins = List.of(1L);
+  private long archive = 1;
   private long unmatchedOp;
   private boolean differs;
   private boolean isAway;
@@ -33,7 +42,14 @@ class ForkedGroupTest {
     group.archive =
         () ->
             new ArchiveProgress(
-                use, 1, origins, true, isAway ? -1 : group.commit, differs, unmatchedOp, isAway);
+                use,
+                archive,
+                origins,
+                true,
+                isAway ? -1 : group.commit,
+                differs,
+                unmatchedOp,
+                isAway);
     group.newView();
     assertThat(group.order("first")).isInstanceOf(GroupReply.Done.class);
   }
@@ -44,70 +60,135 @@ class ForkedGroupTest {
     assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
     assertThat(group.ask(TestGroup.get("first"))).isEqualTo(ArchiveGate.FORKED);
 
-    unmatchedOp = 0;
+    differs = false;
     isAway = true;
     group.newView();
     assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
   }
 
-  @Test
-  void aForkThatIsOnlyInferredHoldsEffectsAndRefusesNobodyUntilItIsProved() {
-    beginWithoutTheArchive();
-    group.order("uploaded to a supposed copy");
-    unmatchedOp = group.commit;
-    origins = List.of(1L);
-    group.runSeconds(1);
-    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.FORKED);
-    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
-
-    unmatchedOp = 0;
-    group.newView();
-    group.runSeconds(1);
-    assertThat(group.order("third")).isInstanceOf(GroupReply.Done.class);
-
-    showALongerLog();
-    assertThat(group.order("fourth")).isEqualTo(ArchiveGate.FORKED);
-  }
-
-  @Test
-  void aForkAsLevel10LogsItIsNoProof() {
-    Attachment attached = group.primary.attachment();
-    Attachment logged = attached.changed(Mode.FORKED, attached.cluster(), 1, group.commit + 1);
-    assertThat(logged.sighting().uncompared()).isFalse();
-    assertThat(logged.isProvedFork()).isFalse();
-
-    showALongerLog();
-    assertThat(group.primary.attachment().isProvedFork()).isTrue();
-  }
-
-  @Test
-  void aProofOutlastsPrimariesThatBeginWithoutTheArchive() {
-    beginWithoutTheArchive();
-    origins = List.of(1L);
-    showALongerLog();
-    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
-
-    beginWithoutTheArchive();
-    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void otherEntriesProveALossOnlyIfTheyOutlastTheAttachment(boolean isAccepted) {
-    unmatchedOp = group.commit;
-    if (isAccepted) {
-      long abandonedOp = unmatchedOp;
-      group.ask(new SetDetached(true, true, "accepted"));
-      unmatchedOp = 0;
-      group.ask(new SetDetached(false, false, "accepted"));
-      group.runSeconds(1);
-      unmatchedOp = abandonedOp;
-    }
-    differs = true;
+  void aTrimmedLogForksExactlyIfTheArchiveReachesItsFirstUncomparedView(boolean reaches) {
+    long firstOp = group.commit + 1;
+    beginWithoutReading();
+    group.order("unarchived");
+    beginWithoutReading();
+
+    unmatchedOp = reaches ? firstOp : firstOp - 1;
     group.runSeconds(1);
 
-    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.FORKED);
-    assertThat(group.order("second") instanceof GroupReply.Done).isEqualTo(isAccepted);
+    assertThat(group.order("second").equals(ArchiveGate.FORKED)).isEqualTo(reaches);
+  }
+
+  @Test
+  void thatOpOutlastsADetachment() {
+    long firstOp = group.commit + 1;
+    beginWithoutReading();
+    group.ask(new SetDetached(true, true, "outage"));
+    group.order("unarchived");
+    beginWithoutReading();
+
+    unmatchedOp = firstOp;
+    group.runSeconds(1);
+
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void thatOpOutlastsTheUseOfAnotherArchive() {
+    long firstOp = group.commit + 1;
+    beginWithoutReading();
+    group.ask(new SetDetached(true, true, "moved"));
+    archive = 2;
+    unmatchedOp = 0;
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+    assertThat(mayUpload()).isTrue();
+
+    archive = 1;
+    unmatchedOp = firstOp;
+    group.newView();
+
+    assertThat(group.order("third")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void aViewUploadsOnlyOnceItsComparisonHasCommitted() {
+    long earlierView = group.view;
+    Attachment stored = group.primary.attachment();
+    beginWithoutReading();
+    assertThat(stored.allowsCheckpoint(1, origins, earlierView)).isTrue();
+    assertThat(stored.allowsCheckpoint(1, origins, group.view)).isFalse();
+    assertThat(mayUpload()).isFalse();
+
+    group.backupsAnswer = false;
+    unmatchedOp = 0;
+    group.run(Duration.ofMillis(50));
+    assertThat(mayUpload()).isFalse();
+    group.replicate(group.log.size());
+    assertThat(mayUpload()).isTrue();
+  }
+
+  @Test
+  void aCopyGetsNoUploadAndShowsNoFork() {
+    origins = List.of(2L);
+    group.newView();
+    showALongerLog();
+
+    assertThat(mayUpload()).isFalse();
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void aViewOnFullDisksLogsNothingUntilThereIsRoom() {
+    group.diskRoom = new DiskRoom(0, 0, 0);
+    group.newView();
+    int viewStartOp = group.commit;
+    group.run(Duration.ofMillis(100));
+    assertThat(group.log.subList(viewStartOp, group.log.size()))
+        .allMatch(entry -> entry.bodyLength() < 64);
+    assertThat(mayUpload()).isFalse();
+
+    group.diskRoom = DiskRoom.AMPLE;
+    group.run(Duration.ofMillis(100));
+    assertThat(mayUpload()).isTrue();
+  }
+
+  @Test
+  void aForkThatAnEarlierReleaseOnlyGuessedRefusesNobodyUntilItIsProved() {
+    Attachment now = group.primary.attachment();
+    logAsAnEarlierRelease(now.changed(Mode.FORKED, now.cluster(), 1, group.commit + 1));
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+    assertThat(mayUpload()).isFalse();
+
+    showALongerLog();
+    assertThat(group.order("third")).isEqualTo(ArchiveGate.FORKED);
+  }
+
+  @Test
+  void anEarlierReleasesFlagProvesNoFork() {
+    long flaggedOp = group.commit + 1;
+    unmatchedOp = ArchiveProgress.UNREAD;
+    logAsAnEarlierRelease(
+        group.primary.attachment().with(new Attachment.Sighting(0, false, true, flaggedOp)));
+
+    unmatchedOp = flaggedOp; // It has uploaded that to what it took for a copy.
+    group.runSeconds(1);
+
+    assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
+    assertThat(mayUpload()).isTrue();
+  }
+
+  @Test
+  void aGroupAtLevel11KeepsThatLevelsForm() {
+    TestGroup mixed = new TestGroup(1);
+    mixed.featureLevel = FeatureLevel.SPACED_RESTORES;
+    mixed.isArchived = true;
+    mixed.newView().runSeconds(1);
+    assertThat(mixed.primary.attachment().comparisons().isKept()).isFalse();
+
+    mixed.featureLevel = FeatureLevel.FEWER_CHOICES;
+    mixed.runSeconds(1);
+    assertThat(mixed.primary.attachment().comparisons().is(1, Comparisons.State.MATCHED)).isTrue();
   }
 
   @Test
@@ -121,12 +202,13 @@ class ForkedGroupTest {
   }
 
   @Test
-  void aDetachedGroupDoesNotFork() {
+  void aDetachedGroupForksToo() {
     group.ask(new SetDetached(true, false, ""));
     group.runSeconds(1);
+    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.DETACHED);
     showALongerLog();
 
-    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.DETACHED);
+    assertThat(group.order("second")).isEqualTo(ArchiveGate.FORKED);
   }
 
   @Test
@@ -161,14 +243,22 @@ class ForkedGroupTest {
   }
 
   @Test
-  void itServesForGoodOnceTheLossIsAccepted() {
+  void anAcceptedLossNeedsAnotherArchive() {
     showALongerLog();
     group.ask(new SetDetached(true, true, "accepted"));
     assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
 
+    differs = false; // The log has outgrown the archive, and been trimmed.
+    group.newView().runSeconds(1);
+    assertThat(mayUpload()).isFalse();
+    assertThat(group.ask(new SetDetached(false, false, "accepted")))
+        .isEqualTo(ArchiveGate.ABANDONED);
+
+    archive = 2;
     group.ask(new SetDetached(false, false, "accepted"));
     group.runSeconds(15);
-    assertThat(group.primary.attachment().holdsEffects()).isTrue();
+    assertThat(group.primary.attachment().mode()).isEqualTo(Mode.ATTACHED);
+    assertThat(mayUpload()).isTrue();
     assertThat(group.order("third")).isInstanceOf(GroupReply.Done.class);
   }
 
@@ -179,19 +269,36 @@ class ForkedGroupTest {
     CompletableFuture<GroupReply> reply = group.submit(TestGroup.get("first"));
     group.drain();
 
-    unmatchedOp = 0;
+    differs = false;
     group.newView();
     assertThat(reply).isCompletedWithValue(ViewFailures.NOT_PRIMARY);
     assertThat(group.order("second")).isInstanceOf(GroupReply.Done.class);
   }
 
-  private void beginWithoutTheArchive() {
-    origins = List.of();
-    group.newView();
+  private boolean mayUpload() {
+    return group.primary.attachment().allowsEntries(archive, origins, group.commit);
+  }
+
+  private void beginWithoutReading() {
+    unmatchedOp = ArchiveProgress.UNREAD;
+    group.newView().run(Duration.ofMillis(100));
+  }
+
+  private void logAsAnEarlierRelease(Attachment attachment) {
+    MemoryRows rows = new MemoryRows();
+    rows.apply(group.log);
+    GroupMetadata before = GroupMetadata.read(rows);
+    EntryWriter writer = new EntryWriter(before, before.rowHash());
+    writer.groupField(GroupField.ATTACHMENT, attachment.with(Comparisons.NONE).encode());
+    group.append(
+        Entry.Kind.DECISIONS,
+        writer.seal(group.wallMillis, before.clockMillis(), before.watermarkSeconds()));
+    group.commit = group.log.size();
+    group.newView().run(Duration.ofMillis(100));
   }
 
   private void showALongerLog() {
-    unmatchedOp = group.log.size() + 500L;
+    differs = true;
     group.runSeconds(1);
   }
 }

@@ -6,6 +6,8 @@ import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.message.Contact;
 import dev.semel.format.message.Epochs;
 import dev.semel.format.message.Epochs.Epoch;
+import dev.semel.primary.port.ArchiveProgress;
+import dev.semel.primary.state.ArchiveGate;
 import dev.semel.rows.Row;
 import java.util.Arrays;
 import java.util.List;
@@ -198,6 +200,32 @@ class RestartedMessagesTest extends ThreeGroups {
     run(2000);
 
     assertThat(read(1, "sum")).isOne();
+  }
+
+  @Test
+  void withAnArchiveATargetThatRestartsFromOlderDisksGivesNoAnswerWithoutTheRun() {
+    TestGroup target = groups.get(1);
+    target.isArchived = true;
+    run(1000);
+    int snapshot = target.commit;
+    runAMessageAfterASnapshot();
+    long archivedOp = target.commit;
+    target.isArchived = false;
+    target.archive =
+        () ->
+            new ArchiveProgress(
+                ArchiveProgress.Use.EFFECTS_WAIT,
+                1,
+                List.of(1L),
+                true,
+                -1,
+                false,
+                archivedOp,
+                false);
+    target.restartAll(snapshot);
+    run(2000);
+
+    assertThat(target.ask(TestGroup.get("sum"))).isEqualTo(ArchiveGate.FORKED);
   }
 
   @Test

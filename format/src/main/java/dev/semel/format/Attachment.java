@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param sighting what the log knows of that archive's end
  * @param endedNames the names of detachments that are over, which a restore therefore ignores. It
  *     holds {@link #UNLOGGED_NAMES} if there may be more.
+ * @param comparisons they outlast every change of the mode
  */
 public record Attachment(
     Mode mode,
@@ -24,9 +25,10 @@ public record Attachment(
     long op,
     long origin,
     Sighting sighting,
-    List<String> endedNames) {
+    List<String> endedNames,
+    Comparisons comparisons) {
   public static final Attachment NONE =
-      new Attachment(Mode.NONE, 0, 0, 0, 0, Sighting.NONE, List.of());
+      new Attachment(Mode.NONE, 0, 0, 0, 0, Sighting.NONE, List.of(), Comparisons.NONE);
 
   /** Stands for the names that a primary of level 7 has not logged. */
   public static final String UNLOGGED_NAMES = "";
@@ -41,9 +43,8 @@ public record Attachment(
    *     earlier is incomplete. It is -1 while a restored group awaits its first checkpoint.
    * @param held whether nothing leaves until an entry clears this. Only then is the logged {@code
    *     archivedOp} current, since a primary otherwise raises it in memory alone.
-   * @param uncompared whether a primary has begun without the archive, and none has compared it
-   *     with the log since. Nothing from {@code op} on has then been uploaded, so an archive that
-   *     reaches so far holds another log. In a forked group it says that no loss has been proved.
+   * @param uncompared only earlier releases set it, and it proves nothing, since they uploaded to
+   *     copies meanwhile. It is cleared before an upload, or a primary of theirs would see a fork.
    * @param op the entry that last changed {@code uncompared}
    */
   public record Sighting(long archivedOp, boolean held, boolean uncompared, long op) {
@@ -51,11 +52,6 @@ public record Attachment(
 
     public Sighting reaching(long nextOp, boolean isHeld) {
       return new Sighting(Math.max(archivedOp, nextOp), isHeld, uncompared, op);
-    }
-
-    /** Whether a replica with this commit number may add to the archive. */
-    public boolean allowsUploadAt(long commit) {
-      return !uncompared && op <= commit;
     }
   }
 
@@ -66,7 +62,7 @@ public record Attachment(
     ATTACHED,
     /** Effects are no longer to wait, but do until the archive has the entry that says so. */
     LEAVING,
-    /** The archive holds other entries than the log, so effects wait for an operator. */
+    /** The archive holds entries that the log has lost, so all waits for an operator. */
     FORKED,
     /** An operator has let effects go on. */
     DETACHED,
@@ -77,7 +73,14 @@ public record Attachment(
   /** That of a restored group's first entry. */
   public static Attachment ofRestore(long cluster, long archive, long origin) {
     return new Attachment(
-        Mode.ATTACHED, cluster, archive, 1, origin, new Sighting(-1, false, false, 0), List.of());
+        Mode.ATTACHED,
+        cluster,
+        archive,
+        1,
+        origin,
+        new Sighting(-1, false, false, 0),
+        List.of(),
+        Comparisons.NONE);
   }
 
   /** Level 7 writes only the first four parts, and ignores the rest. */
@@ -96,8 +99,10 @@ public record Attachment(
             in.hasMore()
                 ? new Sighting(in.varint() - 1, false, in.bool(), in.varint())
                 : Sighting.NONE,
-            in.hasMore() ? in.list(ByteReader::text) : List.of(UNLOGGED_NAMES));
-    return read.with(read.sighting.reaching(-1, in.hasMore() && in.bool()));
+            in.hasMore() ? in.list(ByteReader::text) : List.of(UNLOGGED_NAMES),
+            Comparisons.NONE);
+    return read.with(read.sighting.reaching(-1, in.hasMore() && in.bool()))
+        .with(Comparisons.readFrom(in));
   }
 
   /** The next mode. What is known of an archive lasts only while effects wait for it. */
@@ -110,28 +115,33 @@ public record Attachment(
         atOp,
         same ? origin : 0,
         same ? sighting : Sighting.NONE,
-        endedNames);
+        endedNames,
+        comparisons);
   }
 
   /**
-   * Whether the archive has proved a loss. The entry that says so also ends the comparison. Feature
-   * level 10 logs forks with no proof, and ends comparisons in other entries.
+   * Whether the group refuses its clients. Earlier releases also logged forks that they only
+   * guessed, but never in the entry that cleared {@code uncompared}. Those only hold effects.
    */
   public boolean isProvedFork() {
     return mode == Mode.FORKED && !sighting.uncompared() && sighting.op() == op;
   }
 
   public Attachment withOrigin(long next) {
-    return new Attachment(mode, cluster, archive, op, next, sighting, endedNames);
+    return new Attachment(mode, cluster, archive, op, next, sighting, endedNames, comparisons);
   }
 
   public Attachment with(Sighting next) {
-    return new Attachment(mode, cluster, archive, op, origin, next, endedNames);
+    return new Attachment(mode, cluster, archive, op, origin, next, endedNames, comparisons);
+  }
+
+  public Attachment with(Comparisons next) {
+    return new Attachment(mode, cluster, archive, op, origin, sighting, endedNames, next);
   }
 
   public Attachment withEnded(String name) {
     List<String> names = Stream.concat(endedNames.stream(), Stream.of(name)).distinct().toList();
-    return new Attachment(mode, cluster, archive, op, origin, sighting, names);
+    return new Attachment(mode, cluster, archive, op, origin, sighting, names, comparisons);
   }
 
   public Fields<GroupField> addTo(Fields<GroupField> fields) {
@@ -139,18 +149,20 @@ public record Attachment(
   }
 
   public byte[] encode() {
-    return new ByteWriter()
-        .int8(mode.ordinal())
-        .varint(cluster)
-        .int64(archive)
-        .varint(op)
-        .int64(origin)
-        .varint(sighting.archivedOp + 1)
-        .bool(sighting.uncompared)
-        .varint(sighting.op)
-        .list(endedNames, (name, item) -> item.text(name))
-        .bool(sighting.held)
-        .toArray();
+    ByteWriter out =
+        new ByteWriter()
+            .int8(mode.ordinal())
+            .varint(cluster)
+            .int64(archive)
+            .varint(op)
+            .int64(origin)
+            .varint(sighting.archivedOp + 1)
+            .bool(sighting.uncompared)
+            .varint(sighting.op)
+            .list(endedNames, (name, item) -> item.text(name))
+            .bool(sighting.held);
+    comparisons.writeTo(out);
+    return out.toArray();
   }
 
   public boolean holdsEffects() {
@@ -160,6 +172,27 @@ public record Attachment(
   /** Whether this is the archive that the log names, and no copy, as far as the log can tell. */
   public boolean names(long anArchive, List<Long> itsOrigins) {
     return archive != 0 && archive == anArchive && (origin == 0 || itsOrigins.contains(origin));
+  }
+
+  /** Whether a primary with this commit number, which has read that archive, may add entries. */
+  public boolean allowsEntries(long anArchive, List<Long> itsOrigins, long commit) {
+    return accepts(anArchive, itsOrigins)
+        && sighting.op <= commit
+        && comparisons.allowsEntries(anArchive, commit);
+  }
+
+  /** Whether a replica that has stored this may add a checkpoint at an entry of this view. */
+  public boolean allowsCheckpoint(long anArchive, List<Long> itsOrigins, long view) {
+    return accepts(anArchive, itsOrigins) && comparisons.allowsCheckpoint(anArchive, view);
+  }
+
+  private boolean accepts(long anArchive, List<Long> itsOrigins) {
+    return !holdsEffects()
+        || (mode != Mode.FORKED && !sighting.uncompared && names(anArchive, itsOrigins));
+  }
+
+  public boolean hasAbandoned(long anArchive) {
+    return comparisons.is(anArchive, Comparisons.State.ABANDONED);
   }
 
   /** The entry from which effects wait for this history in this archive, or 0 if they do not. */

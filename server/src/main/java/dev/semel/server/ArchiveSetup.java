@@ -42,8 +42,7 @@ final class ArchiveSetup {
         CHECKPOINT_BYTES,
         new NodeDescriber(archive, backup.url(), options, declared),
         history -> Planner.ancestorsOf(history, archive),
-        Executors.newFixedThreadPool(
-            ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory()));
   }
 
   /**

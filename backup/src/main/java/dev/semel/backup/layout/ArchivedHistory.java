@@ -64,16 +64,28 @@ public final class ArchivedHistory {
 
   /** A node keeps its stream across boots and disks. See {@link StreamNumbers}. */
   public Series<StreamSegment> stream(int node) {
+    return stream(node, () -> keptStreams().getOrDefault(node, Span.EMPTY).first());
+  }
+
+  /**
+   * A stream's end, with no request for the manifest. It may be short if it is below the first
+   * segment of {@link #keptStreams}, which a caller can so read meanwhile.
+   */
+  public StreamEnd endUnlessPruned(int node) throws IOException {
+    return StreamEnd.of(stream(node, () -> 0));
+  }
+
+  private Series<StreamSegment> stream(int node, Series.Start start) {
     return new Series<>(
         vault,
         folder + "/streams/" + node,
         StreamSegment::readFrom,
         skipsBadObjects ? number -> fillerAt(node, number) : null,
-        () -> keptStreams().getOrDefault(node, Span.EMPTY).first());
+        start);
   }
 
   /** A stream may be pruned while it is so young that listings lack it. */
-  private Map<Integer, Span> keptStreams() throws IOException {
+  public Map<Integer, Span> keptStreams() throws IOException {
     try {
       HistoryManifest latest = manifests().latest();
       return latest == null ? Map.of() : latest.streams();
@@ -96,14 +108,20 @@ public final class ArchivedHistory {
 
   /** The numbers of the streams, in order. */
   public List<Integer> streams() throws IOException {
-    Set<Integer> found = new TreeSet<>();
-    Series.numbersAmong(index.list(folder + "/streams")).forEach(it -> found.add(it.intValue()));
+    Set<Integer> found = new TreeSet<>(unprunedStreams());
     for (Map.Entry<Integer, Span> kept : keptStreams().entrySet()) {
       if (!found.contains(kept.getKey()) && stream(kept.getKey()).has(kept.getValue().first())) {
         found.add(kept.getKey());
       }
     }
     return List.copyOf(found);
+  }
+
+  /** All streams, unless one has been pruned. That one is among {@link #keptStreams}. */
+  public List<Integer> unprunedStreams() throws IOException {
+    return Series.numbersAmong(index.list(folder + "/streams")).stream()
+        .map(Long::intValue)
+        .toList();
   }
 
   void beginStream(int number) throws IOException {

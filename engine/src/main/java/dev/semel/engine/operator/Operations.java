@@ -95,10 +95,11 @@ public final class Operations {
     Consumer<GroupReply> then = reads ? caller : gate.onceArchived(caller);
     switch (operation) {
       case GroupRequest.SetDetached(boolean detached, boolean noted, String name) -> {
-        if (gate.setDetached(detached, noted, name)) {
+        GroupReply refusal = gate.setDetached(detached, noted, name);
+        if (refusal == null) {
           decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
         } else {
-          then.accept(ArchiveGate.USED_NAME);
+          then.accept(refusal);
         }
       }
       case GroupRequest.ListEffects list -> list(list, then);

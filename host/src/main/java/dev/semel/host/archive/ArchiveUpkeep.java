@@ -1,5 +1,6 @@
 package dev.semel.host.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Uploads checkpoints, and prunes the archive. It lives on the control loop. */
 final class ArchiveUpkeep {
-  private static final int UPLOADS_AT_ONCE = ArchivePorts.WORKERS - 5;
+  private static final int UPLOADS_AT_ONCE = 2;
 
   /** Each group has this many checkpoints in a retention, so that little older data is kept. */
   private static final int CHECKPOINTS_A_RETENTION = 8;
@@ -48,10 +49,12 @@ final class ArchiveUpkeep {
    * A replica's word that its store has reached an op.
    *
    * @param neededOp a checkpoint at this op or later must bridge a gap; or -1
+   * @param comparedView that of the primary which asks for the bridge, and may upload; or -1
    * @param bytesAnOp the size of its recent entries
    * @param wallMillis the time by the members' clocks, or {@link AgreedTime#UNKNOWN}
    */
-  record Candidate(int group, long op, long neededOp, long bytesAnOp, long wallMillis) {}
+  record Candidate(
+      int group, long op, long neededOp, long comparedView, long bytesAnOp, long wallMillis) {}
 
   /**
    * What decides when a group's next checkpoint is due.
@@ -116,6 +119,7 @@ final class ArchiveUpkeep {
     if (!archive.equals(latestIn)) {
       latestIn = archive;
       latest.clear();
+      waiting.clear();
     }
     if (candidate.neededOp() >= 0) {
       waiting.putFirst(candidate.group(), candidate);
@@ -173,14 +177,14 @@ final class ArchiveUpkeep {
       Runnable next =
           () -> {
             uploading.remove(group);
-            startUploads(archive);
+            startUploads(requireNonNull(latestIn));
           };
       if (uploading.add(group)) {
         tasks.run(
             () -> upload(candidate, archive),
             stored -> {
               uploadError = null;
-              stored.ifPresent(it -> latest.put(group, it));
+              stored.filter(_ -> archive.equals(latestIn)).ifPresent(it -> latest.put(group, it));
               stored.ifPresent(it -> archive.learn(it.reached()));
               next.run();
             },
@@ -191,7 +195,9 @@ final class ArchiveUpkeep {
                   .schedule(
                       RETRY_NANOS,
                       () -> {
-                        waiting.putIfAbsent(group, candidate);
+                        if (archive.equals(latestIn)) {
+                          waiting.putIfAbsent(group, candidate);
+                        }
                         next.run();
                       });
             });
@@ -232,9 +238,9 @@ final class ArchiveUpkeep {
       // as younger.
       GroupMetadata metadata = GroupMetadata.read(store.rows(group));
       Attachment attachment = Attachment.of(metadata.fields());
-      // A primary asks for a bridge only once it has compared the logs.
-      if (attachment.sighting().uncompared()
-          && (candidate.neededOp() < 0 || attachment.sighting().op() > candidate.op())) {
+      long view = snapshot.checkpoint().view();
+      if (view > candidate.comparedView()
+          && !attachment.allowsCheckpoint(known.id, known.origins, view)) {
         return last;
       }
       return Optional.of(

@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -45,6 +46,8 @@ public final class Archiver {
   private final ArchiveUpkeep upkeep;
   private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
   private final ArchiveAudit audit;
+  private final ArchiveReader reader;
+  final ShortfallNotes notes;
   final StreamUploader stream;
   final SharingCheck sharing;
   public final Drain drain;
@@ -81,6 +84,8 @@ public final class Archiver {
             tasks,
             this::sendNews,
             stream::onOrigins);
+    reader = new ArchiveReader(ports.archive(), history, tasks);
+    notes = new ShortfallNotes(ports.archive(), history, tasks, cluster.groupCount());
     audit = new ArchiveAudit(cluster, losses, tasks, stream);
     upkeep = new ArchiveUpkeep(cluster, ports, history, tasks, host);
   }
@@ -108,7 +113,7 @@ public final class Archiver {
     KnownArchive known = stream.known();
     return new ArchiveStatus(
         ports.url(),
-        stream.error(),
+        error(),
         upkeep.error(),
         false,
         0,
@@ -120,8 +125,18 @@ public final class Archiver {
 
   /** A value that changes when the archive fails, works again, or proves to be another. */
   public Object condition() {
-    return Arrays.asList(
-        stream.known(), stream.error() == null, sharing.readerCount(), drain.number());
+    return Arrays.asList(stream.known(), error() == null, sharing.readerCount(), drain.number());
+  }
+
+  /** Why the archive takes nothing from this node, or cannot be read; or null. */
+  @Nullable String error() {
+    String error = stream.error();
+    return error != null ? error : reader.error();
+  }
+
+  /** See {@link ArchiveReader#read}. It calls {@code then} on the control loop. */
+  void read(int group, KnownArchive known, Consumer<ArchiveReader.Ends> then) {
+    loop.execute(() -> reader.read(group, known, then));
   }
 
   Use use() {

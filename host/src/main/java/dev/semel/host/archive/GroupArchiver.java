@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's part in the archive. It lives on the group's loop.
  *
- * <p>A primary offers its committed entries from where the archive is known to end. If those have
- * left its memory, it goes on from the oldest that it has, and bridges the gap with a checkpoint.
- * So an outage of any length holds on to no log.
+ * <p>In each view a primary first reads the archive, and compares it with its log. It then offers
+ * its committed entries from where the archive is known to end. If those have left its memory, it
+ * goes on from the oldest that it has, and bridges the gap with a checkpoint. So an outage of any
+ * length holds on to no log.
  */
 public final class GroupArchiver {
   private static final int FULL_OFFER_BYTES = 2 << 20;
@@ -58,6 +59,11 @@ public final class GroupArchiver {
 
   /** The archive in which this replica has stored {@code gapOp < op <= sentOp}. */
   private @Nullable KnownArchive archive;
+
+  /** The view in which it has asked to read that archive, and the result once that has come. */
+  private long readView = -1;
+
+  private @Nullable LogComparison comparison;
 
   private long gapOp;
   private long sentOp;
@@ -112,18 +118,41 @@ public final class GroupArchiver {
     }
     shared = shared || archiver.sharing.isReadByMost(replica.members());
     Reached reached = known.of(group);
-    boolean forked = forksAt(reached);
+    LogComparison compared = comparisonWith(archiver, known);
+    boolean forked = compared != null && compared.differsWith(reached, log);
     return new ArchiveProgress(
         archiver.use(),
         known.id,
-        shared ? known.origins : List.of(),
+        sharedOrigins(known),
         agreed,
-        forked || reached.op() > log.commit() ? -1 : reached.op(),
+        compared == null || forked || reached.op() > log.commit() ? -1 : reached.op(),
         forked,
-        isArchivedLog(reached) && known.highestOp(group) <= log.lastOp()
-            ? 0
-            : known.highestOp(group),
-        archiver.stream.error() != null);
+        compared == null ? ArchiveProgress.UNREAD : compared.unmatchedOp(),
+        archiver.error() != null);
+  }
+
+  /** Null until a reading has ended that began in this view. An earlier one may lack a lost log. */
+  private @Nullable LogComparison comparisonWith(Archiver in, KnownArchive known) {
+    long view = replica.view();
+    if (replica.primaryRole() == null) {
+      return null; // The log of a view that has yet to start may be too short.
+    } else if (readView != view) {
+      readView = view;
+      comparison = null;
+      in.read(group, known, ends -> tasks.execute(() -> onRead(known, view, ends)));
+    }
+    return comparison;
+  }
+
+  private void onRead(KnownArchive known, long view, ArchiveReader.Ends ends) {
+    if (known.equals(archive) && view == replica.view() && replica.primaryRole() != null) {
+      comparison = LogComparison.of(ends, log);
+      onStored.run();
+    }
+  }
+
+  private List<Long> sharedOrigins(KnownArchive known) {
+    return shared ? known.origins : List.of();
   }
 
   /** Called at each tick of a primary. */
@@ -141,6 +170,12 @@ public final class GroupArchiver {
             && attachment.waitsFromOp(cluster, known.id, known.origins) == 0
             && archiver.isAgreed(replica.members(), known);
     offer(engine);
+    if (archiver != null
+        && known != null
+        && attachment != null
+        && attachment.op() <= log.commit()) {
+      archiver.notes.review(known, group, attachment, log.lastOp());
+    }
     if (archiver != null && attachment != null && archiver.drain.number() != 0) {
       reportTo(archiver.drain, engine, attachment);
     }
@@ -161,6 +196,7 @@ public final class GroupArchiver {
     State state = state(attachment, progress);
     if (state != State.FORKED
         && state != State.ELSEWHERE
+        && !attachment.hasAbandoned(progress.archive())
         && (progress.archivedOp() >= drainOp || !progress.stalled())) {
       drain.report(group, progress.archivedOp() >= drainOp);
     }
@@ -174,26 +210,30 @@ public final class GroupArchiver {
       return;
     }
     Reached reached = known.of(group);
-    boolean forked = forksAt(reached);
-    if (reached.op() > log.commit()
-        || (attachment.holdsEffects() && (forked || !mayUpload(attachment, known)))) {
+    LogComparison compared = comparisonWith(archiver, known);
+    if (compared == null
+        || compared.differsWith(reached, log)
+        || reached.op() > log.commit()
+        || !attachment.allowsEntries(known.id, sharedOrigins(known), log.commit())) {
       withdraw();
       return;
     }
-    // After a fork that an operator has accepted, only a later checkpoint joins this log.
-    long startOp = Math.max(log.baseOp(), forked ? known.highestOp(group) + 1 : reached.op());
-    if (startOp > log.commit()) {
-      return;
-    } else if (sentOp < startOp) {
+    long startOp = Math.max(log.baseOp(), reached.op());
+    if (sentOp < startOp) {
       gapOp = startOp;
       sentOp = startOp;
       offered = null;
     }
-    boolean joined = !forked && reached.op() >= gapOp;
+    boolean joined = reached.op() >= gapOp;
     if (!joined && log.checkpoint().op() >= gapOp && bridges.take(tasks.nanos())) {
       archiver.consider(
           new ArchiveUpkeep.Candidate(
-              group, log.checkpoint().op(), gapOp, 0, archiver.agreedMillis(replica.members())),
+              group,
+              log.checkpoint().op(),
+              gapOp,
+              replica.view(),
+              0,
+              archiver.agreedMillis(replica.members())),
           known);
     }
     long waitsFromOp = waitsFromOp(attachment, known);
@@ -329,7 +369,7 @@ public final class GroupArchiver {
       long bytesAnOp = (log.bytesThrough(op) - log.bytesThrough(before)) / (op - before);
       archiver.consider(
           new ArchiveUpkeep.Candidate(
-              group, op, -1, bytesAnOp, archiver.agreedMillis(replica.members())),
+              group, op, -1, -1, bytesAnOp, archiver.agreedMillis(replica.members())),
           known);
     }
   }
@@ -352,7 +392,8 @@ public final class GroupArchiver {
 
   private State state(Attachment attachment, ArchiveProgress progress) {
     KnownArchive known = known();
-    if (attachment.mode() == Attachment.Mode.DETACHED) {
+    if (attachment.mode() == Attachment.Mode.DETACHED
+        || (!attachment.holdsEffects() && attachment.hasAbandoned(progress.archive()))) {
       return State.DETACHED;
     } else if (!attachment.holdsEffects()) {
       return progress.use() == Use.EFFECTS_WAIT ? State.ATTACHING : State.UNGATED;
@@ -366,25 +407,11 @@ public final class GroupArchiver {
     return progress.stalled() || progress.archivedOp() < gapOp ? State.HELD : State.ATTACHED;
   }
 
-  /** A copy is uploaded to as well, since its marks then say that effects do not wait for it. */
-  private boolean mayUpload(Attachment attachment, KnownArchive known) {
-    return attachment.archive() == known.id
-        && attachment.mode() != Attachment.Mode.FORKED
-        && (!attachment.names(known.id, known.origins)
-            || attachment.sighting().allowsUploadAt(log.commit()));
-  }
-
   /** Whether the archive is proved to hold this log, and not one that the group has lost. */
   private boolean isArchivedLog(Reached reached) {
-    return isComparable(reached) && log.hashAt(reached.op()) == reached.hash();
-  }
-
-  private boolean forksAt(Reached reached) {
-    return isComparable(reached) && log.hashAt(reached.op()) != reached.hash();
-  }
-
-  private boolean isComparable(Reached reached) {
-    return reached.op() >= log.baseOp() && reached.op() <= log.commit();
+    return reached.op() >= log.baseOp()
+        && reached.op() <= log.commit()
+        && log.hashAt(reached.op()) == reached.hash();
   }
 
   private @Nullable KnownArchive known() {
@@ -393,6 +420,7 @@ public final class GroupArchiver {
       archive = known;
       sentOp = -1;
       markedOp = 0;
+      readView = -1;
       offered = null;
       agreed = false;
     }

@@ -1,9 +1,7 @@
 package dev.semel.host.archive;
 
 import dev.semel.backup.layout.Mark;
-import dev.semel.backup.layout.StreamEnd;
 import dev.semel.host.wire.ArchiveNews.Reached;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,17 +42,11 @@ final class KnownArchive {
   /** The same for each group's checkpoints. */
   final Map<Integer, Long> lastCheckpoints = new TreeMap<>();
 
-  /** Each group's highest op when this node first read the archive, even beyond a gap. */
-  private final long[] foundOps;
+  /** Whether the node has since found another archive, or a note. Only the control loop uses it. */
+  boolean isReplaced;
 
-  KnownArchive(long id, long fingerprint, int groups, Collection<StreamEnd> ends) {
+  KnownArchive(long id, long fingerprint, int groups) {
     this.id = id;
-    foundOps = new long[groups];
-    for (StreamEnd end : ends) {
-      for (Mark mark : end.marks()) {
-        foundOps[mark.group()] = Math.max(foundOps[mark.group()], mark.commit());
-      }
-    }
     this.fingerprint = fingerprint;
     reached =
         new AtomicReferenceArray<>(
@@ -66,11 +58,6 @@ final class KnownArchive {
   /** The op is -1 while no checkpoint of the group is known. */
   Reached of(int group) {
     return reached.get(group);
-  }
-
-  /** No op of a log that the group had lost before this node started is higher. */
-  long highestOp(int group) {
-    return Math.max(foundOps[group], of(group).op());
   }
 
   void learn(Reached news) {

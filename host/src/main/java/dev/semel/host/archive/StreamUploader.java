@@ -165,11 +165,10 @@ final class StreamUploader {
           KnownArchive found =
               before != null && before.fingerprint == opened.fingerprint()
                   ? before
-                  : new KnownArchive(
-                      opened.id(),
-                      opened.fingerprint(),
-                      cluster.groupCount(),
-                      opened.ends().values());
+                  : new KnownArchive(opened.id(), opened.fingerprint(), cluster.groupCount());
+          if (before != null) {
+            before.isReplaced = !found.equals(before);
+          }
           opened
               .ends()
               .forEach(

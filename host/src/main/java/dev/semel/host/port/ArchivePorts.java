@@ -13,8 +13,7 @@ import java.util.concurrent.Executor;
  * A node's archive, and how it is used.
  *
  * @param checkpointBytes a group's checkpoint is uploaded after at least this much log
- * @param workers may block on the store for any time, and run at least {@link #WORKERS} tasks at
- *     once
+ * @param workers may block on the store for any time, and so give each task a thread at once
  */
 public record ArchivePorts(
     Archive archive,
@@ -25,11 +24,6 @@ public record ArchivePorts(
     Describer describer,
     Ancestry ancestry,
     Executor workers) {
-  /**
-   * One for the stream, three to check the archive, one to prune it, and the rest for checkpoints.
-   */
-  public static final int WORKERS = 7;
-
   /** Names the histories that restores have led from to this one, oldest first. */
   public interface Ancestry {
     List<String> before(String history) throws IOException;

@@ -83,7 +83,7 @@ public record ArchiveStatus(
     HELD,
     /** Its effects wait for an archive that this node, or another member, does not have. */
     ELSEWHERE,
-    /** The archive seems to hold entries that its log has lost. Given proof, it serves nobody. */
+    /** The archive holds entries that its log has lost, so it serves no client. */
     FORKED
   }
 
@@ -161,7 +161,7 @@ public record ArchiveStatus(
                 case ELSEWHERE ->
                     "the effects of %d groups wait for an archive that not every node has; if you moved or copied it, run `semel backup detach` and then `attach`, and otherwise give all nodes the original's [backup], on storage that they share";
                 case FORKED ->
-                    "%d groups are forked and their effects wait, because the archive seems to have commands that their disks have lost, and clients get 503 where that is proved; if disks were put back, run `semel restore`; to go on with what they hold, run `semel backup detach` and then `attach`";
+                    "%d groups are forked and refuse their clients, because the archive has commands that their disks have lost; run `semel restore`, or to go on with what the disks hold, run `semel backup detach`, restart the nodes with an empty backup.url, and run `semel backup attach`";
               };
           if (!text.isEmpty()) {
             warnings.add(text.formatted(count));

@@ -10,8 +10,9 @@ import java.util.List;
  *     majority of the group has shown that it reads what this node stores
  * @param agreed whether every member that is up has that same archive
  * @param archivedOp the archive restores this very log through that op; or -1
- * @param forked whether the archive holds an entry that differs from this log's
- * @param unmatchedOp the archive's highest op, unless that is proved to be of this log; or 0
+ * @param forked whether the archive names an entry that differs from this log's, or lies beyond it
+ * @param unmatchedOp the archive's highest op when this view read it, if the log no longer has the
+ *     hash to compare; otherwise 0, or {@link #UNREAD}
  * @param stalled whether the archive fails, or has long taken nothing
  */
 public record ArchiveProgress(
@@ -23,6 +24,9 @@ public record ArchiveProgress(
     boolean forked,
     long unmatchedOp,
     boolean stalled) {
+  /** This view has yet to read the archive. */
+  public static final long UNREAD = -1;
+
   public static final ArchiveProgress NONE =
       new ArchiveProgress(Use.NONE, 0, false, -1, false, false);
 

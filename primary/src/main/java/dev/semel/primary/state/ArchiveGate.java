@@ -5,6 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.semel.format.Attachment;
 import dev.semel.format.Attachment.Mode;
 import dev.semel.format.Attachment.Sighting;
+import dev.semel.format.Comparisons;
+import dev.semel.format.Comparisons.Standing;
+import dev.semel.format.Comparisons.State;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.ArchiveProgress.Use;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Enforces that nothing leaves before it is archived. It keeps the group's {@link Attachment},
  * tells the {@link DecisionLog} how far decisions may leave, holds back the answers that a restore
- * must not undo, and refuses clients once the archive proves that the log has lost entries.
+ * must not undo, and refuses clients once it has found the archive to hold another log.
  */
 public final class ArchiveGate {
   /** An answer may wait for two uploads, each just too quick to count as a stall. */
@@ -29,9 +33,6 @@ public final class ArchiveGate {
   /** How long it waits while the gate is shut. */
   private static final long ANSWER_WAIT_NANOS = SECONDS.toNanos(2);
 
-  /** How many of the empty entries that pass an abandoned log may be uncommitted. */
-  private static final int FILLERS_AT_ONCE = 128;
-
   public static final GroupReply USED_NAME =
       new GroupReply.Failure(
           GroupReply.Problem.CONFLICT,
@@ -39,7 +40,11 @@ public final class ArchiveGate {
   public static final GroupReply FORKED =
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
-          "the group is forked: the archive has commands that its disks have lost; run `semel restore`, or accept the loss with `semel backup detach`");
+          "the group is forked: the archive has commands that its disks have lost; run `semel restore`, or accept the loss with `semel backup detach`, and then attach a new, empty archive");
+  public static final GroupReply ABANDONED =
+      new GroupReply.Failure(
+          GroupReply.Problem.CONFLICT,
+          "this archive has commands that the group's disks have lost, so it takes no more; restart the nodes with an empty backup.url, and attach that");
   private static final GroupReply NO_CHECKPOINT =
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
@@ -55,6 +60,7 @@ public final class ArchiveGate {
   private final long cluster;
   private final PrimaryPorts ports;
   private final DecisionLog log;
+  private final long view;
   private final long viewStartOp;
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
   private final long viewStartNanos;
@@ -66,10 +72,15 @@ public final class ArchiveGate {
   /** The entry that has let effects go on. They still wait until it commits. */
   private long freedOp;
 
+  /** Whether the log has yet to say that this view has not compared the archive. */
+  private boolean owesEntry;
+
   private boolean shut;
 
-  public ArchiveGate(long cluster, PrimaryPorts ports, DecisionLog log, GroupMetadata metadata) {
+  public ArchiveGate(
+      long cluster, long view, PrimaryPorts ports, DecisionLog log, GroupMetadata metadata) {
     this.cluster = cluster;
+    this.view = view;
     this.ports = ports;
     this.log = log;
     viewStartOp = metadata.op();
@@ -83,13 +94,10 @@ public final class ArchiveGate {
     boolean isNew = metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty();
     if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {
       change(Mode.ATTACHED, 0);
-    } else if (attachment.holdsEffects()
-        && attachment.mode() != Mode.FORKED
-        && attachment.archive() != 0
-        && !attachment.sighting().uncompared()
-        && !isNamed(ports.archive())) {
-      setUncompared(true);
     }
+    Comparisons inherited = attachment.comparisons();
+    attachment = attachment.with(inherited.inView(view, viewStartOp));
+    owesEntry = !attachment.comparisons().equals(inherited);
     review();
   }
 
@@ -107,15 +115,16 @@ public final class ArchiveGate {
   public void review() {
     ArchiveProgress progress = ports.archive();
     if (!log.isStopped()) {
+      compare(progress);
       advance(progress);
     }
-    boolean isSeen = isNamed(progress) && !isForked(progress);
+    boolean isSeen = isNamed(progress) && !differs(progress);
     long archivedOp = isSeen && !progress.stalled() ? progress.archivedOp() : -1;
     boolean isCurrent =
         archivedOp >= Math.max(viewStartOp, attachment.op()) && attachment.mode() != Mode.FORKED;
     if (attachment.holdsEffects() && !log.isStopped()) {
-      if (isSeen) {
-        observe(progress);
+      if (isSeen && attachment.origin() == 0) {
+        write(attachment.withOrigin(progress.origins().getFirst()));
       }
       if (isCurrent) {
         reach(archivedOp);
@@ -137,41 +146,83 @@ public final class ArchiveGate {
         && attachment.names(progress.archive(), progress.origins());
   }
 
-  private boolean isForked(ArchiveProgress progress) {
-    Sighting sighting = attachment.sighting();
+  /** It may also hold at a deposed primary, but that cannot commit the entry which says so. */
+  private boolean differs(ArchiveProgress progress) {
     return progress.forked()
-        || provesLoss(progress)
-        || (sighting.uncompared() && progress.unmatchedOp() >= sighting.op());
+        || progress.unmatchedOp() >= attachment.comparisons().firstUnsentOp(progress.archive());
   }
 
   /**
-   * Not every fork does: what went to a supposed copy may be this very log, and a log that ends
-   * before the attachment may be a loss that was accepted. It may also hold at a deposed primary,
-   * but that cannot commit the entry which says so.
+   * Logs what this view's reading of the archive has shown. On full disks it logs only a fork,
+   * since an entry that no backup takes would hold up queries and expiry.
    */
-  private boolean provesLoss(ArchiveProgress progress) {
-    return progress.unmatchedOp() > log.tipOp()
-        || (progress.forked() && progress.unmatchedOp() >= attachment.op());
+  private void compare(ArchiveProgress progress) {
+    if (owesEntry && log.hasRoomForFreeing()) {
+      write(attachment);
+    } else if (!attachment.comparisons().isKept()
+        && log.featureLevel() >= FeatureLevel.FEWER_CHOICES
+        && (progress.use() != Use.NONE || attachment.holdsEffects())
+        && log.hasRoomForFreeing()) {
+      log.entry();
+      write(attachment.with(Comparisons.beginningAt(log.tipOp())));
+    }
+    long archive = progress.archive();
+    if (progress.unmatchedOp() != ArchiveProgress.UNREAD
+        && (attachment.holdsEffects() ? isNamed(progress) : archive != 0)) {
+      if (differs(progress)) {
+        fork(archive);
+      } else if (attachment.mode() != Mode.FORKED && !attachment.hasAbandoned(archive)) {
+        match(archive);
+      }
+    }
+    if (attachment.mode() == Mode.FORKED) {
+      setStanding(attachment.archive(), State.ABANDONED);
+    }
+  }
+
+  /**
+   * Level 11 cannot log that a loss was accepted, so a group that goes on without waiting stays.
+   */
+  private void fork(long archive) {
+    boolean mayBeAccepted = !attachment.comparisons().isKept() || attachment.hasAbandoned(archive);
+    if (attachment.holdsEffects() ? !attachment.isProvedFork() : !mayBeAccepted) {
+      change(Mode.FORKED, archive);
+      clearUncompared();
+    }
+  }
+
+  private void match(long archive) {
+    if (attachment.sighting().uncompared()) {
+      clearUncompared();
+    }
+    if (!attachment.comparisons().is(archive, State.MATCHED) && log.hasRoomForFreeing()) {
+      setStanding(archive, State.MATCHED);
+    }
+  }
+
+  private void setStanding(long archive, State state) {
+    Comparisons comparisons = attachment.comparisons();
+    if (comparisons.isKept() && !comparisons.is(archive, state)) {
+      log.entry();
+      long op =
+          state == State.MATCHED
+              ? log.tipOp()
+              : Math.min(log.tipOp(), comparisons.firstUnsentOp(archive));
+      write(attachment.with(comparisons.with(new Standing(archive, state, op, view))));
+      log.requestFlush();
+    }
   }
 
   private void advance(ArchiveProgress progress) {
     boolean same = isNamed(progress);
     if (attachment.mode() == Mode.NONE) {
-      if (progress.use() == Use.EFFECTS_WAIT && log.tipOp() <= progress.unmatchedOp()) {
-        passAbandonedLog();
-      } else if (progress.use() == Use.EFFECTS_WAIT
+      if (progress.use() == Use.EFFECTS_WAIT
           && progress.agreed()
           && !progress.stalled()
-          && progress.archivedOp() >= viewStartOp) {
+          && progress.archivedOp() >= viewStartOp
+          && !attachment.hasAbandoned(progress.archive())) {
         // A running cluster's effects do not wait for its first upload, which may take long.
         change(Mode.ATTACHED, progress.archive());
-      }
-    } else if (same && isForked(progress)) {
-      boolean isProved = provesLoss(progress);
-      boolean isNews = attachment.mode() != Mode.FORKED || (isProved && !attachment.isProvedFork());
-      if (attachment.holdsEffects() && isNews) {
-        change(Mode.FORKED, progress.archive());
-        setUncompared(!isProved);
       }
     } else if (attachment.mode() == Mode.ATTACHED) {
       if (progress.use() == Use.EFFECTS_GO_ON && (same || attachment.archive() == 0)) {
@@ -183,24 +234,6 @@ public final class ArchiveGate {
         && same
         && progress.archivedOp() >= attachment.op()) {
       change(attachment.mode() == Mode.LEAVING ? Mode.NONE : Mode.DETACHED, progress.archive());
-    }
-  }
-
-  /** An archive's ops never fall, so it can take this log only once that is the longer one. */
-  private void passAbandonedLog() {
-    if (log.isCommitted(log.tipOp() - FILLERS_AT_ONCE) && log.hasRoom()) {
-      log.entry();
-      log.requestFlush();
-    }
-  }
-
-  /** Logs what a later primary could not learn from the archive, if that has changed by then. */
-  private void observe(ArchiveProgress progress) {
-    if (attachment.origin() == 0) {
-      write(attachment.withOrigin(progress.origins().getFirst()));
-    }
-    if (attachment.sighting().uncompared() && attachment.mode() != Mode.FORKED) {
-      setUncompared(false);
     }
   }
 
@@ -224,10 +257,10 @@ public final class ArchiveGate {
     }
   }
 
-  private void setUncompared(boolean uncompared) {
+  private void clearUncompared() {
     Sighting seen = attachment.sighting();
     log.entry();
-    write(attachment.with(new Sighting(seen.archivedOp(), seen.held(), uncompared, log.tipOp())));
+    write(attachment.with(new Sighting(seen.archivedOp(), seen.held(), false, log.tipOp())));
   }
 
   /**
@@ -235,15 +268,17 @@ public final class ArchiveGate {
    * file says so. Once that is undone, they wait when the archive has caught up.
    *
    * @param name that of the cluster file's {@code detached} line, or empty
-   * @return false if it is refused, because a restore might take that line for undone
+   * @return its refusal, or null if it is done
    */
-  public boolean setDetached(boolean detached, boolean noted, String name) {
+  public @Nullable GroupReply setDetached(boolean detached, boolean noted, String name) {
     Mode mode = attachment.mode();
-    if (!name.isEmpty()) {
+    if (!detached && attachment.hasAbandoned(ports.archive().archive())) {
+      return ABANDONED;
+    } else if (!name.isEmpty()) {
       if (!detached) {
         write(attachment.withEnded(name));
       } else if (mayHaveEnded(name)) {
-        return false;
+        return USED_NAME;
       }
     }
     if (!detached) {
@@ -257,7 +292,7 @@ public final class ArchiveGate {
     } else if (mode == Mode.ATTACHED || mode == Mode.LEAVING) {
       change(Mode.DETACHING, attachment.archive());
     }
-    return true;
+    return null;
   }
 
   private boolean mayHaveEnded(String name) {
@@ -275,12 +310,13 @@ public final class ArchiveGate {
 
   private void write(Attachment next) {
     attachment = next;
+    owesEntry = false;
     log.setGroupFields(attachment.addTo(log.groupFields()));
   }
 
   /**
-   * Whether a request must get {@link #FORKED}, which takes a proved loss. Nodes still need the
-   * cluster map, and an operator needs to look at the state and to detach.
+   * Whether a request must get {@link #FORKED}. Nodes still need the cluster map, and an operator
+   * needs to look at the state and to detach.
    */
   public boolean refusesAsForked(GroupRequest request) {
     return attachment.isProvedFork()

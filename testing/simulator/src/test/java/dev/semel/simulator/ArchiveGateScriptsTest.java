@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.backup.layout.ArchivedHistory;
-import dev.semel.backup.layout.Shortfall;
 import dev.semel.backup.read.GroupEnd;
 import dev.semel.backup.read.HistoryReader;
 import dev.semel.host.Host;
@@ -13,7 +12,6 @@ import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.ArchiveStatus.State;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
-import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.FakeArchive.Trouble;
@@ -25,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing leaves a group unless its very log is in the storage that the log names. */
 class ArchiveGateScriptsTest {
@@ -146,132 +143,6 @@ class ArchiveGateScriptsTest {
     assertThat(isOpen()).isTrue();
   }
 
-  @Test
-  void anAcceptedForkReplacesTheLongerLogInTheArchive() throws IOException {
-    Runnable putBack = snapshotDisks();
-    for (int command = 0; command < 500; command++) {
-      semel.store(0, 10);
-    }
-    putBack.run();
-    semel.await("it is forked", () -> states().equals(Set.of(State.FORKED)));
-    long abandonedOp = end().op();
-
-    detachAndAttach("first");
-    serve(20);
-    assertThat(states()).containsExactly(State.ATTACHED);
-    assertThat(end().latest().op()).isGreaterThan(abandonedOp);
-    assertThat(end().complete()).isTrue();
-  }
-
-  @Test
-  void aGroupThatKnowsOfAForkGivesNoOldAnswer() {
-    Runnable putBack = snapshotDisks();
-    serve(5);
-    GroupRequest.Command acknowledged = command("acknowledged");
-    var _ = ask(acknowledged);
-    serve(5);
-    putBack.run();
-    semel.run(10 * SECOND);
-    assertThat(states()).containsExactly(State.FORKED);
-
-    assertThat(ask(acknowledged))
-        .matches(it -> !(it instanceof GroupReply.Done done) || done.repeated(), "not run again");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aForkIsToldFromAnOutageAfterTheLogHasBeenTrimmed(boolean isFork) {
-    trimTheLogDuringAnOutage(isFork);
-
-    assertThat(isOpen()).isEqualTo(!isFork);
-    assertThat(states()).containsExactly(isFork ? State.FORKED : State.ATTACHED);
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: forked-group-answers")
-  void aForkThatIsFoundAfterTheLogHasBeenTrimmedRefusesClients() {
-    trimTheLogDuringAnOutage(true);
-
-    assertThat(ask(command("next"))).isInstanceOf(GroupReply.Failure.class);
-  }
-
-  @Test
-  void aGroupServesAfterItsArchiveHadAnotherNameForAWhile() {
-    renameTheArchiveForAWhile();
-
-    assertThat(ask(command("next"))).isInstanceOf(GroupReply.Done.class);
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: endpoint-put-back-forks")
-  void anArchiveThatHadAnotherNameForAWhileIsNoFork() {
-    renameTheArchiveForAWhile();
-
-    assertThat(states()).containsExactly(State.ATTACHED);
-  }
-
-  @Test
-  void aGroupServesAfterANoteHasOvertakenItsAcceptedFork() throws IOException {
-    acceptAForkBesideANote();
-
-    assertThat(ask(command("next"))).isInstanceOf(GroupReply.Done.class);
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: accepted-fork-forks-again")
-  void anAcceptedForkDoesNotForkAgain() throws IOException {
-    acceptAForkBesideANote();
-
-    assertThat(states()).containsExactly(State.ATTACHED);
-  }
-
-  private void acceptAForkBesideANote() throws IOException {
-    Runnable putBack = snapshotDisks();
-    serve(5);
-    putBack.run();
-    semel.await("it is forked", () -> states().equals(Set.of(State.FORKED)));
-    Machine primary = semel.primary(0);
-    semel.cluster.machines().stream()
-        .filter(it -> !it.equals(primary))
-        .findFirst()
-        .orElseThrow()
-        .kill();
-    semel.run(2 * SECOND);
-    archive.delayBy(SECOND / 4);
-    detachAndAttach("first");
-    semel.await("it is attached", () -> states().equals(Set.of(State.ATTACHED)));
-    history.note("attached", Shortfall.ofLoss(List.of(0L)));
-    semel.run(15 * SECOND);
-  }
-
-  private void renameTheArchiveForAWhile() {
-    semel.cluster.machines().forEach(it -> archive.reroute(it.node(), "another name "));
-    restartAll();
-    serve(10);
-    Runnable mend = archive.suffer(Trouble.DOWN, _ -> true);
-    serve(45);
-    semel.cluster.machines().forEach(it -> archive.reroute(it.node(), ""));
-    restartAll();
-    serve(3);
-    mend.run();
-    semel.run(15 * SECOND);
-  }
-
-  private void trimTheLogDuringAnOutage(boolean isFork) {
-    Runnable putBack = snapshotDisks();
-    serve(3);
-    Runnable mend = archive.suffer(Trouble.DOWN, _ -> true);
-    if (isFork) {
-      putBack.run();
-    }
-    restartAll();
-    serve(45);
-    restartAll();
-    serve(3);
-    mend.run();
-    serve(15);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restartedNodesTellALostEndFromAnOutage(boolean isLost) throws IOException {
@@ -341,15 +212,6 @@ class ArchiveGateScriptsTest {
       assertThat(ask(new GroupRequest.SetDetached(detached, detached, name)))
           .isInstanceOf(GroupReply.Effects.class);
     }
-  }
-
-  private Runnable snapshotDisks() {
-    List<Machine> machines = semel.cluster.machines();
-    List<FakeDataFolder> disks = machines.stream().map(it -> it.data().copy()).toList();
-    return () -> {
-      machines.forEach(it -> it.tamper(disks.get(machines.indexOf(it))));
-      machines.forEach(Machine::start);
-    };
   }
 
   private static GroupRequest.Command command(String id) {

@@ -27,6 +27,7 @@ public final class Disasters {
     DRILL,
     DETACH_OR_ATTACH,
     POINT_NODES_AT_A_COPY,
+    RENAME_THE_ARCHIVE_FOR_A_WHILE,
     PUT_DISKS_BACK,
     PUT_ARCHIVE_BACK,
     LOSE_CLUSTER_AND_ARCHIVES_END,
@@ -78,7 +79,11 @@ public final class Disasters {
   private boolean isPossible(Step step) {
     return switch (step) {
       case RESTORE, DRILL -> true;
-      case DETACH_OR_ATTACH, POINT_NODES_AT_A_COPY, PUT_DISKS_BACK, PUT_ARCHIVE_BACK ->
+      case DETACH_OR_ATTACH,
+          POINT_NODES_AT_A_COPY,
+          RENAME_THE_ARCHIVE_FOR_A_WHILE,
+          PUT_DISKS_BACK,
+          PUT_ARCHIVE_BACK ->
           archive.effectsWait();
       case LOSE_CLUSTER_AND_ARCHIVES_END, LOSE_DETACHED_CLUSTER_AND_ITS_FILE ->
           archive.effectsWait() && !prunes;
@@ -95,6 +100,7 @@ public final class Disasters {
       case DRILL -> run.drill();
       case DETACH_OR_ATTACH -> detachOrAttach();
       case POINT_NODES_AT_A_COPY -> pointNodesAtACopy();
+      case RENAME_THE_ARCHIVE_FOR_A_WHILE -> renameTheArchiveForAWhile();
       case PUT_DISKS_BACK -> putDisksBack();
       case PUT_ARCHIVE_BACK -> putArchiveBack();
       case LOSE_CLUSTER_AND_ARCHIVES_END -> loseClusterAndArchivesEnd();
@@ -112,8 +118,7 @@ public final class Disasters {
 
   private void detachOrAttach() {
     if (!isDetached) {
-      Runnable mend =
-          prng.nextBoolean() ? archive.suffer(FakeArchive.Trouble.DOWN, _ -> true) : () -> {};
+      Runnable mend = mayCutOffTheArchive();
       detachments.detach();
       run.load(prng.between(0, 8));
       mend.run();
@@ -165,6 +170,29 @@ public final class Disasters {
     }
   }
 
+  /** The nodes take it for a copy, and may trim their logs before they see it again. */
+  private void renameTheArchiveForAWhile() {
+    awaitAttachment();
+    restartAllWithOrigin("another name ");
+    run.load(prng.between(4, 12));
+    Runnable mend = mayCutOffTheArchive();
+    run.load(prng.between(0, 12));
+    restartAllWithOrigin("");
+    run.load(prng.between(0, 4));
+    mend.run();
+    run.awaitArchive();
+  }
+
+  private void restartAllWithOrigin(String origin) {
+    machines().forEach(Machine::kill);
+    machines().forEach(it -> archive.reroute(it.node(), origin));
+    run.start();
+  }
+
+  private Runnable mayCutOffTheArchive() {
+    return prng.nextBoolean() ? archive.suffer(FakeArchive.Trouble.DOWN, _ -> true) : () -> {};
+  }
+
   private void restartOneByOne(List<Machine> machines) {
     for (Machine machine : machines) {
       machine.kill();
@@ -173,18 +201,34 @@ public final class Disasters {
     }
   }
 
-  /** The archive is the only witness of the fork, and the operator goes on from it. */
+  /**
+   * The archive is the only witness of the fork, and the operator goes on from it. It may have only
+   * a checkpoint of the lost entries, and may be away until the new log has been trimmed.
+   */
   private void putDisksBack() {
     awaitAttachment();
+    boolean stallsStreams = prng.chance(0.4);
+    Runnable resume = stallsStreams ? archive.stallStreams() : () -> {};
+    run.load(stallsStreams ? prng.between(1, 4) : 0);
     List<FakeDataFolder> disks = machines().stream().map(it -> it.data().copy()).toList();
-    run.load(prng.between(2, 8));
+    run.load(prng.between(2, stallsStreams ? 70 : 8));
     world.trace(() -> "FAULT every disk is put back");
     world.reached(Rare.ARCHIVED_CLUSTER_FORKED);
     run.cluster().allowDivergence();
     machines().forEach(it -> it.tamper(disks.get(it.node() - 1)));
-    run.start();
     run.onDisksPutBack();
+    resume.run();
+    run.start();
+    if (prng.chance(0.4)) {
+      Runnable mend = archive.suffer(FakeArchive.Trouble.DOWN, _ -> true);
+      run.load(prng.between(8, 70));
+      restartOneByOne(someOf(machines(), 0));
+      mend.run();
+    }
     run.load(prng.between(4, 16));
+    if (prng.chance(0.7)) {
+      run.awaitVerdicts();
+    }
     restore(prng.oneOf(OldCluster.values()));
   }
 

@@ -42,7 +42,7 @@ record Drill(RestoreTool tool, Catalogues catalogues, Supplier<Engine> engines) 
     }
     world.reached(Rare.DRILL_RUN);
     drill.machines().forEach(Machine::start);
-    Users testers = new Users(world, own, drill, ledger, List.of(), false, false, _ -> {});
+    Users testers = new Users(world, own, drill, ledger, List.of(), false, false, _ -> {}, _ -> {});
     for (int poll = 0; poll < POLLS; poll++) {
       IntStream.range(0, tool.shape().groups())
           .forEach(group -> testers.ask(group, new GroupRequest.Release(null), _ -> {}));

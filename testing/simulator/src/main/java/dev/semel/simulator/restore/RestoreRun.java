@@ -2,6 +2,8 @@ package dev.semel.simulator.restore;
 
 import dev.semel.api.Application;
 import dev.semel.engine.Engine;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.restore.PlanDraft;
@@ -25,11 +27,13 @@ import dev.semel.simulator.world.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +58,7 @@ public final class RestoreRun {
   final FakeArchive archive;
   final Losses losses = new Losses();
   final CallTimes times;
+  private final Forks forks;
 
   private final World world;
   private final Prng prng;
@@ -126,6 +131,7 @@ public final class RestoreRun {
     stableNames = prng.nextBoolean();
     retries = prng.chance(0.8);
     history = new History(world);
+    forks = new Forks(history, shape.groups());
     history.add(losses);
     history.add(checker);
     errands = new Errands(world, history, catalogues, shape.groups(), this::newCall);
@@ -134,6 +140,7 @@ public final class RestoreRun {
     tool = new RestoreTool(world, archive, shape);
     cluster = new Cluster(world, history, shape, this::newEngine, services);
     cluster.archiveTo(archive);
+    history.add(forks);
     if (!archive.effectsWait()) {
       losses.openGate();
     }
@@ -236,6 +243,7 @@ public final class RestoreRun {
                 .filter(it -> it.state == State.SENDING || it.state == State.READING)
                 .map(it -> it.number)
                 .toList());
+    checkOneLog();
     checker.compare(orders);
     orders.forEach(times::checkKept);
     if (messages) {
@@ -258,11 +266,47 @@ public final class RestoreRun {
 
   /** Clients retry all their orders. The disks may be from before a release. */
   void onDisksPutBack() {
+    try {
+      forks.onDisksPutBack(archive.direct().history(histories().getLast()));
+    } catch (IOException failure) {
+      throw Violation.of(failure);
+    }
     releases.onDisksPutBack();
     if (!isIntact) {
       orders.forEach(it -> it.provable = Order.Provable.NOTHING);
     }
     orders.stream().filter(it -> !it.mayBeLost).forEach(it -> it.state = State.SENDING);
+  }
+
+  /** Waits until each group refuses a client if it has lost an archived entry, and else answers. */
+  void awaitVerdicts() {
+    BitSet answered = new BitSet();
+    GroupRequest query = new GroupRequest.Query(OrderApp.NAME, "0", OrderApp.OUTCOMES, Map.of());
+    await(
+        Forks.RULE,
+        () -> {
+          List<Integer> left =
+              IntStream.range(0, shape.groups())
+                  .filter(
+                      it ->
+                          forks.hasLostArchivedEntry(it)
+                              ? !forks.hasRefused(it)
+                              : !answered.get(it))
+                  .boxed()
+                  .toList();
+          for (int group : left) {
+            users.ask(group, query, reply -> answered.set(group, reply instanceof GroupReply.Done));
+          }
+          return left;
+        });
+  }
+
+  private void checkOneLog() {
+    try {
+      forks.checkOneLog(archive.direct().history(histories().getLast()));
+    } catch (IOException failure) {
+      throw Violation.of(failure);
+    }
   }
 
   void awaitCalm() {
@@ -364,6 +408,7 @@ public final class RestoreRun {
                 + fate
                 + ", and is "
                 + manner);
+    checkOneLog();
     isIntact &= losses.isGated();
     RestoreTool.Restored restored = restore(wanted, fate == OldCluster.REACHED ? old : List.of());
     if (losses.isGated()) {
@@ -423,6 +468,7 @@ public final class RestoreRun {
     plans.add(plan);
     cluster = restored.cluster();
     cluster.archiveTo(archive);
+    forks.onHistoryBegun();
     users = newUsers();
     releases = new Releases(world, history, cluster, losses, manner, isIntact);
   }
@@ -437,7 +483,8 @@ public final class RestoreRun {
         orders,
         retries,
         isExact,
-        id -> checker.onRepeated(id, present));
+        id -> checker.onRepeated(id, present),
+        forks::onRefused);
   }
 
   private RestoreRequest requestOf(boolean takeOver, RestoreOptions options) {

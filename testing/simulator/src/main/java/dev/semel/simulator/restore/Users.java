@@ -7,6 +7,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.ArchiveGate;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.History;
@@ -19,6 +20,7 @@ import dev.semel.simulator.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** The clients and the operator of one history. They act on no answer once it has a successor. */
 final class Users {
@@ -32,6 +34,7 @@ final class Users {
   private final boolean isExact;
 
   private final Consumer<EffectId> onRepeat;
+  private final IntConsumer onForked;
   private boolean superseded;
 
   Users(
@@ -42,7 +45,8 @@ final class Users {
       List<Order> orders,
       boolean retries,
       boolean isExact,
-      Consumer<EffectId> onRepeat) {
+      Consumer<EffectId> onRepeat,
+      IntConsumer onForked) {
     this.world = world;
     this.history = history;
     this.cluster = cluster;
@@ -50,6 +54,7 @@ final class Users {
     this.orders = orders;
     this.isExact = isExact;
     this.onRepeat = onRepeat;
+    this.onForked = onForked;
 
     orders.forEach(
         order -> order.state = order.mayBeLost && !retries ? State.READING : State.SENDING);
@@ -163,6 +168,9 @@ final class Users {
         request,
         reply -> {
           if (!superseded) {
+            if (reply.equals(ArchiveGate.FORKED)) {
+              onForked.accept(group);
+            }
             then.accept(reply);
           }
         });

@@ -46,6 +46,7 @@ public final class FakeArchive {
   private final List<String> deleted = new ArrayList<>();
   private final LaggingListings listings;
   private boolean takesCheckpoints = true;
+  private boolean takesSegments = true;
   private long leastLatencyNanos;
   private final long latencyNanos;
   private final Duration retention;
@@ -141,6 +142,14 @@ public final class FakeArchive {
     return () -> takesCheckpoints = true;
   }
 
+  /**
+   * Lets no segment arrive, so that checkpoints overtake the streams, and returns what ends that.
+   */
+  public Runnable stallStreams() {
+    takesSegments = false;
+    return () -> takesSegments = true;
+  }
+
   /** Makes every request take at least so long. */
   public void delayBy(long nanos) {
     leastLatencyNanos = nanos;
@@ -186,7 +195,9 @@ public final class FakeArchive {
 
     @Override
     public boolean putIfAbsent(String name, byte[] contents) throws IOException {
-      if (suffers(node, Trouble.FULL) || (!takesCheckpoints && name.contains("/groups/"))) {
+      if (suffers(node, Trouble.FULL)
+          || (!takesCheckpoints && name.contains("/groups/"))
+          || (!takesSegments && name.contains("/streams/"))) {
         throw new IOException("the store is full");
       }
       mayFail();
