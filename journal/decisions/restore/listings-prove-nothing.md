@@ -31,6 +31,8 @@ The first guess was that a HEAD for each missing name would do. But a note's nam
 | Go on from the last name of a cut listing | A server that omits tokens may ignore `start-after` too. |
 | **A series whose latest object names them all** | Chosen. About 60 lines, and four more requests for each listing of notes or streams. Level 11 ignores it. |
 
+An idle node of three, with one group, made 2.9 requests a second before all this, and 4.9 after.
+
 ## Attacks
 
 - *A crash between the index and the object, or a history that was deleted by hand.* An indexed name counts only if its object answers.
@@ -46,4 +48,4 @@ One deletion is neither expiry nor a node's own write: a stream's last segment t
 
 ## Tests
 
-`LaggingListingTest` has listings that lack everything. In half of the simulator's runs with an archive, each object is listed up to 8 s late, out of order, for nodes and for restores. `NoFalseLoss` checks the audits. The planted mistakes are `62c` and `62d`.
+`LaggingListingTest` has listings that lack everything. In half of the simulator's runs with an archive, each object is listed up to 8 s late, out of order, for nodes and for restores. `NoFalseLoss` checks the audits. Seed 3 catches the planted mistake `62c`. Under `62d` a node retries its manifest for ever within one simulated instant, so seeds hang, and a script catches it.
