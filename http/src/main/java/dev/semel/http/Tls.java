@@ -1,7 +1,5 @@
 package dev.semel.http;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -22,25 +20,5 @@ public record Tls(@Nullable Path authority, @Nullable Path certificate, @Nullabl
   /** A server that asks for no client certificate. */
   public static Tls serving(Path certificate, Path key) {
     return new Tls(null, certificate, key);
-  }
-
-  public SslContext serverContext() {
-    return TlsContents.read(this).serverContext();
-  }
-
-  public SslContext clientContext(String protocol) {
-    return TlsContents.read(this).clientContext(protocol);
-  }
-
-  /**
-   * The server's end, for any protocol. It requires a client certificate if there is an authority.
-   */
-  public SslContextBuilder serverBuilder() {
-    return TlsContents.read(this).serverBuilder();
-  }
-
-  /** The client's end, for any protocol. It checks the server's host name. */
-  public SslContextBuilder clientBuilder() {
-    return TlsContents.read(this).clientBuilder();
   }
 }

@@ -69,7 +69,9 @@ public record TlsContents(Tls files, String authorityPem, String certificatePem,
     return build(withProtocols(clientBuilder(), protocol));
   }
 
-  /** See {@link Tls#serverBuilder}. */
+  /**
+   * The server's end, for any protocol. It requires a client certificate if there is an authority.
+   */
   public SslContextBuilder serverBuilder() {
     if (files.certificate() == null || files.key() == null) {
       throw new IllegalArgumentException("a TLS server needs a certificate and its key");
@@ -79,7 +81,7 @@ public record TlsContents(Tls files, String authorityPem, String certificatePem,
     return withAuthority(builder);
   }
 
-  /** See {@link Tls#clientBuilder}. */
+  /** The client's end, for any protocol. It checks the server's host name. */
   public SslContextBuilder clientBuilder() {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");

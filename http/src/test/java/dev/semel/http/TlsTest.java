@@ -85,7 +85,10 @@ class TlsTest extends Loopback {
     URI url = serveTls(Tls.serving(own.certificate(), own.key()), ECHO);
     SSLContext trust =
         ((JdkSslContext)
-                Tls.trusting(own.authority()).clientBuilder().sslProvider(SslProvider.JDK).build())
+                TlsContents.read(Tls.trusting(own.authority()))
+                    .clientBuilder()
+                    .sslProvider(SslProvider.JDK)
+                    .build())
             .context();
     var client = java.net.http.HttpClient.newBuilder().sslContext(trust).build();
 
@@ -151,7 +154,8 @@ class TlsTest extends Loopback {
   @Test
   void anAlertThatComesAfterTheRequestStillProvesThatItWasNotRead() throws Exception {
     Tls mutual = issued(authority(), "127.0.0.1");
-    SSLContext context = ((JdkSslContext) mutual.serverBuilder().build()).context();
+    SSLContext context =
+        ((JdkSslContext) TlsContents.read(mutual).serverBuilder().build()).context();
     try (ServerSocket listener = listen()) {
       URI url = URI.create("https://127.0.0.1:" + listener.getLocalPort());
       ClientOptions options =
@@ -181,7 +185,8 @@ class TlsTest extends Loopback {
   void aResponseWithNoLengthIsWholeOnlyIfCloseNotifyEndsIt(boolean notifies) throws Exception {
     Tls own = issued(authority(), "127.0.0.1");
     Tls serving = Tls.serving(own.certificate(), own.key());
-    SSLContext context = ((JdkSslContext) serving.serverBuilder().build()).context();
+    SSLContext context =
+        ((JdkSslContext) TlsContents.read(serving).serverBuilder().build()).context();
     try (ServerSocket listener = listen()) {
       URI url = URI.create("https://127.0.0.1:" + listener.getLocalPort());
       ClientOptions options = new ClientOptions().http2(false).tls(Tls.trusting(own.authority()));
