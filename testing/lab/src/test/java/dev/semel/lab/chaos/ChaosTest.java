@@ -27,6 +27,9 @@ class ChaosTest {
   private static final int SCENARIOS_A_RUN = 4;
   private static final String UPGRADE = "upgrade";
 
+  /** It takes minutes, mostly in waiting, so it starts first and runs beside the rest. */
+  private static final String LONGEST = "grow";
+
   private final StringWriter output = new StringWriter();
   private final ArchiveOptions archive = new ArchiveOptions();
   private Path previousRelease;
@@ -36,14 +39,17 @@ class ChaosTest {
     List<String> shared = new ArrayList<>();
     List<List<String>> runs = new ArrayList<>();
     for (String name : new Scenarios.Names()) {
-      if (Scenarios.named(List.of(name)).get(name).sharesItsRun()) {
+      if (name.equals(LONGEST)) {
+        continue;
+      } else if (Scenarios.named(List.of(name)).get(name).sharesItsRun()) {
         shared.add(name);
       } else if (!name.equals(UPGRADE)) {
         runs.add(List.of(name));
       }
     }
-    return Stream.concat(
-        shared.stream().gather(Gatherers.windowFixed(SCENARIOS_A_RUN)), runs.stream());
+    runs.addAll(0, shared.stream().gather(Gatherers.windowFixed(SCENARIOS_A_RUN)).toList());
+    runs.addFirst(List.of(LONGEST));
+    return runs.stream();
   }
 
   @ParameterizedTest
