@@ -1,6 +1,6 @@
 # An upgrade keeps a purged key's refused message
 
-Status: open.
+Status: accepted. [A second check](../../decisions/design/three-limits.md) found no fix either.
 
 **Found by.** A model, testing real processes from outside.
 

@@ -1,6 +1,6 @@
 # A command is lost if its holder is put back and the others stay away
 
-Status: open.
+Status: accepted. [A second check](../../decisions/design/three-limits.md) found no fix either.
 
 It takes three faults in one group: the old disk, and the absence of both other holders. The manual states it as [an assumption](../../../docs/guarantees.md#assumptions).
 

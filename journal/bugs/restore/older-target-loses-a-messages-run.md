@@ -1,6 +1,6 @@
 # A target that is put back to an older snapshot loses a message's run
 
-Status: open.
+Status: accepted. [A second check](../../decisions/design/three-limits.md) found no fix either.
 
 **Found by.** A model, reading the code.
 

@@ -493,7 +493,7 @@ class OrphansTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: upgrade-keeps-a-purged-keys-refused-message")
+  @ExpectedToFail("Assumption: upgrade-keeps-a-purged-keys-refused-message")
   void andOfOneWhoseAnswersHaveExpiredToo() {
     upgradeAfterAPurge(
         () -> {

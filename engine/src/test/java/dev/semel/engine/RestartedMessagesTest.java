@@ -192,7 +192,7 @@ class RestartedMessagesTest extends ThreeGroups {
   }
 
   @Test
-  @ExpectedToFail("Known issue: older-target-loses-a-messages-run")
+  @ExpectedToFail("Assumption: older-target-loses-a-messages-run")
   void aClosedMessageKeepsItsRunIfItsTargetRestartsFromOlderDisks() {
     int snapshot = groups.get(1).commit;
     runAMessageAfterASnapshot();

@@ -48,7 +48,7 @@ class RestartWaitTest extends Script {
   }
 
   @Test
-  @ExpectedToFail("Known issue: holders-that-stay-away")
+  @ExpectedToFail("Assumption: holders-that-stay-away")
   void anOldDiskLosesNothingThoughBothOtherHoldersComeLaterThanTheWait() {
     commitAtThreeAndRollBack(c);
     List.of(c, d, e).forEach(ScriptedNode::restart);
