@@ -8,10 +8,10 @@
 |---|---|
 | [A waiting timer's command runs at every tick](applications/deferred-timer-runs-every-tick.md) | open |
 | [An export's first copy lengthens commands' waits](applications/a-copy-lengthens-waits.md) | open |
-| [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | open |
 | [Cancelling a purged key's calls uses the disk's reserve](applications/cancelling-a-backlog-uses-the-disks-reserve.md) | open |
 | [Eight stuck runs close a handler on their node](applications/stuck-runs-keep-their-threads.md) | open |
 | [A call with a deadline waits while a bare majority's clocks disagree](applications/deadline-waits-for-the-clocks.md) | accepted |
+| [An upgrade keeps a purged key's refused message](applications/upgrade-keeps-a-purged-keys-refused-message.md) | accepted |
 | [A burst of timers swamped a sound worker](applications/burst-of-timers-swamps-a-sound-worker.md) | fixed |
 | [A clock that is set back still counts as it was](applications/clock-set-back-still-counts.md) | fixed |
 | [A command that kept the largest of many records got 413](applications/top-of-a-scan-gets-413.md) | fixed |
@@ -504,9 +504,9 @@
 
 | Page | Status |
 |---|---|
-| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | open |
 | [A group is down while a member that its majority needs takes a snapshot](replication/down-during-a-snapshot.md) | open |
 | [A group that rewrites its rows faster than they travel is not copied](replication/group-outruns-its-snapshot.md) | open |
+| [A command is lost if its holder is put back and the others stay away](replication/holders-that-stay-away.md) | accepted |
 | [A machine that is put back is missed if its peers stopped just after the snapshot](replication/put-back-by-a-moment.md) | accepted |
 | [A backup that its group waited for caught up at 16 KiB a round trip](replication/awaited-backup-catches-up-slowly.md) | fixed |
 | [A copy that booted beside a majority of originals never reported](replication/copy-that-booted-early-never-reports.md) | fixed |
@@ -544,8 +544,8 @@
 | Page | Status |
 |---|---|
 | [A take-over shuts the old cluster out, and then refuses a gap that came after its trial](restore/drain-adds-a-gap-after-the-trial.md) | open |
-| [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | open |
 | [A thousand sound restarts make a message unknown](restore/thousand-restarts-hold-a-message.md) | open |
+| [A target that is put back to an older snapshot loses a message's run](restore/older-target-loses-a-messages-run.md) | accepted |
 | [A `chown` of the archive, or a second port of its bucket, stopped calls](restore/chown-or-second-port-stops-calls.md) | fixed |
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |

@@ -52,6 +52,7 @@
 | [Five modules in place of the engine](design/modules-of-the-engine.md) | in force |
 | [How a view change meets effects in flight](design/view-changes-and-effects.md) | in force |
 | [One format for many features](design/one-format.md) | in force |
+| [Three losses that no fix can close](design/three-limits.md) | in force |
 | [Three refusals in place of three guesses](design/three-refusals.md) | in force |
 | [Why chronon is slow, and what Semel does instead](design/why-chronon-is-slow.md) | in force |
 | [A layout and a vocabulary that a newcomer can read](design/layout-and-names.md) | partly replaced |

@@ -19,6 +19,6 @@ Each argument names two runs that need different behaviour, and that leave the s
 | | Blank every refusal that is older than the group's last erasure | It destroys the only copy of other keys' refused inputs, which is a loss in place of a leak |
 | | Hide those refusals' inputs | The bytes stay on the disks, which is the leak |
 
-**What the check changed.** The first two are one assumption: fewer than three members are old or absent, unless the old ones are marked or an archive has the entry. With an archive, [a forked group refuses its clients](../restore/one-log.md).
+**What the check changed.** The first two are one assumption: fewer than three members are old or absent, unless the old ones are marked or an archive has the entry. With an archive, [a forked group refuses its clients](../restore/one-history-one-log.md).
 
 **Tests.** Each limit keeps its test, which is expected to fail, so a change that closes one shows. `AssumptionsTest` plays both runs of the first, and compares the bytes.
