@@ -72,7 +72,7 @@ final class DeployCommand implements Callable<Integer> {
           "give either the jars and settings to deploy, or --rollback, or --show-settings");
     }
     JarSettings settings = settingsFile == null ? null : ClusterFile.settingsToDeploy(settingsFile);
-    Set<Deployer.Leave> leaves = mayDrop ? Set.of(Deployer.Leave.DROP) : Set.of();
+    Set<Deployer.Waiver> waivers = mayDrop ? Set.of(Deployer.Waiver.DROP) : Set.of();
     Duration timeout = wait.orElse(Duration.ofMinutes(1));
     try (ClusterAdmin admin = new ClusterAdmin(file)) {
       Deployer deployer = new Deployer(admin, output::progress);
@@ -82,8 +82,8 @@ final class DeployCommand implements Callable<Integer> {
       }
       Deployment made =
           rollsBack
-              ? deployer.rollBack(leaves)
-              : deployer.deploy(files(file, deployer.current()), settings, leaves);
+              ? deployer.rollBack(waivers)
+              : deployer.deploy(files(file, deployer.current()), settings, waivers);
       deployer.await(made, timeout);
       output.result(made.withoutSettings(), "Every group runs " + made + ".");
       return 0;

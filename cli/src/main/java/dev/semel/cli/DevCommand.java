@@ -130,9 +130,9 @@ final class DevCommand implements Callable<Integer> {
     if (!file.applications().isEmpty()) {
       try (ClusterAdmin admin = new ClusterAdmin(file)) {
         Deployer deployer = new Deployer(admin, _ -> {});
-        var leaves = EnumSet.allOf(Deployer.Leave.class);
+        var waivers = EnumSet.allOf(Deployer.Waiver.class);
         deployer.await(
-            deployer.deploy(file.applications(), file.writtenSettings(), leaves), PATIENCE);
+            deployer.deploy(file.applications(), file.writtenSettings(), waivers), PATIENCE);
       }
     }
   }

@@ -46,7 +46,7 @@ public final class Deployer {
   private static final Duration RAISE_PATIENCE = Duration.ofSeconds(10);
 
   /** What an operator lets a deployment do, though it is most often a mistake. */
-  public enum Leave {
+  public enum Waiver {
     /** To lack what {@link DroppedParts} lists. */
     DROP,
     /** To log values that look like secrets. */
@@ -91,15 +91,15 @@ public final class Deployer {
    *
    * @param settings null to keep the present ones. If none are logged, the nodes' files give them.
    */
-  public Deployment deploy(List<Path> files, @Nullable JarSettings settings, Set<Leave> leaves)
+  public Deployment deploy(List<Path> files, @Nullable JarSettings settings, Set<Waiver> waivers)
       throws IOException, InterruptedException {
     boolean logsSettings = mayLogSettings(settings != null || current.hasSettings());
     List<Jar> jars = files.isEmpty() ? resend(current.jars()) : send(files);
     List<DeploymentCalls.Checked> checks =
-        check(jars, settings == null ? current.settings() : settings, leaves);
+        check(jars, settings == null ? current.settings() : settings, waivers);
     SettingsChoice choice = new SettingsChoice(current, checks, progress);
     JarSettings chosen = settings == null ? choice.present() : choice.given(settings);
-    if (!leaves.contains(Leave.LOG_SECRETS)) {
+    if (!waivers.contains(Waiver.LOG_SECRETS)) {
       JarSettings logged = Objects.requireNonNullElse(current.settings(), JarSettings.NONE);
       refuse(SettingsFindings.secretsIn(chosen.without(logged::has)));
     }
@@ -107,10 +107,10 @@ public final class Deployer {
   }
 
   /** Commits a deployment of the jars and the settings that ran before the present ones. */
-  public Deployment rollBack(Set<Leave> leaves) throws IOException, InterruptedException {
+  public Deployment rollBack(Set<Waiver> waivers) throws IOException, InterruptedException {
     Deployment next = current.rolledBack();
     var _ = mayLogSettings(true);
-    var _ = check(resend(next.jars()), next.settings(), leaves);
+    var _ = check(resend(next.jars()), next.settings(), waivers);
     return commit(next);
   }
 
@@ -228,7 +228,7 @@ public final class Deployer {
   }
 
   private List<DeploymentCalls.Checked> check(
-      List<Jar> jars, @Nullable JarSettings settings, Set<Leave> leaves) throws IOException {
+      List<Jar> jars, @Nullable JarSettings settings, Set<Waiver> waivers) throws IOException {
     for (ClusterStatus.Group group : status.groups()) {
       if (group.members().stream().filter(status::isServing).count()
           <= group.members().size() / 2) {
@@ -243,7 +243,7 @@ public final class Deployer {
       checks.addAll(
           onEach(some, node -> DeploymentCalls.check(admin.client(), node, jars, settings)));
       checks.forEach(it -> dropped.addAll(it.dropped()));
-      if (!dropped.isEmpty() && !leaves.contains(Leave.DROP)) {
+      if (!dropped.isEmpty() && !waivers.contains(Waiver.DROP)) {
         throw new IllegalArgumentException(
             "nothing was deployed, because these jars lack %s. If that is meant, add --drop. Outcomes that need a missing handler then wait until it is back, so look at `semel effects list` first"
                 .formatted(String.join(", ", dropped)));
