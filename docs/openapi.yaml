@@ -625,7 +625,7 @@ paths:
           application/json:
             schema:
               type: object
-              description: Without settings, the node tries those of its cluster file, unless the cluster has logged some.
+              description: Without settings, the node tries those of its cluster file.
               properties:
                 jars: { $ref: "#/components/schemas/Jars" }
                 settings: { $ref: "#/components/schemas/JarSettings" }

@@ -44,11 +44,14 @@ Level 12 refuses some jars that earlier releases ran. A node used to exit if its
 
 - A new group was to log its first jars at once, and their settings when it reached level 12 a moment later. In that moment a node with a stray file would have heard of committed jars with no settings, and run them with its own for up to a second. First jars now wait for level 12. That also deleted a case.
 - A restore of an old archive was to make a deployment from its cluster file. Nodes restore one by one, so two files gave two deployments of one number, and mending a file could lose the tie. The mark on the folder reuses the upgrade's agreement.
+- The check of a candidate without settings was refused too, once a node knew of logged ones. That would have failed a deployment in the second in which an upgrade logs them. Only the proposal is refused now.
+- The rule was expected to shrink the product. It deleted 480 lines and added 1,170. The guesses were short; the agreement at the upgrade, the two commands' options, the findings and the stored form are not.
 - The test that was expected to fail for [the second restore](../../bugs/restore/second-restore-runs-the-old-jar-with-a-default.md) never restored the second history, which had no stream and so is chosen only by name. That showed when the test began to compare settings.
 
 ## What is left
 
 - Until its settings are logged, an upgraded node takes its file's, and only warns of a name that was misspelt in the same restart.
+- A restore to a time before the settings were logged cannot know of one that the cluster file no longer has at all. The command says that the file counts.
 - `[settings.outbox]` is still read at each start. Once jars are deployed, a misspelt name of that table is only a warning, as before.
 
 ## Evidence
@@ -60,3 +63,5 @@ The simulator's operator changes, renames and rolls back settings. Nodes restart
 | `50e`: a primary runs with its node's settings | 11 |
 | `50f`: a load takes the file's settings | 4 |
 | `50g`: an upgrade logs one node's settings | 98 |
+
+Five real nodes were rolled from b3d71c79 under a light load, with a jar that names `withIdempotencyKey` and a leftover name. With four nodes refusing the jar, the fifth led all 8 groups, and none of 4,968 commands got an error status. The mended jar was deployed in the middle of the roll. A blank disk then joined, one node's other fee kept the settings from being logged until it was put right, and a rename was deployed and rolled back. Of 15,000 commands none was lost or doubled. The archive of b3d71c79 restored with its refused jar and a later cluster file, answered 429, and took a deployment.

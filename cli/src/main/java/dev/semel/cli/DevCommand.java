@@ -66,8 +66,9 @@ final class DevCommand implements Callable<Integer> {
       for (NodeEntry node : file.nodes()) {
         nodes.put(node.id(), start(config, node.id()));
       }
-      String cluster = awaitWhole(file).map().cluster();
-      deploy(file);
+      ClusterStatus status = awaitWhole(file);
+      String cluster = status.map().cluster();
+      deploy(file, status);
       List<URI> urls =
           file.nodes().stream()
               .map(node -> OperatorClient.origin(node, file.credentials()))
@@ -126,8 +127,14 @@ final class DevCommand implements Callable<Integer> {
   }
 
   /** Unlike a real cluster, this one runs the jars and the settings of its file at each start. */
-  private void deploy(ClusterFile file) throws Exception {
-    if (!file.applications().isEmpty()) {
+  private void deploy(ClusterFile file, ClusterStatus status) throws Exception {
+    if (file.applications().isEmpty()) {
+      // With no deployment to fail, only the nodes can tell of a table that they refuse.
+      status.answers().values().stream()
+          .flatMap(node -> node.warnings().stream())
+          .distinct()
+          .forEach(warning -> output.progress("A node warns that " + warning));
+    } else {
       try (ClusterAdmin admin = new ClusterAdmin(file)) {
         Deployer deployer = new Deployer(admin, _ -> {});
         var waivers = EnumSet.allOf(Deployer.Waiver.class);

@@ -195,6 +195,8 @@ class DeployTest {
   void nodesThatRefuseTheirJarReplicateLoseNothingAndTakeADeployment() throws Exception {
     Path refusal = folder.resolve("refusal");
     deploy(jar("old", refusal.toString())).succeeded();
+    Files.copy(
+        folder.resolve("old.jar"), folder.resolve("app.jar"), StandardCopyOption.REPLACE_EXISTING);
     Files.createFile(refusal);
     for (int node = 1; node <= 2; node++) {
       restart(node);

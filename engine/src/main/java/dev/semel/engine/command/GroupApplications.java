@@ -43,6 +43,9 @@ public final class GroupApplications {
       log.requestFlush();
       namedOp = log.tipOp();
     }
+    if (named.equals(installed.deployment())) {
+      named = installed.deployment(); // Later ticks then compare no settings' text.
+    }
     hasJars = installed.runs(named);
     apps = hasJars ? installed.apps() : node.withoutJars();
     if (log.isCommitted(namedOp)) {

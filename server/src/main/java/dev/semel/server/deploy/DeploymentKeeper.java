@@ -138,7 +138,6 @@ public final class DeploymentKeeper {
 
   /** Loads jars that are not deployed yet, with these settings or else the cluster file's. */
   DeploymentCalls.Checked check(List<Jar> jars, @Nullable JarSettings settings) throws IOException {
-    refuseToForget(settings);
     JarSettings listed = store.listedSettings();
     JarSettings given =
         settings == null
@@ -150,16 +149,12 @@ public final class DeploymentKeeper {
         DroppedParts.of(applications.installed().apps(), next.apps()), given, listed);
   }
 
-  private void refuseToForget(@Nullable JarSettings settings) {
-    if (settings == null && newest().hasSettings()) {
-      throw new IllegalArgumentException(
-          "this cluster now logs settings with its jars, and the request has none; run this release's `semel deploy`");
-    }
-  }
-
   /** Submits a deployment to the authority, which this node must lead, if its jars load here. */
   void propose(Deployment next, ClusterMap map, Consumer<GroupReply> then) throws IOException {
-    refuseToForget(next.settings());
+    if (!next.hasSettings() && newest().hasSettings()) {
+      throw new IllegalArgumentException(
+          "this cluster now logs settings with its jars, and the request has none; run `semel deploy` again, from this release");
+    }
     if (loaded(next) == null) {
       JarSettings settings = requireNonNullElse(next.settings(), store.listedSettings());
       LoadedJars loaded = LoadedJars.of(store, next.jars(), settings);
@@ -221,7 +216,7 @@ public final class DeploymentKeeper {
         warning =
             names.isEmpty()
                 ? null
-                : "its jars do not run with its cluster file's %s; roll those out with `semel deploy --settings FILE`, or take the jars' tables out of that file"
+                : "its cluster file differs from what its jars run with in %s; deploy a change with `semel deploy --settings FILE`, and delete from that file what is left over"
                     .formatted(String.join(", ", names));
       }
     } catch (IOException | IllegalArgumentException e) {

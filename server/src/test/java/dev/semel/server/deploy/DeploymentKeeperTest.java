@@ -151,9 +151,13 @@ class DeploymentKeeperTest {
   }
 
   @Test
-  void aCandidateWithoutSettingsIsRefusedOnceTheyAreLogged() throws IOException {
+  void aProposalWithoutSettingsIsRefusedOnceTheyAreLogged() throws IOException {
     keep(fee("30"));
-    assertThatThrownBy(() -> start("").check(jars, null)).hasMessageContaining("this release's");
+    DeploymentKeeper keeper = start("fee = 30");
+    var nodes = ClusterFile.read(folder.resolve("cluster.toml")).nodes();
+    ClusterMap map = ClusterMap.found(nodes, 1, Map.of(1, "1"));
+    assertThatThrownBy(() -> keeper.propose(keeper.newest().next(jars, null), map, _ -> {}))
+        .hasMessageContaining("from this release");
   }
 
   private void assertRunsNoJar(DeploymentKeeper keeper, String why) {
