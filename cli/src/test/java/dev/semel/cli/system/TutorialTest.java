@@ -74,7 +74,13 @@ class TutorialTest {
           .containsSubsequence("result:refunding", "result:taken", "result:refund refused");
 
       Files.writeString(cluster.config(), file.replace("\"2m\"", "\"1ms\""));
-      cluster.startAll();
+      List<String> deploy =
+          List.of("deploy", "--config=" + cluster.config(), "--settings=" + cluster.config());
+      try (var command =
+          new JavaProcess(
+              JavaProcess.LIGHT_OPTIONS, Semel.class, deploy, shop.resolve("deploy.log"))) {
+        assertThat(command.process().waitFor()).as(command.output()).isZero();
+      }
       shell(
           String.join(
               "\n",

@@ -46,7 +46,8 @@ public final class GroupApplications {
     if (named.equals(installed.deployment())) {
       named = installed.deployment(); // Later ticks then compare no settings' text.
     }
-    hasJars = installed.runs(named);
+    // A group that has yet to log its first jars must not say that their applications do not exist.
+    hasJars = installed.runs(named) && (named.number() > 0 || !node.isBehind());
     apps = hasJars ? installed.apps() : node.withoutJars();
     if (log.isCommitted(namedOp)) {
       node.onCommitted(named);
