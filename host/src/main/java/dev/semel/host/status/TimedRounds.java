@@ -188,12 +188,15 @@ public final class TimedRounds implements Confirmations {
     }
   }
 
-  /** An earlier release echoes no clock, so a heartbeat that came after the round began must do. */
+  /**
+   * An earlier release neither sends a clock nor is sent one, so a heartbeat that came after the
+   * round began must do.
+   */
   private long readingOf(Member backup) {
     if (!echoes.hasEchoed(backup, number)) {
       return UNKNOWN;
     }
-    int level = levelOf.applyAsInt(backup);
+    int level = Math.min(levelOf.applyAsInt(backup), levelOf.applyAsInt(self));
     return level > 0 && level < FeatureLevel.FEWER_CHOICES
         ? clocks.guessFor(backup.node(), beganNanos)
         : echoes.clockSince(backup, number);
