@@ -46,6 +46,7 @@ Level 12 refuses some jars that earlier releases ran. A node used to exit if its
 - A restore of an old archive was to make a deployment from its cluster file. Nodes restore one by one, so two files gave two deployments of one number, and mending a file could lose the tie. The mark on the folder reuses the upgrade's agreement.
 - The check of a candidate without settings was refused too, once a node knew of logged ones. That would have failed a deployment in the second in which an upgrade logs them. Only the proposal is refused now.
 - `REFUSED` was not the only state to answer 404. Seed 260953013362 had a node that knew of a deployment, refused its jar, and led a group whose log named none yet. The two agreed on no jars. Such a group now answers 429 whenever its node is behind.
+- A group below level 12 was to log a deployment without its settings, since the command would never make one then. In seed 260953013691 it did: a primary had reported level 12, and lost power before that had committed. Such a group now takes no deployment that has settings, and a report names only a committed level.
 - The rule was expected to shrink the product. It deleted 480 lines and added 1,170. The guesses were short; the agreement at the upgrade, the two commands' options, the findings and the stored form are not.
 - The test that was expected to fail for [the second restore](../../bugs/restore/second-restore-runs-the-old-jar-with-a-default.md) never restored the second history, which had no stream and so is chosen only by name. That showed when the test began to compare settings.
 

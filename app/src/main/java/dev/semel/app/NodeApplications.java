@@ -56,12 +56,12 @@ public final class NodeApplications {
     /**
      * What a group's log must name next, which is most often what it names now.
      *
-     * @param logsSettings whether the group's feature level allows that. First jars wait for it,
-     *     since a node with a stray file would otherwise run them with its own settings.
+     * @param logsSettings whether the group's feature level allows that. Until it does, it takes no
+     *     deployment that has settings, since a node that read of it there would use its own.
      */
     public Deployment successorOf(Deployment named, boolean logsSettings) {
       Deployment own = committed();
-      Deployment next = named.later(logsSettings ? own : own.withoutSettings());
+      Deployment next = logsSettings || !own.hasSettings() ? named.later(own) : named;
       if (!logsSettings || next.hasSettings()) {
         return next;
       }

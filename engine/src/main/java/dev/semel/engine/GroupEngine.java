@@ -477,7 +477,7 @@ public final class GroupEngine {
         primaryLog.view(),
         opened,
         parts == null ? 0 : parts.runner.deployment(),
-        parts == null ? 0 : parts.log.featureLevel(),
+        parts == null || !opened ? 0 : parts.log.committedLevel(),
         parts == null ? 0 : parts.runner.commandCount(),
         requests.size() + begun(),
         parts == null ? 0 : parts.outbox.pendingOutcomes(),

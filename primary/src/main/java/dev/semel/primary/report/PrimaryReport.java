@@ -9,7 +9,7 @@ import java.util.Objects;
  *
  * @param opened whether the view is open; until it is, no status may show it
  * @param deployment the number of the deployment whose jars it runs, or 0
- * @param featureLevel the group's, or 0 from a release that does not say
+ * @param featureLevel the one that the group has committed, or 0 from a release that does not say
  * @param commands those run in this view, by which load can be compared
  * @param barredKeys on how many keys each handler is barred until an operator lifts the bar
  */

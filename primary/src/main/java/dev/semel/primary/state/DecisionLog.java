@@ -86,6 +86,7 @@ public final class DecisionLog {
   private boolean outcomesAwaited;
   private boolean stopped;
   private int featureLevel;
+  private long raisedOp;
   private final int inheritedLevel;
   private Fields<GroupField> groupFields;
 
@@ -155,11 +156,17 @@ public final class DecisionLog {
     return inheritedLevel;
   }
 
+  /** A level that no later view can lose, once this one is open. */
+  public int committedLevel() {
+    return isCommitted(raisedOp) ? featureLevel : inheritedLevel;
+  }
+
   /** Logs a higher feature level. A lower one changes nothing, since the log may need this one. */
   public void raiseFeatureLevel(int level) {
     if (level > featureLevel && !stopped) {
       featureLevel = level;
       entry().featureLevel(level);
+      raisedOp = tipOp();
     }
   }
 
