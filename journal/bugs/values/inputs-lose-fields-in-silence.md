@@ -10,4 +10,6 @@ Four inputs got 200: a misspelt field beside an unwrapped part, a missing field 
 
 **Fix.** They run for inputs too. Lost entries also fail an event. An outcome's set may still drop repeats, since failing there would strand work that is committed.
 
-**Test.** `NothingIsDroppedTest.anInputIsReadWholeOrRefused`.
+A jar whose input is no record is [now refused](../../decisions/values/no-guessed-values.md), so the script that found this no longer starts. With a record in that class's place it passes.
+
+**Test.** `NothingIsDroppedTest.anInputIsReadWholeOrRefused`, and `InputClassesTest`.

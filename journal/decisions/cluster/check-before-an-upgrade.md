@@ -28,13 +28,14 @@ Feature level 12 replaces guesses with refusals: of jars that choose keys, of be
 
 ## Evidence
 
-These ran against real processes, with one jar that broke five rules.
+These ran against real processes, with one jar that chose a key, and had four faults in its inputs.
 
 | Cluster | Result |
 |---|---|
 | Three nodes of b3d71c79, with 2,403 open calls | It named all nine faults in one run. The last chosen key was on the third page. |
 | The same, once the jar and the secret were mended and the three calls resolved | Exit 1 for the preset's review, and 0 with `--reviewed` |
 | One node of b3d71c79, whose disk was put back behind its archive | It named the forked group. |
+| One node of b3d71c79 with TLS and tokens | It fetched and checked the jar. |
 | One node of e93facdb, at level 7 | It said that all nodes must stop, and still fetched and checked the jar. |
 | The four Java examples of b3d71c79 | Nothing to mend or review |
 
