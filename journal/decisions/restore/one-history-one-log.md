@@ -46,6 +46,6 @@ That is 4 for each stream, 4 for each group and 10 more. A stream that the node 
 - A member that is cut off with a lost entry can still upload it after the reading. The group forks when it hears of that, if that is the archive's highest op, or at a later view that still has the hash.
 - A copy shares the original's identity. A log that has matched a stale copy is not told from the original's lost one once it is trimmed.
 
-**A wrong guess.** The simulator's first check of the verdict sent a query of its own. In 3 of 400 runs the retries of a forked group's clients filled its tiny queue, so that query only ever got 429. The check now counts any client's refusal.
+**Wrong guesses.** The simulator's first check of the verdict sent a query of its own. In 3 of 400 runs the retries of a forked group's clients filled its tiny queue, so that query only ever got 429. The check now counts any client's refusal. Three more of 500 runs broke the new steps' own assumptions. In one, frames from before the put-back proved four of five disks old, so the group had no majority and gave no verdict. In two, the streams had stalled before the snapshot, so nothing archived was lost. The receivers had seen the lost views, and the true alarm that this raised was archived, and outlasted a restore. The simulated operator now adds `--incomplete` there, as that alarm says.
 
 **Tests.** `ForkedGroupTest`, `ForkScriptsTest`, `ArchiveReaderTest`, and `BackupTest.disksThatWereAllPutBackUnmarkedServeNothingUntilAnOperatorAcceptsTheLoss` on real processes. `Disasters` renames the archive, and puts disks back between a stream's end and a checkpoint, and during an outage. Its checker `Forks` demands that a group is forked exactly if it has lost an archived entry, and that no history holds two logs. The planted mistakes are `87a` to `87d`.

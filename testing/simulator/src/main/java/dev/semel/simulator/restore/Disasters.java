@@ -96,7 +96,7 @@ public final class Disasters {
       run.start();
     }
     switch (step) {
-      case RESTORE -> restore(prng.oneOf(OldCluster.values()));
+      case RESTORE -> restore(prng.oneOf(OldCluster.values()), false);
       case DRILL -> run.drill();
       case DETACH_OR_ATTACH -> detachOrAttach();
       case POINT_NODES_AT_A_COPY -> pointNodesAtACopy();
@@ -109,9 +109,9 @@ public final class Disasters {
   }
 
   /** Now and then the operator starts only some of the new nodes, or none. */
-  private void restore(OldCluster fate) {
+  private void restore(OldCluster fate, boolean isIncomplete) {
     RestoreOptions options = anyOptions();
-    run.takeOver(prng.chance(0.05) ? options.asIncomplete() : options, fate, anyManner());
+    run.takeOver(prng.chance(0.05) || isIncomplete ? options.asIncomplete() : options, fate, anyManner());
     isDetached = false;
     (prng.chance(0.85) ? machines() : someOf(machines(), 0)).forEach(Machine::start);
   }
@@ -164,7 +164,7 @@ public final class Disasters {
     moved.forEach(Machine::kill);
     undo.run();
     if (prng.chance(0.7)) {
-      restore(OldCluster.DESTROYED);
+      restore(OldCluster.DESTROYED, false);
     } else {
       run.start();
     }
@@ -229,7 +229,9 @@ public final class Disasters {
     if (prng.chance(0.7)) {
       run.awaitVerdicts();
     }
-    restore(prng.oneOf(OldCluster.values()));
+    // A group that lost nothing archived goes on uploading. Its receivers may have seen the lost
+    // views, and the alarm that this raises stays until a restore is given --incomplete.
+    restore(prng.oneOf(OldCluster.values()), stallsStreams && !run.hasEveryGroupForked());
   }
 
   /** The running cluster is the only witness, so no other fault strikes until it has had time. */

@@ -1,5 +1,6 @@
 package dev.semel.simulator.restore;
 
+import dev.semel.vsr.log.Members;
 import dev.semel.api.Application;
 import dev.semel.engine.Engine;
 import dev.semel.primary.request.GroupReply;
@@ -278,7 +279,10 @@ public final class RestoreRun {
     orders.stream().filter(it -> !it.mayBeLost).forEach(it -> it.state = State.SENDING);
   }
 
-  /** Waits until each group refuses a client if it has lost an archived entry, and else answers. */
+  /**
+   * Waits until each group refuses a client if it has lost an archived entry, and else answers. A
+   * group does neither if frames from before the put-back have proved most of its disks old.
+   */
   void awaitVerdicts() {
     BitSet answered = new BitSet();
     GroupRequest query = new GroupRequest.Query(OrderApp.NAME, "0", OrderApp.OUTCOMES, Map.of());
@@ -292,6 +296,7 @@ public final class RestoreRun {
                           forks.hasLostArchivedEntry(it)
                               ? !forks.hasRefused(it)
                               : !answered.get(it))
+                  .filter(this::hasMostOfItsFirstDisks)
                   .boxed()
                   .toList();
           for (int group : left) {
@@ -299,6 +304,16 @@ public final class RestoreRun {
           }
           return left;
         });
+  }
+
+  private boolean hasMostOfItsFirstDisks(int group) {
+    Members first = cluster.founders().get(group);
+    return first.slots().stream().filter(it -> cluster.machine(it.node()).member().equals(it)).count()
+        >= first.majority();
+  }
+
+  boolean hasEveryGroupForked() {
+    return IntStream.range(0, shape.groups()).allMatch(forks::hasLostArchivedEntry);
   }
 
   private void checkOneLog() {
