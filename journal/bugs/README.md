@@ -635,6 +635,7 @@
 | [After a restore, a card that was charged showed as refused](restore/restored-tail-keeps-a-dropped-refusal.md) | fixed |
 | [After an accepted fork, the abandoned log counted as complete](restore/accepted-fork-passes-for-complete.md) | fixed |
 | [An abandoned restore fenced out the next one](restore/abandoned-restore-fences-out-the-next.md) | fixed |
+| [An alarm outlasted the restore that it asked for](restore/alarm-outlasts-the-restore-that-it-asks-for.md) | fixed |
 | [An archive that lost only its last second passes for complete](restore/archives-lost-last-second-passes-for-complete.md) | fixed |
 | [An archive with a known hole showed as complete](restore/known-hole-shows-as-complete.md) | fixed |
 | [An old node forgets its shut-out when it restarts without the archive](restore/restarted-node-forgets-its-shut-out.md) | fixed |

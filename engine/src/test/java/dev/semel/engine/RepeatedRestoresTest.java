@@ -344,6 +344,25 @@ class RepeatedRestoresTest extends RestoreFixture {
   }
 
   @Test
+  void theRestoreThatAnAlarmAsksForEndsThatAlarm() {
+    start(DestinationKind.FENCED);
+    pay.fence = group.view + 5;
+    group.newView();
+    app.run(tx -> tx.emit(call(1)));
+    group.runSeconds(10);
+    assertThat(group.report("pay").alarm()).contains("later view", "--incomplete");
+    group.view += 10; // A restored history begins above every view that its receivers know.
+
+    archive().incomplete().run();
+    resume();
+    app.run(tx -> tx.emit(call(2)));
+    group.runSeconds(10);
+
+    assertThat(group.primary.report().destinations()).allMatch(it -> it.alarm() == null);
+    assertThat(pay.actions).containsExactly("1", "2");
+  }
+
+  @Test
   void heldTwinsDoNotShutOutTheRetriesThatTheReleaseWaitsFor() {
     group.destinations = List.of(Destination.fenced("pay").withBacklogQuota(1));
     group.newView();

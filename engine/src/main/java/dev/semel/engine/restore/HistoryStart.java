@@ -104,9 +104,10 @@ final class HistoryStart {
       if (record.kind() != DestinationKind.FENCED) {
         record = record.withLease(leaseMillis(record, ledger));
       }
-      if (!exact && record.isRetired() && record.restore().isPending()) {
-        // The last restore's first fence raised this alarm, and the next raises it again if it
-        // holds.
+      // Such an alarm was raised by the last restore's first fence, or asks for this very restore.
+      // The next fence raises it again if it holds.
+      if ((!exact && record.isRetired() && record.restore().isPending())
+          || (!complete && record.holds().asksForIncompleteRestore())) {
         record = record.withHolds(record.holds().without(hold -> hold == Hold.ALARM));
       }
       // A restore by an earlier release may not have reached its receiver yet.

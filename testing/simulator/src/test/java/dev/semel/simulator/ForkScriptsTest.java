@@ -137,7 +137,9 @@ class ForkScriptsTest {
     serve(3);
     primary.kill();
     inTurn.get(4).kill();
-    var _ = archive.suffer(Trouble.DOWN, node -> node == old.node()); // It would read the archive as it starts.
+    var _ =
+        archive.suffer(
+            Trouble.DOWN, node -> node == old.node()); // It would read the archive as it starts.
     old.tamper(disk);
     old.start();
     heal.run();

@@ -111,7 +111,8 @@ public final class Disasters {
   /** Now and then the operator starts only some of the new nodes, or none. */
   private void restore(OldCluster fate, boolean isIncomplete) {
     RestoreOptions options = anyOptions();
-    run.takeOver(prng.chance(0.05) || isIncomplete ? options.asIncomplete() : options, fate, anyManner());
+    run.takeOver(
+        prng.chance(0.05) || isIncomplete ? options.asIncomplete() : options, fate, anyManner());
     isDetached = false;
     (prng.chance(0.85) ? machines() : someOf(machines(), 0)).forEach(Machine::start);
   }

@@ -1,6 +1,5 @@
 package dev.semel.simulator.restore;
 
-import dev.semel.vsr.log.Members;
 import dev.semel.api.Application;
 import dev.semel.engine.Engine;
 import dev.semel.primary.request.GroupReply;
@@ -25,6 +24,7 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -308,7 +308,9 @@ public final class RestoreRun {
 
   private boolean hasMostOfItsFirstDisks(int group) {
     Members first = cluster.founders().get(group);
-    return first.slots().stream().filter(it -> cluster.machine(it.node()).member().equals(it)).count()
+    return first.slots().stream()
+            .filter(it -> cluster.machine(it.node()).member().equals(it))
+            .count()
         >= first.majority();
   }
 
