@@ -34,7 +34,7 @@ public final class Preloader {
 
   /** Takes a jar's applications once they have registered, since an enum may depend on that. */
   public synchronized void add(List<Application> registered) {
-    registered.forEach(it -> waiting.add(Applications.classOf(it)));
+    registered.forEach(it -> waiting.add(((GuardedApplication) it).type()));
     startIfDue();
   }
 
