@@ -3,13 +3,16 @@ package dev.semel.primary.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.semel.format.effect.Shape;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatable the operations that take an idempotency key, or only read
  */
 public record ApiOperations(String method, String basePath, List<Operation> repeatable) {
+  private static final ObjectReader JSON = new ObjectMapper().reader();
   private static final String METHOD = "(GET|POST|PUT|PATCH|DELETE)";
   private static final Pattern LISTED =
       Pattern.compile(METHOD + "(\\|" + METHOD + ")*( (/(\\*|[^/*?{\\s]+))+( [^/\\s]\\S*)*)?");
@@ -67,6 +71,21 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
 
   private static Set<String> choices(String text) {
     return text.equals("*") ? Set.of() : Set.copyOf(Arrays.asList(text.split("\\|")));
+  }
+
+  /** Decodes a form's name or value. A broken escape is an {@link IllegalArgumentException}. */
+  private static String unescaped(String text) {
+    String[] parts = text.replace('+', ' ').split("%", -1);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(parts[0].getBytes(UTF_8));
+    for (int i = 1; i < parts.length; i++) {
+      if (parts[i].length() < 2) {
+        throw new IllegalArgumentException("a % needs two digits");
+      }
+      bytes.write(HexFormat.fromHexDigits(parts[i], 0, 2));
+      bytes.writeBytes(parts[i].substring(2).getBytes(UTF_8));
+    }
+    return bytes.toString(UTF_8);
   }
 
   /** The same API, reached by this default method and below this path. */
@@ -130,7 +149,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
       String text = new String(body, UTF_8).strip();
       ObjectNode all = JsonNodeFactory.instance.objectNode();
       if (text.startsWith("{")) {
-        all.setAll((ObjectNode) ReplyRules.JSON.readTree(text));
+        all.setAll((ObjectNode) JSON.readTree(text));
         text = "";
       } else if (text.chars().anyMatch(it -> it < ' ')) {
         return MissingNode.getInstance(); // It may be multipart, which is not read.
@@ -140,11 +159,11 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
       for (String pair :
           (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]", -1)) {
         String[] sides = pair.split("=", 2);
-        String name = URLDecoder.decode(sides[0], UTF_8);
+        String name = unescaped(sides[0]);
         if (all.has(name)) {
           all.putArray(name); // A repeated parameter is there, and has no one value.
         } else {
-          all.put(name, sides.length == 1 ? "" : URLDecoder.decode(sides[1], UTF_8));
+          all.put(name, sides.length == 1 ? "" : unescaped(sides[1]));
         }
       }
       return all;

@@ -81,7 +81,7 @@ public record ReplyRules(
   private static final Pattern PAGE_TAG = Pattern.compile("(?i)<(!doctype\\s+html|html|h1)[\\s>]");
 
   /** A table of names would keep thousands of the field names that providers send. */
-  static final ObjectReader JSON =
+  private static final ObjectReader JSON =
       new ObjectMapper(
               JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
           .reader();
