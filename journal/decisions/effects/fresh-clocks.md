@@ -76,6 +76,7 @@ A primary with a slow clock now counts a delay from the last heartbeats, so that
 | The old, with standstills and no excuse | 1 to 300 | 2, by double actions |
 | The new | 1 to 500; 700 from 21000000; 1,500 from 22000000 | None |
 | The new, with standstills in every seed, and most nodes left at level 11 in half of them | 1,000 from 23000000 | 27, by stalls, and none of those with the fix below |
+| The same, with that fix | 500 from 24000000 | None |
 
 A simulated node of level 11 runs the new code. As a primary it waited for clocks that its upgraded backups rightly did not send. It now goes by the lower of the two levels, as they do.
 

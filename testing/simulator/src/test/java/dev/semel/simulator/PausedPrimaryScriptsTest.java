@@ -150,7 +150,7 @@ class PausedPrimaryScriptsTest {
     for (Machine jumping : List.of(backups.getFirst(), primary)) {
       for (int jump = 1; jump <= 100; jump++) {
         jumping.setWallError(jump * 6_000L);
-        semel.run(jump % 7 * 20 * MILLI);
+        semel.run(jump % 7 * 20L * MILLI);
         assertTellsTheTime();
       }
     }
