@@ -22,6 +22,7 @@
     <module>receiver</module>
     <module>vsr</module>
     <module>format</module>
+    <module>calls</module>
     <module>app</module>
     <module>primary</module>
     <module>outbox</module>

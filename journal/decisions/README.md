@@ -73,6 +73,7 @@
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
 | [Deadlines and cancelling](effects/deadlines-and-cancelling.md) | in force |
 | [One index by due time](effects/due-index.md) | in force |
+| [One owner of a call's fate](effects/call-rules.md) | in force |
 | [One test before a call](effects/one-test-before-a-call.md) | in force |
 | [Only a fresh answer says that a time has not passed](effects/fresh-clocks.md) | in force |
 | [Sharing a declared rate in a cluster of any size](effects/sharing-a-rate.md) | in force |

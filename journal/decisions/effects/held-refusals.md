@@ -20,7 +20,7 @@ After every member has restarted, a keyed call's refusal [is not believed](../..
 | Keep the refusal in memory, and hand it over at the release | Rejected earlier, because a fail-over loses it and a gateway may have written it |
 | **Log the refusal in the mark. The release makes it the outcome.** | Chosen. No call follows the release, so a cancellation, a deadline, a lapsed key and a new address all stop mattering. |
 
-We expected the simulator to show the first option wrong. It did not: with withdrawals allowed, seeds 1 to 1,500 were clean, and so was the pinned seed 6005777, which now runs another story. Seeds rarely bring a full restart, a decline, a cancellation and a release together.
+We expected the simulator to show the first option wrong. It did not: with withdrawals allowed, seeds 1 to 1,500 were clean, and so was the pinned seed 6005777, which now runs another story. Seeds rarely bring a full restart, a decline, a cancellation and a release together. The [exploration of the call rules](call-rules.md) shows it in eight moves.
 
 ## The rule
 

@@ -79,6 +79,7 @@ class ArchitectureTest {
     "client, base http",
     "storage, base rows vsr",
     "format, base rows vsr",
+    "calls, base format",
     "app, api base format",
     "primary, base rows vsr format app",
     "outbox, base rows vsr format primary",
@@ -107,6 +108,7 @@ class ArchitectureTest {
     pure(
             "dev.semel.vsr..",
             "dev.semel.format..",
+            "dev.semel.calls..",
             "dev.semel.app..",
             "dev.semel.primary..",
             "dev.semel.outbox..",
