@@ -47,7 +47,7 @@ Level 12 refuses some jars that earlier releases ran. A node used to exit if its
 - The check of a candidate without settings was refused too, once a node knew of logged ones. That would have failed a deployment in the second in which an upgrade logs them. Only the proposal is refused now.
 - `REFUSED` was not the only state to answer 404. Seed 260953013362 had a node that knew of a deployment, refused its jar, and led a group whose log named none yet. The two agreed on no jars. Such a group now answers 429 whenever its node is behind.
 - A group below level 12 was to log a deployment without its settings, since the command would never make one then. In seed 260953013691 it did: a primary had reported level 12, and lost power before that had committed. Such a group now takes no deployment that has settings, and a report names only a committed level.
-- The rule was expected to shrink the product. It deleted 480 lines and added 1,170. The guesses were short; the agreement at the upgrade, the two commands' options, the findings and the stored form are not.
+- The rule was expected to shrink the product. It deleted about 480 lines and added about 1,180. The guesses were short; the agreement at the upgrade, the two commands' options, the findings and the stored form are not.
 - The test that was expected to fail for [the second restore](../../bugs/restore/second-restore-runs-the-old-jar-with-a-default.md) never restored the second history, which had no stream and so is chosen only by name. That showed when the test began to compare settings.
 
 ## What is left
@@ -58,7 +58,7 @@ Level 12 refuses some jars that earlier releases ran. A node used to exit if its
 
 ## Evidence
 
-The simulator's operator changes, renames and rolls back settings. Nodes restart with stray values and leftover names, forget their deployment, lose their disks, refuse their jar, and are upgraded from level 11. `OneJar` compares each committed run's setting with its log. 300 seeds had 832 switches, 98 rollbacks, 232 refusals and 117 groups that logged their files' settings, and none failed. The simulator's restores run no jars, so `FolderRestoreTest` and `DeployTest` cover those.
+The simulator's operator changes, renames and rolls back settings. Nodes restart with stray values and leftover names, forget their deployment, lose their disks, refuse their jar, and are upgraded from level 11. `OneJar` compares each committed run's setting with its log. 300 seeds had 832 switches, 98 rollbacks, 232 refusals and 117 groups that logged their files' settings, and none failed. The next 364 found the two bugs above. With those fixed, 1,200 from 260953013329 were clean. The simulator's restores run no jars, so `FolderRestoreTest` and `DeployTest` cover those.
 
 | Planted mistake | Caught by seed |
 |---|---|

@@ -50,11 +50,8 @@ public final class DeploymentRoutes {
     router.add("PUT", DeploymentCalls.JARS + "{sha256}", Access.OPERATOR, onLoop(this::upload));
   }
 
-  /** Settings are only for nodes and operators, since an earlier file may have held a secret. */
   private void newest(RouteRequest request, Responder out) {
-    DeploymentCalls.Known known = keeper.known();
-    boolean mayRead = request.granted() == Access.NODE || request.granted() == Access.OPERATOR;
-    out.respond(ok(mayRead ? known : known.withoutSettings()));
+    out.respond(ok(keeper.known().shownTo(request.granted())));
   }
 
   private void propose(RouteRequest request, Responder out) throws IOException {

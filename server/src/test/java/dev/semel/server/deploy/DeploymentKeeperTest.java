@@ -1,5 +1,6 @@
 package dev.semel.server.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,10 +17,12 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.api.Access;
 import dev.semel.server.apps.Applications;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.StatusJson;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -158,6 +161,16 @@ class DeploymentKeeperTest {
     ClusterMap map = ClusterMap.found(nodes, 1, Map.of(1, "1"));
     assertThatThrownBy(() -> keeper.propose(keeper.newest().next(jars, null), map, _ -> {}))
         .hasMessageContaining("from this release");
+  }
+
+  @Test
+  void onlyNodesAndOperatorsAreShownSettings() throws IOException {
+    keep(fee("31415926535"));
+    DeploymentCalls.Known known = start("").known();
+    assertThat(Access.values())
+        .filteredOn(
+            it -> new String(StatusJson.write(known.shownTo(it)), UTF_8).contains("31415926535"))
+        .containsExactly(Access.NODE, Access.OPERATOR);
   }
 
   private void assertRunsNoJar(DeploymentKeeper keeper, String why) {
