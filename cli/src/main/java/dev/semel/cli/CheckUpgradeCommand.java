@@ -10,6 +10,7 @@ import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.apps.outbox.ChainedCall;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.deploy.Deployer;
 import dev.semel.server.deploy.JarFiles;
@@ -63,7 +64,8 @@ final class CheckUpgradeCommand implements Callable<Integer> {
     try {
       return config.read();
     } catch (IllegalArgumentException refused) {
-      report.mend().add(String.valueOf(refused.getMessage()));
+      String why = String.valueOf(refused.getMessage());
+      report.mend().add(why.endsWith(ChainedCall.NO_CHOSEN_KEY) ? why + ". " + JarChecks.BEFORE_ONCE : why);
       report.unchecked().add("all else, until this version can read the cluster file");
       return null;
     }

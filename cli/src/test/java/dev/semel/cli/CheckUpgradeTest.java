@@ -197,7 +197,7 @@ class CheckUpgradeTest {
     List<String> calls = new ArrayList<>();
     IntStream.range(3, 1000).forEach(it -> calls.add(call(it, UUID.randomUUID(), "waiting")));
     calls.add(call(1000, "c-0-1-1000", "waiting"));
-    calls.add(call(1001, "settled", "unknown"));
+    calls.add(call(1001, UUID.randomUUID(), "unknown"));
     calls.add(call(1002, "answered", "outcome-pending"));
     answers.put(EFFECTS, calls.stream().collect(Collectors.joining(",", "{\"effects\":[", "]}")));
     answers.put("c-0-1-1002", "{\"effects\":[" + call(1003, "late", "in-doubt") + "]}");
@@ -207,6 +207,33 @@ class CheckUpgradeTest {
         .singleElement()
         .asString()
         .contains("c-0-1-1003");
+  }
+
+  @Test
+  void itNamesAnUnknownCallThatCouldNoLongerBeRepeated() {
+    answers.put(EFFECTS, "{\"effects\":[" + call(7, "lost", "unknown") + "]}");
+
+    assertThat(check().mend()).anyMatch(it -> it.contains("c-0-1-7") && it.contains("repeat"));
+  }
+
+  @Test
+  void itNamesAWebhookRouteThatChoosesAKeyWithACureThatTheOldNodesTake() throws IOException {
+    String webhook =
+        """
+        webhooks.courier.scheme = "stripe"
+        webhooks.courier.secret = "${env:PATH}"
+        webhooks.courier.app = "outbox"
+        webhooks.courier.key = "{order}"
+        webhooks.courier.input = '{"effects": [{"destination": "cards"}]}'
+        webhooks.courier.fill = { "effects.0.idempotencyKey" = "order" }
+        """;
+    Files.writeString(config, webhook + Files.readString(config));
+
+    assertThat(check().mend())
+        .singleElement()
+        .asString()
+        .contains("webhooks.courier", "effects.0.idempotencyKey")
+        .endsWith("and then drop the key");
   }
 
   @Test

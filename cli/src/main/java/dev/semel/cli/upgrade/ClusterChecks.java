@@ -29,9 +29,9 @@ public final class ClusterChecks {
   private static final Pattern GENERATED_KEY =
       Pattern.compile("[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
 
-  /** A call in another state is unknown already, or has its answer. */
-  private static final Set<String> TO_BE_SENT =
-      Set.of("waiting", "in-flight", "backing-off", "in-doubt");
+  /** A call in another state has its answer. */
+  private static final Set<String> UNANSWERED =
+      Set.of("waiting", "in-flight", "backing-off", "in-doubt", "unknown");
 
   private final ClusterStatus status;
   private final Reader reader;
@@ -128,7 +128,7 @@ public final class ClusterChecks {
     String id = call.path("id").asText();
     String key = call.path("idempotencyKey").asText();
     // Before keys were UUIDs, they were the effect's ID, perhaps with a nonce.
-    if (!TO_BE_SENT.contains(call.path("state").asText())
+    if (!UNANSWERED.contains(call.path("state").asText())
         || key.matches(Pattern.quote(id) + "(-[0-9a-f]{16})?")) {
       return;
     } else if (GENERATED_KEY.matcher(key).matches()) {
@@ -137,7 +137,7 @@ public final class ClusterChecks {
       report
           .mend()
           .add(
-              "the open call %s to %s has the chosen key %s, and would become unknown; let it end first, or settle it with `semel effects resolve`"
+              "the open call %s to %s has the chosen key %s, so after the upgrade it would be unknown and could not be repeated; let it end first, or settle it as `semel effects show` says"
                   .formatted(id, call.path("destination").asText(), key));
     }
   }
