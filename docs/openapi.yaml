@@ -1235,7 +1235,7 @@ components:
         op: { type: integer, format: int64, description: Only in a refusal. }
     Effect:
       type: object
-      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail, name, notAfter, cancelled, needsAnswer]
+      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail, name, notAfter, cancelled, needsAnswer, repeatable]
       additionalProperties: false
       properties:
         id: { $ref: "#/components/schemas/EffectId" }
@@ -1254,6 +1254,7 @@ components:
         notAfter: { type: string, description: Its deadline in ISO 8601. Empty if it has none. }
         cancelled: { type: boolean, description: "Whether it was cancelled, or its deadline has passed." }
         needsAnswer: { type: boolean, description: "Whether resolving it as succeeded needs a body, or body=none." }
+        repeatable: { type: boolean, description: "False if it can never be repeated, since another call may have used its idempotency key." }
         bodies:
           type: object
           description: Only if this effect or its key was asked for. Credentials in them are replaced by asterisks.

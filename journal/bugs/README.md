@@ -550,6 +550,7 @@
 | [A `detached` line at the end of the file was ignored](restore/appended-detached-line-is-ignored.md) | fixed |
 | [A backup that hears its primary does not tell of a detachment](restore/backup-with-a-primary-hides-a-detachment.md) | fixed |
 | [A bucket's replica at another port counted as the original](restore/bucket-copy-at-another-port-passes-for-complete.md) | fixed |
+| [A call is repeated while a dropped call with its `once` name may be running](restore/dropped-names-call-is-repeated-too-soon.md) | fixed |
 | [A call that a lost history had repeated was said never to have acted](restore/lost-repeat-reads-as-never-acted.md) | fixed |
 | [A call that ended inside a gap was in no finding](restore/findings-miss-a-call-that-ended-in-a-gap.md) | fixed |
 | [A cancellation that a restore dropped still withdrew a follow-on](restore/dropped-cancellation-still-withdraws-a-follow-on.md) | fixed |
@@ -599,6 +600,7 @@
 | [A refused take-over did not say that the old cluster was refusing commands](restore/refused-take-over-hides-its-drain.md) | fixed |
 | [A release forgot to ask for the address check](restore/release-forgets-the-address-check.md) | fixed |
 | [A release without receivers booked twice when the receiver came back](restore/release-without-receivers-books-twice.md) | fixed |
+| [A repeat takes the answer of a dropped call with its `once` name](restore/repeat-takes-a-dropped-names-answer.md) | fixed |
 | [A restart of all nodes during an upgrade is taken for a loss](restore/restart-during-an-upgrade-holds-messages.md) | fixed |
 | [A restore across a change of members halted nodes, some at every start](restore/restore-across-an-added-node-halts-nodes.md) | fixed |
 | [A restore applied one branch's entries to another's checkpoint](restore/restore-joins-two-branches.md) | fixed |

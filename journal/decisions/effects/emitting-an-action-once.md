@@ -28,7 +28,7 @@ Status: in force.
 | A stored `then` finds its name taken, and nobody can mend the built-in handler | The command is refused if it is taken already. Otherwise the follower is skipped, and it must have a `name` whose outcome says so. Its `otherwise` does not run, since the action has not failed. |
 | A group at level 11 | Emitting is refused with 429, and asking gives no. |
 
-**Restores.** The first plan carried a dropped history's row over as taken, and freed it for the chain that had emitted it. That needs a judge of which run is the twin. Without one, a handler that asks first skips its call and never hears an outcome, and one that does not ask fails for ever. So a restore writes a second row, *dropped*. The name is free, as the restored records say. Its call takes the ledger's outcome if there is one, and otherwise becomes unknown. Sending it under the equal key was rejected, because the twin's time does not bound when another run first used that key.
+**Restores.** The first plan carried a dropped history's row over as taken, and freed it for the chain that had emitted it. That needs a judge of which run is the twin. Without one, a handler that asks first skips its call and never hears an outcome, and one that does not ask fails for ever. So a restore writes a second row, *dropped*. The name is free, as the restored records say. Its call takes the ledger's outcome if there is one, and otherwise becomes unknown. Sending it under the equal key was rejected, because the twin's time does not bound when another run first used that key. An operator's `repeat` still did so, and [read the dropped call's answer](../../bugs/restore/repeat-takes-a-dropped-names-answer.md). It is now refused.
 
 A withdrawal that a restore drops had freed its name, so that call is reported as in doubt, and not as one that never acted.
 

@@ -65,7 +65,9 @@ final class CheckUpgradeCommand implements Callable<Integer> {
       return config.read();
     } catch (IllegalArgumentException refused) {
       String why = String.valueOf(refused.getMessage());
-      report.mend().add(why.endsWith(ChainedCall.NO_CHOSEN_KEY) ? why + ". " + JarChecks.BEFORE_ONCE : why);
+      report
+          .mend()
+          .add(why.endsWith(ChainedCall.NO_CHOSEN_KEY) ? why + ". " + JarChecks.BEFORE_ONCE : why);
       report.unchecked().add("all else, until this version can read the cluster file");
       return null;
     }

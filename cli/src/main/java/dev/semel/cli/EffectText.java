@@ -73,7 +73,13 @@ final class EffectText {
     switch (state) {
       case "unknown" -> {
         commands.add(succeeded + repeats, ifFound);
-        commands.add("  semel effects repeat " + id + repeats, "if they do not: send it again");
+        if (effect.path("repeatable").asBoolean(true)) {
+          commands.add("  semel effects repeat " + id + repeats, "if they do not: send it again");
+        } else {
+          commands.add(
+              "  make the call yourself, and resolve it",
+              "if they do not: another call may have used its key, so it cannot be repeated");
+        }
         commands.add(resolve + " --refused" + expect + repeats, "if they do not: give it up");
       }
       case "waiting", "backing-off", "in-doubt" -> {

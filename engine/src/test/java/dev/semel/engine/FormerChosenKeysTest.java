@@ -36,6 +36,7 @@ class FormerChosenKeysTest extends RestoreFixture {
 
   @Test
   void itCannotBeRepeatedBecauseAnEqualCallMayHaveSucceeded() {
+    assertThat(reportOfTheUnknown().repeatable()).isFalse();
     assertThat(group.ask(new GroupRequest.RepeatEffect(theUnknown(), 0)))
         .isInstanceOfSatisfying(
             GroupReply.Failure.class,

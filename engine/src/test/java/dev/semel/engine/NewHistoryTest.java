@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class NewHistoryTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
-
+  private boolean namesActions;
   private String suffix = "";
 
   private final class Chain implements Application {
@@ -57,7 +57,7 @@ class NewHistoryTest {
 
     private String call(Transaction tx, String step) {
       Effect effect = Effect.call("pay", "/step", (step + suffix).getBytes(UTF_8));
-      tx.emit(effect.then("next", step));
+      tx.emit((namesActions ? effect.once(step) : effect).then("next", step));
       return step;
     }
   }
@@ -423,6 +423,18 @@ class NewHistoryTest {
     assertThat(group.read("a1")).isEqualTo("200");
     assertThat(pay.actions).containsExactly("a1", "a2", "a3");
     assertThat(unknown()).hasSize(1);
+  }
+
+  @Test
+  void aChainWithStableOnceNamesNeedsNoOperatorEvenIfTheArchiveIsIncomplete() {
+    namesActions = true;
+    group.limits = group.limits.withStableNames(true);
+    start(DestinationKind.IDEMPOTENCY_KEY);
+
+    loseTheRest();
+
+    assertThat(group.read("a3")).isEqualTo("200");
+    assertThat(pay.actions).containsExactly("a1", "a2", "a3");
   }
 
   @ParameterizedTest

@@ -3,6 +3,8 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,8 +33,77 @@ class OnceRestoreTest extends OnceFixture {
     assertThat(emit(refund(3))).isEqualTo(409);
   }
 
+  @ParameterizedTest
+  @EnumSource(DestinationKind.class)
+  void itIsRepeatedOnlyWhereItCannotGetTheDroppedCallsAnswer(DestinationKind kind) {
+    emitADroppedNameAgain(kind);
+    boolean isKeyed = kind == DestinationKind.IDEMPOTENCY_KEY;
+    boolean isOffered = reportOfTheUnknown().repeatable();
+
+    repeatTheUnknown();
+
+    assertThat(heard).hasSameSizeAs(pay.actions).hasSize(isKeyed ? 1 : 2);
+    assertThat(isOffered).isEqualTo(!isKeyed);
+  }
+
   @Test
-  void thatHoldsForADroppedCallThatWasStillOpen() {
+  void noOperatorDecidesWhileTheDroppedCallMayStillBeRunning() {
+    start(DestinationKind.AT_MOST_ONCE);
+    long before = moment();
+    pay.losesReply = _ -> true;
+    emit(refund(1));
+    group.runSeconds(1);
+    archive().at(before).run();
+    group.release();
+    emit(refund(2));
+    group.runSeconds(1);
+
+    var listed = (GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, false, null, 9));
+    EffectReport held = listed.effects().getFirst();
+    group.ask(new GroupRequest.RepeatEffect(held.id(), 0));
+    resume();
+
+    assertThat(pay.actions).containsExactly("1");
+    assertThat(held.detail()).isEqualTo(EffectReport.UNDER_WAY);
+    theUnknown();
+  }
+
+  @Test
+  void aSecondRestoreDoesNotMakeItRepeatable() {
+    emitADroppedNameAgain(DestinationKind.IDEMPOTENCY_KEY);
+    outlastRetention();
+    long held = moment();
+    TestRestore first = archive();
+    archive().run();
+    resume();
+
+    first.at(held).followedBy(log()).run();
+    resume();
+
+    assertThatNoRepeatIsSent();
+  }
+
+  @Test
+  void norIsACallRepeatedWhoseNameALaterCallTookAfterItsDroppedWithdrawal() {
+    dropAWithdrawalAndASecondEmission(DestinationKind.IDEMPOTENCY_KEY);
+
+    assertThatNoRepeatIsSent();
+  }
+
+  @Test
+  void aDroppedWithdrawalOfANameThatNoOtherCallTookCanBeRepeated() {
+    start(DestinationKind.IDEMPOTENCY_KEY);
+    long open = emitAndWithdraw();
+    archive().at(open).run();
+    resume();
+
+    repeatTheUnknown();
+
+    assertThat(pay.actions).containsExactly("1");
+  }
+
+  @Test
+  void norIsTheNameOfADroppedCallThatWasStillOpenSentAgain() {
     start(DestinationKind.AT_MOST_ONCE);
     long before = moment();
     pay.losesReply = _ -> true;
@@ -48,7 +119,7 @@ class OnceRestoreTest extends OnceFixture {
   }
 
   @Test
-  void thatHoldsForACallThatBeganAndEndedInAGapOfTheArchive() {
+  void norThatOfACallThatBeganAndEndedInAGapOfTheArchive() {
     start(DestinationKind.AT_MOST_ONCE);
     long before = moment();
     emit(call(0));
@@ -118,19 +189,7 @@ class OnceRestoreTest extends OnceFixture {
 
   @Test
   void aDroppedWithdrawalDoesNotInviteARepeatOfANameThatWasEmittedAgain() {
-    start(DestinationKind.AT_MOST_ONCE);
-    pay.down = true;
-    emit(refund(1).named("first"));
-    long open = moment();
-    app.run(tx -> tx.cancel("first"));
-    group.runSeconds(2);
-    pay.down = false;
-    emit(refund(2));
-    group.runSeconds(20);
-    assertThat(pay.actions).containsExactly("2");
-
-    archive().at(open).run();
-    resume();
+    dropAWithdrawalAndASecondEmission(DestinationKind.AT_MOST_ONCE);
 
     assertThat(reportOfTheUnknown().detail()).contains("another history may have sent it");
   }
@@ -152,6 +211,50 @@ class OnceRestoreTest extends OnceFixture {
     assertThat(pay.actions).containsExactly("1");
     assertThat(group.unknownEffects()).isEqualTo(stableNames ? 0 : 1);
     assertThat(heard).hasSize(stableNames ? 2 : 1);
+  }
+
+  private void emitADroppedNameAgain(DestinationKind kind) {
+    start(kind);
+    group.startWithPay(kind); // The provider remembers its keys for the whole test.
+    long before = moment();
+    emit(refund(1));
+    group.runSeconds(1);
+    archive().at(before).run();
+    resume();
+    emit(refund(2));
+    group.runSeconds(1);
+  }
+
+  /** Returns a time at which the call was open. */
+  private long emitAndWithdraw() {
+    pay.down = true;
+    emit(refund(1).named("first"));
+    long open = moment();
+    app.run(tx -> tx.cancel("first"));
+    group.runSeconds(2);
+    pay.down = false;
+    return open;
+  }
+
+  private void dropAWithdrawalAndASecondEmission(DestinationKind kind) {
+    start(kind);
+    long open = emitAndWithdraw();
+    emit(refund(2));
+    group.runSeconds(20);
+    assertThat(pay.actions).containsExactly("2");
+
+    archive().at(open).run();
+    resume();
+  }
+
+  private void assertThatNoRepeatIsSent() {
+    int calls = pay.calls.size();
+    repeatTheUnknown();
+    assertThat(pay.calls).hasSize(calls);
+    assertThat(reportOfTheUnknown().repeatable()).isFalse();
+
+    resolveTheUnknownAsSucceeded();
+    assertThat(group.openEffects()).isZero();
   }
 
   /** Returns a time at which the chain's first call was open. */

@@ -51,12 +51,17 @@ final class EffectReports {
       "its handler chose its idempotency key, which this release never sends, and another call may have used that key;"
           + " look the key up in the service's records, make the call yourself if it is still wanted, and resolve this effect";
 
+  /** Why a keyed call that is {@link EffectProgress#NAME_DROPPED} cannot be repeated. */
+  static final String KEY_OF_A_DROPPED_CALL =
+      "a call that a restore dropped had the same once name and idempotency key, so a repeat could get that call's answer;"
+          + " look the key up in the service's records, make the call yourself under a new key if it is still wanted, and resolve this effect";
+
   private static final Map<EffectProgress, String> WORDS =
       Map.of(
           EffectProgress.CHOSEN_KEY,
           CHOSEN_KEY,
           EffectProgress.NAME_DROPPED,
-          "it was not sent, because a history that a restore dropped has emitted its once name; the restore's findings list that call");
+          "a history that a restore dropped has emitted its once name, and may have made this call or another under it; the restore's findings list that call");
 
   /** Why an effect cannot be repeated or resolved yet. */
   private static final String MAY_BE_RUNNING =
@@ -125,9 +130,9 @@ final class EffectReports {
     }
     Status status =
         new Status(state, effect.attempts(), mayHaveActed, mayHaveEarlierCall(effect), detail);
-    EffectRow row =
-        withCaution(
-            effect.row(),
+    EffectRow row = effect.row();
+    String caution =
+        caution(
             unanswered.mayBeRunning(effect.sequence, ports.nanos()),
             formerPrimaries.nodes().apply(effect.sequence));
     Bodies bodies =
@@ -138,6 +143,7 @@ final class EffectReports {
         destinationState.channel(),
         effect.sequence,
         row,
+        caution,
         status,
         maybeSentUnlogged(),
         bodies,
@@ -177,18 +183,14 @@ final class EffectReports {
    * Whether an earlier primary had this effect, or a cluster that a restore replaced had its twin.
    */
   private boolean isOfEarlierPrimary(long sequence, EffectRow row) {
-    return sequence <= inheritedThrough || doubts.covers(row);
+    return sequence <= inheritedThrough
+        || doubts.covers(row)
+        || row.progress().equals(EffectProgress.NAME_DROPPED);
   }
 
-  /** Puts an unknown effect's reason in words, and adds that its call may be running, if so. */
-  private static EffectRow withCaution(EffectRow row, boolean mayBeRunning, List<Integer> silent) {
-    if (!(row.progress() instanceof EffectProgress.Unknown unknown)) {
-      return row;
-    }
-    String why = WORDS.getOrDefault(unknown, unknown.why());
-    String caution =
-        !silent.isEmpty() ? "; " + mayWake(silent) : mayBeRunning ? "; " + MAY_BE_RUNNING : "";
-    return row.with(new EffectProgress.Unknown(why + caution));
+  /** What follows an unknown effect's reason if its call may be running, or else nothing. */
+  private static String caution(boolean mayBeRunning, List<Integer> silent) {
+    return !silent.isEmpty() ? "; " + mayWake(silent) : mayBeRunning ? "; " + MAY_BE_RUNNING : "";
   }
 
   Supplier<List<ListedEffect>> describing(
@@ -217,14 +219,20 @@ final class EffectReports {
                   boolean underWay =
                       !earlierCallsEnded && isOfEarlierPrimary(stored.sequence(), stored.row());
                   Status status = new Status(state, 0, mayHaveActed, underWay, why);
-                  EffectRow row =
-                      withCaution(
-                          stored.row(),
-                          running.contains(stored.sequence()),
-                          silent.apply(stored.sequence()));
+                  EffectRow row = stored.row();
+                  String caution =
+                      caution(running.contains(stored.sequence()), silent.apply(stored.sequence()));
                   Bodies bodies = withBodies ? bodiesOf(row, replies.get(stored.sequence())) : null;
                   return ListedEffect.of(
-                      report(channel, stored.sequence(), row, status, unlogged, bodies, nowSeconds),
+                      report(
+                          channel,
+                          stored.sequence(),
+                          row,
+                          caution,
+                          status,
+                          unlogged,
+                          bodies,
+                          nowSeconds),
                       row);
                 })
             .toList();
@@ -234,6 +242,7 @@ final class EffectReports {
       DestinationChannel channel,
       long sequence,
       EffectRow row,
+      String caution,
       Status known,
       Predicate<EffectRow> maybeSentUnlogged,
       @Nullable Bodies bodies,
@@ -241,7 +250,7 @@ final class EffectReports {
     Status status =
         known.state() == State.CLOSED
             ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), false, "")
-            : withLogged(row, known);
+            : withLogged(row, caution, known);
     Terms terms = Objects.requireNonNullElse(row.intent().terms(), new Terms("", 0));
     return new EffectReport(
         channel.effectId(sequence),
@@ -265,6 +274,7 @@ final class EffectReports {
         terms.hasDeadline() ? Instant.ofEpochMilli(terms.notAfterMillis()).toString() : "",
         row.isCancelled(),
         row.needsAnswer(),
+        !row.mayShareKey(),
         bodies);
   }
 
@@ -285,14 +295,19 @@ final class EffectReports {
             Excerpt.of(answer.body(), EffectRow.SHOWN_BYTES, answer.truncated()));
   }
 
-  private static Status withLogged(EffectRow row, Status known) {
+  private static Status withLogged(EffectRow row, String caution, Status known) {
     return switch (row.progress()) {
       // While an earlier primary's call may be running, the effect is shown as in flight. An
       // operator who saw "unknown" would check the service's records before that call had ended.
       case EffectProgress.Unknown _ when known.underWay() ->
           new Status(State.IN_FLIGHT, known.attempts(), true, true, EffectReport.UNDER_WAY);
-      case EffectProgress.Unknown(String why) ->
-          new Status(State.UNKNOWN, known.attempts(), true, false, why);
+      case EffectProgress.Unknown unknown ->
+          new Status(
+              State.UNKNOWN,
+              known.attempts(),
+              true,
+              false,
+              WORDS.getOrDefault(unknown, unknown.why()) + caution);
       case EffectProgress.Answered(ServiceAnswer answer) when row.isKeptRefusal() ->
           new Status(
               State.REFUSED,

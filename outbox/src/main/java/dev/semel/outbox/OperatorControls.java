@@ -176,8 +176,10 @@ public final class OperatorControls {
     if (isMarkingRestored()) {
       // A later primary would take the repeated effect for one of the copy that has no mark yet.
       return "the effects of the restored copy are still being read; try again";
-    } else if (effect.row().intent().hasChosenKey()) {
-      return EffectReports.CHOSEN_KEY;
+    } else if (effect.row().mayShareKey()) {
+      return effect.row().hasOnceKey()
+          ? EffectReports.KEY_OF_A_DROPPED_CALL
+          : EffectReports.CHOSEN_KEY;
     }
     return effect.stage() == Stage.PARKED
         ? reports.unseenCall(effect, repeat.repeats())

@@ -76,6 +76,11 @@ final class CarriedRows {
         name.droppedRow(), OnceName.value(), Collections.max(List.of(least, idempotencyRetention)));
   }
 
+  /** Whether this restore or an earlier one has noted the name. */
+  boolean hasName(OnceName name) {
+    return read(name.droppedRow()) != null;
+  }
+
   /** Notes a call whose generated key a run of the new history may draw again. */
   void addUsedKey(EffectRow call, Duration keyLifetime) {
     byte[] key = UsedKeys.rowKey(call);

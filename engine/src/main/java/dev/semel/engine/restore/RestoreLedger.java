@@ -406,6 +406,18 @@ final class RestoreLedger {
 
   /** The progress that an effect which is open in the restored state must go on from. */
   EffectProgress fateOf(EffectId id, String destination, EffectRow row) {
+    EffectProgress fate = ownFateOf(id, destination, row);
+    if (!(fate instanceof EffectProgress.Unknown) || !row.hasOnceKey()) {
+      return fate;
+    }
+    // Any other reason would let an operator repeat it under a key that another call may have used.
+    OnceName name = OnceName.of(row);
+    return row.mayShareKey() || (name != null && carried.hasName(name))
+        ? EffectProgress.NAME_DROPPED
+        : fate;
+  }
+
+  private EffectProgress ownFateOf(EffectId id, String destination, EffectRow row) {
     if (isSettled(row)) {
       return row.progress();
     }

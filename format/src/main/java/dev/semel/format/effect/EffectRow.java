@@ -68,6 +68,14 @@ public record EffectRow(
         && (progress instanceof EffectProgress.Plain || progress instanceof EffectProgress.Marked);
   }
 
+  /**
+   * Whether another call may have used its idempotency key. A repeat could then get that call's
+   * answer, and read as a success though it did nothing.
+   */
+  public boolean mayShareKey() {
+    return intent.hasChosenKey() || (hasOnceKey() && progress.equals(EffectProgress.NAME_DROPPED));
+  }
+
   /** Its own method and headers, with its trace among those. */
   public @Nullable Shape shapeAsSent() {
     byte[] trace = fields.bytes(EffectField.TRACE);
@@ -88,7 +96,7 @@ public record EffectRow(
         || (lineage != null && lineage.call() != Lineage.NO_CALL && !lineage.forked());
   }
 
-  boolean hasOnceKey() {
+  public boolean hasOnceKey() {
     return fields.bytes(EffectField.ONCE_KEY).length > 0;
   }
 

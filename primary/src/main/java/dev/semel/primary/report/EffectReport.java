@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param notAfter its deadline in ISO 8601, or empty
  * @param cancelled whether it was cancelled, or its deadline has passed
  * @param needsAnswer whether it is resolved as succeeded only with a word on the answer's body
+ * @param repeatable false if it can never be repeated, since another call may have used its key
  * @param bodies null unless this one effect or its key was asked for, since they may be personal
  */
 public record EffectReport(
@@ -41,6 +42,7 @@ public record EffectReport(
     String notAfter,
     boolean cancelled,
     boolean needsAnswer,
+    boolean repeatable,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bodies bodies) {
   /**
    * What is sent, and the service's last answer. Each is null if there is none, or it was not kept.
@@ -102,6 +104,7 @@ public record EffectReport(
         notAfter,
         cancelled,
         needsAnswer,
+        repeatable,
         shown);
   }
 

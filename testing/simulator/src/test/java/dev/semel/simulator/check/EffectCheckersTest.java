@@ -215,6 +215,7 @@ class EffectCheckersTest {
             "",
             false,
             false,
+            true,
             null);
     return new Event.Answered(
         new Attempt(1, 1, 0, request, null),
