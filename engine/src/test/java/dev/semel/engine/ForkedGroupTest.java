@@ -69,7 +69,7 @@ class ForkedGroupTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTrimmedLogForksExactlyIfTheArchiveReachesItsFirstUncomparedView(boolean reaches) {
-    long firstOp = group.commit + 1;
+    long firstOp = group.commit + 1L;
     beginWithoutReading();
     group.order("unarchived");
     beginWithoutReading();
@@ -82,7 +82,7 @@ class ForkedGroupTest {
 
   @Test
   void thatOpOutlastsADetachment() {
-    long firstOp = group.commit + 1;
+    long firstOp = group.commit + 1L;
     beginWithoutReading();
     group.ask(new SetDetached(true, true, "outage"));
     group.order("unarchived");
@@ -96,7 +96,7 @@ class ForkedGroupTest {
 
   @Test
   void thatOpOutlastsTheUseOfAnotherArchive() {
-    long firstOp = group.commit + 1;
+    long firstOp = group.commit + 1L;
     beginWithoutReading();
     group.ask(new SetDetached(true, true, "moved"));
     archive = 2;
@@ -166,7 +166,7 @@ class ForkedGroupTest {
 
   @Test
   void anEarlierReleasesFlagProvesNoFork() {
-    long flaggedOp = group.commit + 1;
+    long flaggedOp = group.commit + 1L;
     unmatchedOp = ArchiveProgress.UNREAD;
     logAsAnEarlierRelease(
         group.primary.attachment().with(new Attachment.Sighting(0, false, true, flaggedOp)));
