@@ -172,7 +172,6 @@ public final class Engine {
             group,
             primaryLog,
             ports,
-            limits,
             requests,
             recovered,
             applier -> assemble(group, primaryLog, recovered.rows, ports, applier));

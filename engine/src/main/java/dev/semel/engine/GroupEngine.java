@@ -12,7 +12,6 @@ import dev.semel.outbox.Outbox;
 import dev.semel.outbox.limit.RateBroker;
 import dev.semel.primary.due.DueIndex;
 import dev.semel.primary.port.GroupId;
-import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.MessageCounts;
@@ -83,7 +82,6 @@ public final class GroupEngine {
   private final GroupId group;
   private final PrimaryLog primaryLog;
   private final PrimaryPorts ports;
-  private final Limits limits;
   private final RequestQueue requests;
   private final RateBroker rates;
   private final RecoveredState recovered;
@@ -109,14 +107,12 @@ public final class GroupEngine {
       GroupId group,
       PrimaryLog primaryLog,
       PrimaryPorts ports,
-      Limits limits,
       RequestQueue requests,
       RecoveredState recovered,
       Function<Applier, Parts> assemble) {
     this.group = group;
     this.primaryLog = primaryLog;
     this.ports = ports;
-    this.limits = limits;
     this.requests = requests;
     this.rates = new RateBroker(group.groupCount(), ports.nanos());
     this.recovered = recovered;

@@ -39,14 +39,13 @@ class ChaosTest {
     List<String> shared = new ArrayList<>();
     List<List<String>> runs = new ArrayList<>();
     for (String name : new Scenarios.Names()) {
-      if (name.equals(LONGEST)) {
-        continue;
-      } else if (Scenarios.named(List.of(name)).get(name).sharesItsRun()) {
+      if (Scenarios.named(List.of(name)).get(name).sharesItsRun()) {
         shared.add(name);
       } else if (!name.equals(UPGRADE)) {
         runs.add(List.of(name));
       }
     }
+    shared.remove(LONGEST);
     runs.addAll(0, shared.stream().gather(Gatherers.windowFixed(SCENARIOS_A_RUN)).toList());
     runs.addFirst(List.of(LONGEST));
     return runs.stream();

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -175,15 +176,16 @@ final class OnceApp implements Application, Checker {
 
   @Override
   public void observe(Event event) {
-    if (event instanceof Event.Begun(ObservedCall call)
-        && byIntent.get(call.intent()) instanceof Action action) {
+    if (event instanceof Event.Begun(ObservedCall call) && byIntent.containsKey(call.intent())) {
+      Action action = Objects.requireNonNull(byIntent.get(call.intent()));
       action.sent.add(call.id());
       if (action.sent.size() > 1 + action.freed.size()) {
         throw new Violation(ONE_EFFECT, describe(action) + " was sent as " + action.sent);
       }
     } else if (event instanceof Event.Acted acted
         && acted.succeeded()
-        && byIntent.get(acted.call().intent()) instanceof Action action) {
+        && byIntent.containsKey(acted.call().intent())) {
+      Action action = Objects.requireNonNull(byIntent.get(acted.call().intent()));
       if (action.done != null) {
         throw new Violation(ONE_EFFECT, acted + " repeats " + action.done);
       }
