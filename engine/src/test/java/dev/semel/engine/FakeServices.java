@@ -62,6 +62,9 @@ final class FakeServices implements Sender {
     /** How long a call waits before its first byte. */
     long connectMillis;
 
+    /** How long it then takes to arrive, which no stop can prevent. */
+    long travelMillis;
+
     boolean down;
     Result.Failed whileDown = REFUSED;
 
@@ -156,6 +159,7 @@ final class FakeServices implements Sender {
             later.accept(() -> then.accept(CallStop.STOPPED));
             return;
           }
+          Runnable arrive = () -> {
           service.calls.add(text);
           Result.OfSend failure = admit(service, channel, true);
           Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
@@ -164,6 +168,8 @@ final class FakeServices implements Sender {
           if (delayMillis > 0 || !(service.withholdsAnswers && scripted == null)) {
             after(delayMillis, () -> then.accept(result));
           }
+};
+ if (service.travelMillis == 0) { arrive.run(); } else { after(service.travelMillis, arrive); }
         });
   }
 

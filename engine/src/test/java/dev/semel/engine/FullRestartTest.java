@@ -332,7 +332,7 @@ class FullRestartTest {
     EffectId id = ((GroupReply.Done) group.order("o")).effects().getFirst();
     group.runSeconds(1);
     int snapshot = group.commit;
-    pay.connectMillis = 5_000;
+    pay.travelMillis = 5_000;
     group.ask(new GroupRequest.SetPaused("pay", false));
     group.runSeconds(1);
     assertThat(pay.sent).hasSize(1);

@@ -48,6 +48,18 @@ class SilentPrimaryTest {
     assertThat(group.ask(resolve(id))).isInstanceOf(GroupReply.Effects.class);
   }
 
+  /** Its successor forgets it once it has answered, so a pause after that must hold no call. */
+  @Test
+  void aCallThatWaitsForItsConnectionEndsWithItsView() {
+    FakeServices.Service pay = group.services.get("pay");
+    pay.connectMillis = 500;
+    group.order("o");
+    assertThat(pay.sent).hasSize(1);
+
+    group.newView().runSeconds(5);
+    assertThat(pay.calls).isEmpty();
+  }
+
   @Test
   void laterEffectsCanBeDecidedMeanwhile() {
     orderWithNoAnswer();

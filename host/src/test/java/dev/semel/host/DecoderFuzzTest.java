@@ -145,7 +145,8 @@ class DecoderFuzzTest {
                 900,
                 70,
                 5_000,
-                -4_000)),
+                -4_000,
+                List.of(0, 200))),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }

@@ -167,6 +167,7 @@ public final class FailureDetector {
     from.lastPosition = envelope.position();
     from.vouched = vouched;
     from.nodeHealth = heartbeat.nodeHealth();
+    cluster.setLedGroups(envelope.fromNode(), heartbeat.ledGroups());
     from.admitted =
         rollbackDetector.admitsHeartbeat(
             envelope.position(), heartbeat.checkedOffset(), heartbeat.vouched());
@@ -408,7 +409,8 @@ public final class FailureDetector {
             recorder.checkedBy(node),
             rollbackDetector.checkedOffsetOf(to.lastPosition.disk()),
             clock.nanos(),
-            to.link.echoNanos(clock.nanos()))
+            to.link.echoNanos(clock.nanos()),
+ List.copyOf(cluster.ledGroups))
         .writeTo(body);
     frames.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }

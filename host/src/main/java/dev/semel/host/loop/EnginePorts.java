@@ -12,6 +12,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Sender;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.vsr.log.Members;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -29,6 +30,7 @@ record EnginePorts(
     Supplier<AgreedTime> agreedClock,
     Supplier<Confirmations> viewConfirmations,
     KnownCluster cluster,
+    Supplier<Members> members,
     Executor readers,
     GroupExecutor executor,
     Sender sender,
@@ -66,7 +68,7 @@ record EnginePorts(
 
   @Override
   public boolean mayBePaused(int otherNode) {
-    return cluster.seek(otherNode);
+    return cluster.seek(otherNode, executor.group, members.get());
   }
 
   @Override

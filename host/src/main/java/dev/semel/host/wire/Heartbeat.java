@@ -3,6 +3,7 @@ package dev.semel.host.wire;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.DurablePosition;
+import java.util.List;
 
 /**
  * What a node tells each peer, many times a second, whatever the number of their groups.
@@ -19,6 +20,7 @@ import dev.semel.host.disk.DurablePosition;
  * @param rememberedCheck the latest {@code checkedOffset} that the recipient has sent, or 0
  * @param sentNanos the time by the sender's own clock
  * @param echoNanos the recipient's latest {@code sentNanos}, plus the time since that arrived
+ * @param ledGroups see {@code KnownCluster.ledGroups}. An earlier release neither sends nor reads it.
  */
 public record Heartbeat(
     long wallMillis,
@@ -32,13 +34,15 @@ public record Heartbeat(
     long checkedOffset,
     long rememberedCheck,
     long sentNanos,
-    long echoNanos) {
+    long echoNanos,
+    List<Integer> ledGroups) {
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out.varint(wallMillis));
     vouched.writeTo(out);
     nodeHealth.writeTo(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
     out.varint(checkedOffset).varint(rememberedCheck).int64(sentNanos).int64(echoNanos);
+    out.list(ledGroups, (group, item) -> item.varint(group));
   }
 
   public static Heartbeat readFrom(ByteReader in) {
@@ -54,6 +58,7 @@ public record Heartbeat(
         in.varint(),
         in.varint(),
         in.int64(),
-        in.int64());
+        in.int64(),
+        in.hasMore() ? in.list(ByteReader::varint32) : List.of());
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StoppedCalls implements CallStop {
   private final Set<Long> sequences = ConcurrentHashMap.newKeySet();
   private volatile boolean all;
+  private boolean hasViewEnded;
 
   @Override
   public boolean stops(long sequence) {
@@ -34,7 +35,13 @@ public final class StoppedCalls implements CallStop {
     return sequence -> stops(sequence) || ports.isOverdue(terms);
   }
 
+  /** A successor that has heard from this node takes it that no further call will begin here. */
+  public void onViewEnded() {
+    hasViewEnded = true;
+    all = true;
+  }
+
   void setAll(boolean held) {
-    all = held;
+    all = held || hasViewEnded;
   }
 }

@@ -415,6 +415,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   public void stop() {
+    destinationState.stoppedCalls().onViewEnded();
     spooled.discardAll();
   }
 

@@ -66,7 +66,8 @@ public final class FormerPrimaries {
 
   /**
    * Logs this primary before its first call, and forgets those that have answered. One that has
-   * left the group, as by healing, counts until its node is heard or removed.
+   * left the group, as by healing, counts until its node is removed, or is heard and no longer
+   * leads. Either sign shows that its view has ended, which stops the calls that had not begun.
    */
   public void advance(boolean busy, long nowNanos) {
     boolean forgot =

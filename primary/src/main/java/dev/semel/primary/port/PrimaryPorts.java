@@ -42,7 +42,10 @@ public interface PrimaryPorts {
     return (_, _) -> true;
   }
 
-  /** Whether a node belongs to the cluster, and is not being heard. */
+  /**
+   * Whether a node belongs to the cluster, and is not being heard, or has left this group without
+   * ending the view that it led.
+   */
   default boolean mayBePaused(int otherNode) {
     return false;
   }

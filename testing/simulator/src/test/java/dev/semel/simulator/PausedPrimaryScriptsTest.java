@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Network;
+import dev.semel.host.status.GroupStatus;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
@@ -21,6 +22,7 @@ import dev.semel.simulator.world.FakeNetwork.Route;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,23 +179,54 @@ class PausedPrimaryScriptsTest {
     semel.services.beforeNextWrite(primary.node(), () -> primary.process().stallLoops(40 * SECOND));
     var effect = ((GroupReply.Done) call(Provider.SMS, 0)).effects().getFirst();
     semel.run(30 * SECOND);
-    Machine successor =
-        backups.stream()
-            .filter(it -> ScriptedCluster.status(it, group).orElseThrow().report() != null)
-            .findAny()
-            .orElseThrow();
 
-    assertThat(semel.ask(successor, group, new GroupRequest.RepeatEffect(effect, 0)))
+    assertThat(semel.ask(successor(), group, new GroupRequest.RepeatEffect(effect, 0)))
         .isInstanceOfSatisfying(
             GroupReply.Failure.class,
             it -> assertThat(it.detail()).contains("nodes [" + primary.node() + "] led this"));
   }
 
+  /** Outside the group it cannot answer in any view, and only its heartbeats speak for it. */
+  @Test
+  void norOnceTheGroupHasMovedOffThatNode() {
+    start(FeatureLevel.HIGHEST, 6);
+    semel.services.beforeNextWrite(primary.node(), () -> primary.process().stallLoops(50 * SECOND));
+    var effect = ((GroupReply.Done) call(Provider.SMS, 0)).effects().getFirst();
+    semel.run(5 * SECOND);
+    List<Integer> others = backups.stream().map(Machine::node).toList();
+    semel.assign(List.of(others, others), Set.of());
+    semel.run(30 * SECOND);
+    GroupRequest repeat = new GroupRequest.RepeatEffect(effect, 0);
+
+    assertThat(ScriptedCluster.status(successor(), group).orElseThrow().members())
+        .noneMatch(it -> it.node() == primary.node());
+    assertThat(writtenNanos).isEmpty();
+    assertThat(semel.ask(successor(), group, repeat))
+        .isInstanceOfSatisfying(
+            GroupReply.Failure.class,
+            it -> assertThat(it.detail()).contains("nodes [" + primary.node() + "] led this"));
+
+    semel.run(50 * SECOND);
+    assertThat(writtenNanos).hasSize(1);
+    assertThat(semel.ask(successor(), group, repeat)).isInstanceOf(GroupReply.Effects.class);
+  }
+
+  private Machine successor() {
+    return backups.stream()
+        .filter(it -> ScriptedCluster.status(it, group).map(GroupStatus::report).isPresent())
+        .findAny()
+        .orElseThrow();
+  }
+
   private void start(int level) {
+    start(level, 5);
+  }
+
+  private void start(int level, int nodes) {
     var declared =
         List.of(FakeServices.declare(Provider.CARDS), FakeServices.declare(Provider.SMS));
     semel =
-        new ScriptedCluster(5, 2, 1, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
+        new ScriptedCluster(nodes, 2, 1, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
     // The map's group is read every second, and so never sleeps.
     group = 1 - MapAuthority.groupIn(semel.cluster.machine(1).data().map());
     primary = semel.primary(group);

@@ -118,7 +118,12 @@ public final class FakeProcess {
 
   /** Gives one thread a task that keeps it waiting for so long, while the others run on. */
   public void block(WorkerLoop thread, long nanos) {
-    thread.execute(() -> ((FakeThread) thread).freeAtNanos += nanos);
+    FakeThread blocked = (FakeThread) thread;
+    thread.execute(
+        () -> {
+          blocked.freeAtNanos += nanos;
+          blocked.blockedUntilNanos = blocked.freeAtNanos;
+        });
   }
 
   /** For so long, each task takes its thread this much processor time. */
@@ -174,6 +179,7 @@ public final class FakeProcess {
     private long busyNanos;
     private long freeAtNanos;
     private long stuckUntilNanos;
+    private long blockedUntilNanos;
 
     /** The wake-ups since the last report, and the time for which pauses have held them up. */
     private int waits;
@@ -256,7 +262,7 @@ public final class FakeProcess {
       long taskNanos = !costs ? 0 : world.now() < slowUntilNanos ? slowTaskNanos : usualTaskNanos;
       freeAtNanos = world.now();
       for (int turn = world.prng().between(1, 4); turn > 0; turn--) {
-        if (!tasks.isEmpty() && !isPaused() && world.now() >= stuckUntilNanos) {
+        if (!tasks.isEmpty() && !isPaused() && world.now() >= Math.max(stuckUntilNanos, blockedUntilNanos)) {
           freeAtNanos += taskNanos;
           busyNanos += taskNanos;
           cpuNanos += taskNanos;
