@@ -237,6 +237,7 @@
 | [A fail-over left hundreds of answered at-most-once calls unknown](effects/answered-calls-become-unknown.md) | fixed |
 | [A first retry waited behind every effect that kept failing](effects/first-retry-waits-behind-stuck-effects.md) | fixed |
 | [A first retry waits behind a batch that has begun to fail](effects/first-retry-waits-behind-a-bad-batch.md) | fixed |
+| [A former primary could still call after it had been heard](effects/former-primary-calls-after-it-was-heard.md) | fixed |
 | [A gateway's own reply passes for the provider's verdict](effects/gateway-passes-for-the-provider.md) | fixed |
 | [A gateway's page counted as a success](effects/html-page-without-its-type-succeeds.md) | fixed |
 | [A hand-over made every refusal that waited for a release unknown](effects/hand-over-makes-held-refusals-unknown.md) | fixed |

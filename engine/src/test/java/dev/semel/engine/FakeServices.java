@@ -159,17 +159,23 @@ final class FakeServices implements Sender {
             later.accept(() -> then.accept(CallStop.STOPPED));
             return;
           }
-          Runnable arrive = () -> {
-          service.calls.add(text);
-          Result.OfSend failure = admit(service, channel, true);
-          Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
-          Result.OfSend result = scripted == null ? act(service, channel, call, text) : scripted;
-          long delayMillis = service.delayMillis.applyAsLong(text);
-          if (delayMillis > 0 || !(service.withholdsAnswers && scripted == null)) {
-            after(delayMillis, () -> then.accept(result));
+          Runnable arrive =
+              () -> {
+                service.calls.add(text);
+                Result.OfSend failure = admit(service, channel, true);
+                Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
+                Result.OfSend result =
+                    scripted == null ? act(service, channel, call, text) : scripted;
+                long delayMillis = service.delayMillis.applyAsLong(text);
+                if (delayMillis > 0 || !(service.withholdsAnswers && scripted == null)) {
+                  after(delayMillis, () -> then.accept(result));
+                }
+              };
+          if (service.travelMillis == 0) {
+            arrive.run();
+          } else {
+            after(service.travelMillis, arrive);
           }
-};
- if (service.travelMillis == 0) { arrive.run(); } else { after(service.travelMillis, arrive); }
         });
   }
 

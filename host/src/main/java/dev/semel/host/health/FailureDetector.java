@@ -410,7 +410,7 @@ public final class FailureDetector {
             rollbackDetector.checkedOffsetOf(to.lastPosition.disk()),
             clock.nanos(),
             to.link.echoNanos(clock.nanos()),
- List.copyOf(cluster.ledGroups))
+            List.copyOf(cluster.ledGroups))
         .writeTo(body);
     frames.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }

@@ -20,7 +20,8 @@ import java.util.List;
  * @param rememberedCheck the latest {@code checkedOffset} that the recipient has sent, or 0
  * @param sentNanos the time by the sender's own clock
  * @param echoNanos the recipient's latest {@code sentNanos}, plus the time since that arrived
- * @param ledGroups see {@code KnownCluster.ledGroups}. An earlier release neither sends nor reads it.
+ * @param ledGroups see {@code KnownCluster.ledGroups}. An earlier release neither sends nor reads
+ *     it.
  */
 public record Heartbeat(
     long wallMillis,

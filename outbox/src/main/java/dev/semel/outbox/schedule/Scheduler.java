@@ -300,6 +300,7 @@ public final class Scheduler {
         } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
           resume(effect);
         } else {
+          withdrawals.explainWait(effect);
           effect.waitOn(nowNanos + SECOND_NANOS);
           queue.add(effect);
         }

@@ -46,6 +46,9 @@ public record Withdrawals(
     ProgressLog progress,
     LongSupplier reservedThrough,
     LongConsumer onWithdrawn) {
+  private static final String CLOCKS_DISAGREE =
+      "the clocks of the group's nodes do not show whether its deadline has passed;"
+          + " set them, or start the absent nodes";
 
   /** Adds an effect's rows to the entry that emits it. */
   public void onEmitted(OpenEffect effect) {
@@ -110,6 +113,16 @@ public record Withdrawals(
         ? isUndone(effect) || effect.isRecalled()
         : (isUndone(effect) || effect.isBeingRepeated())
             && (ports.isOverdue(termsOf(effect)) || cancellations.covers(effect));
+  }
+
+  /** Tells operators if an effect can neither be sent nor withdrawn for want of a known time. */
+  public void explainWait(OpenEffect effect) {
+    if (effect.hasTerms
+        && !effect.row().isCancelled()
+        && ports.isOverdue(termsOf(effect))
+        && stops(effect)) {
+      effect.explain(CLOCKS_DISAGREE);
+    }
   }
 
   /** What {@link #stops} becomes for a sender, which may be on another thread. */

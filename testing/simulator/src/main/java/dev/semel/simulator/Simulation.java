@@ -84,6 +84,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -285,11 +286,12 @@ public final class Simulation {
     awaitService("progress once faults stop", history::unfinished);
 
     if (world.prng().nextBoolean()) {
-      nemesis.beginPermanentFaults();
+      Set<Integer> gone = nemesis.beginPermanentFaults();
       DueByMostClocks clocks = new DueByMostClocks(cluster);
       operator.onNodesGone(
           (group, deadline) ->
-              clocks.isUndecidable(deadline, world.now(), logs.of(group).getLast().members()));
+              clocks.isUndecidable(
+                  deadline, world.now(), logs.of(group).getLast().members(), gone));
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     }

@@ -9,6 +9,7 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Network;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
@@ -172,6 +173,34 @@ class PausedPrimaryScriptsTest {
     assertTellsTheTime();
   }
 
+  @Test
+  void aDeadlineThatABareMajorityDisputesWaitsAndSaysWhy() {
+    start(FeatureLevel.HIGHEST);
+    var down =
+        new ServiceTrouble(
+            Provider.CARDS, ServiceTrouble.ANY_NODE, CallFault.REFUSED_CONNECTION, 1);
+    semel.services.begin(down);
+    call(Provider.CARDS, 5_000);
+    backups.subList(2, 4).forEach(Machine::kill);
+    backups.getFirst().setWallError(-DAY_MILLIS);
+    semel.run(10 * SECOND);
+    semel.services.end(down);
+    semel.run(30 * SECOND);
+    assertThat(openEffects())
+        .singleElement()
+        .satisfies(it -> assertThat(it.detail()).contains("clocks"));
+
+    backups.getFirst().setWallError(0);
+    semel.run(5 * SECOND);
+    assertThat(openEffects()).noneMatch(it -> it.state() == EffectReport.State.BACKING_OFF);
+    assertThat(writtenNanos).isEmpty();
+  }
+
+  private List<EffectReport> openEffects() {
+    GroupRequest list = new GroupRequest.ListEffects(null, false, null, 10);
+    return ((GroupReply.Effects) semel.ask(primary, group, list)).effects();
+  }
+
   /** Its heartbeats go on, so only its silence in the new view shows that it may yet call. */
   @Test
   void noOperatorRepeatsACallWhileTheLoopThatWasToWriteItHangs() {
@@ -226,7 +255,8 @@ class PausedPrimaryScriptsTest {
     var declared =
         List.of(FakeServices.declare(Provider.CARDS), FakeServices.declare(Provider.SMS));
     semel =
-        new ScriptedCluster(nodes, 2, 1, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
+        new ScriptedCluster(
+            nodes, 2, 1, HostSettings.DEFAULTS.withFeatureLevel(level), 0, declared);
     // The map's group is read every second, and so never sleeps.
     group = 1 - MapAuthority.groupIn(semel.cluster.machine(1).data().map());
     primary = semel.primary(group);

@@ -12,6 +12,7 @@ import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Members;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -64,13 +65,30 @@ public final class DueByMostClocks implements Checker {
         && LongStream.of(clocks).anyMatch(it -> it <= wallMillis);
   }
 
-  /** The same, by these members' clocks at this true time. */
-  public boolean isUndecidable(long wallMillis, long nanos, Members members) {
-    return isUndecidable(
-        wallMillis,
-        Machine.WALL_ORIGIN_MILLIS + nanos / World.MILLI,
-        members.slots().stream().mapToLong(it -> cluster.machine(it.node()).wallMillis()).toArray(),
-        members.size());
+  /**
+   * Whether a wrong clock leaves the members that are still there with no majority on either side
+   * of a time. They would see the same if the others' clocks were the wrong ones.
+   */
+  static boolean isDisputed(long wallMillis, long trueMillis, long[] presentClocks, int members) {
+    long passed = LongStream.of(presentClocks).filter(it -> it > wallMillis).count();
+    return 2 * Math.max(passed, presentClocks.length - passed) <= members
+        && LongStream.of(presentClocks)
+            .filter(it -> Math.abs(it - trueMillis) > RIGHT_MILLIS)
+            .anyMatch(it -> (it > wallMillis) != (trueMillis > wallMillis));
+  }
+
+  /** Either, by these members' clocks at this true time. */
+  public boolean isUndecidable(long wallMillis, long nanos, Members members, Set<Integer> gone) {
+    long trueMillis = Machine.WALL_ORIGIN_MILLIS + nanos / World.MILLI;
+    return isUndecidable(wallMillis, trueMillis, clocksOf(members, Set.of()), members.size())
+        || isDisputed(wallMillis, trueMillis, clocksOf(members, gone), members.size());
+  }
+
+  private long[] clocksOf(Members members, Set<Integer> except) {
+    return members.slots().stream()
+        .filter(it -> !except.contains(it.node()))
+        .mapToLong(it -> cluster.machine(it.node()).wallMillis())
+        .toArray();
   }
 
   private void check(Decision decision, long dueMillis) {

@@ -16,6 +16,7 @@ import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -120,10 +121,10 @@ public final class Nemesis {
     return context.isOver() && context.isQuiet();
   }
 
-  /** Begins the faults that never heal. The cluster must be whole. */
-  public void beginPermanentFaults() {
+  /** Begins the faults that never heal, and returns their nodes. The cluster must be whole. */
+  public Set<Integer> beginPermanentFaults() {
     Machine primary = somePrimary();
-    new PermanentFaults(context).begin(primary == null ? chooseVictim() : primary);
+    return new PermanentFaults(context).begin(primary == null ? chooseVictim() : primary);
   }
 
   private void continueLater() {

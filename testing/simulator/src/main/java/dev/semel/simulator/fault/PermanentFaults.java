@@ -9,6 +9,8 @@ import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Members;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Faults that never heal, and touch only a minority. The rest are up and connected, so they must
@@ -17,7 +19,8 @@ import java.util.List;
 record PermanentFaults(FaultContext context) {
   private static final long FOREVER_NANOS = 3600 * World.SECOND;
 
-  void begin(Machine victim) {
+  /** Returns the minority's nodes. */
+  Set<Integer> begin(Machine victim) {
     int most = context.cluster.shape().groupSize() / 2;
     int nextPrimary = context.prng.chance(0.7) ? nextPrimaryAfter(victim) : victim.node();
     // A machine with undetected damage may drop out at any time, so it joins the minority.
@@ -39,6 +42,7 @@ record PermanentFaults(FaultContext context) {
         cutSomeLinks(faulty);
       }
     }
+    return candidates.stream().limit(count).map(Machine::node).collect(Collectors.toSet());
   }
 
   /** The node that is next in line for a group that the machine leads; else the machine's own. */

@@ -262,7 +262,9 @@ public final class FakeProcess {
       long taskNanos = !costs ? 0 : world.now() < slowUntilNanos ? slowTaskNanos : usualTaskNanos;
       freeAtNanos = world.now();
       for (int turn = world.prng().between(1, 4); turn > 0; turn--) {
-        if (!tasks.isEmpty() && !isPaused() && world.now() >= Math.max(stuckUntilNanos, blockedUntilNanos)) {
+        if (!tasks.isEmpty()
+            && !isPaused()
+            && world.now() >= Math.max(stuckUntilNanos, blockedUntilNanos)) {
           freeAtNanos += taskNanos;
           busyNanos += taskNanos;
           cpuNanos += taskNanos;
