@@ -31,6 +31,7 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
   private static final String METHOD = "(GET|POST|PUT|PATCH|DELETE)";
   private static final Pattern LISTED =
       Pattern.compile(METHOD + "(\\|" + METHOD + ")*( (/(\\*|[^/*?{\\s]+))+( [^/\\s]\\S*)*)?");
+  private static final Pattern FORM_NAME = Pattern.compile("(\\w[\\w.-]*(\\[.*])?)?");
 
   /** For a service that has no preset, whose operator says that it honours keys. */
   static final ApiOperations ALL_REPEATABLE =
@@ -160,7 +161,9 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
           (query < 0 ? text : text + "&" + target.substring(query + 1)).split("[&;]", -1)) {
         String[] sides = pair.split("=", 2);
         String name = unescaped(sides[0]);
-        if (all.has(name)) {
+        if (!FORM_NAME.matcher(name).matches()) {
+          return MissingNode.getInstance(); // The provider may see a parameter that this does not.
+        } else if (all.has(name)) {
           all.putArray(name); // A repeated parameter is there, and has no one value.
         } else {
           all.put(name, sides.length == 1 ? "" : unescaped(sides[1]));
