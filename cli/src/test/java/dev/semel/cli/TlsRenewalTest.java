@@ -86,6 +86,32 @@ class TlsRenewalTest extends ProcessTest {
         .contains("stands for the account of destinations.bank");
   }
 
+  @Test
+  void nodesThatRefuseAnotherAuthorityStillForwardToEachOther() throws Exception {
+    Credentials before = new Credentials(folder.resolve("before"));
+    Credentials other = new Credentials(folder.resolve("other"));
+    cluster.configure("groups = 1\nloops = 1\nsecurity.directory = 'certs'\n", 3);
+    Authority.complete(other, cluster.file().nodes());
+    Run.on(cluster, "certs").succeeded();
+    Credentials files = cluster.file().credentials();
+    Files.createDirectories(before.folder());
+    copy(files, before, "ca.pem", "client.token");
+    cluster.startAll();
+
+    copy(other, files, "ca.pem");
+    for (URI node : cluster.urls()) {
+      onceConnected(
+          () ->
+              assertThat(get(node, "/metrics", before).bodyText())
+                  .contains("semel_tls_warnings 1.0"));
+    }
+
+    for (URI node : cluster.urls()) {
+      HttpResponse answer = get(node, "/v1/apps/outbox/k/version", before);
+      assertThat(answer.status()).as(answer.bodyText()).isEqualTo(200);
+    }
+  }
+
   private static String settingsFor(String service) {
     return """
       groups = 1

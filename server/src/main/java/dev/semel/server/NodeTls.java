@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import dev.semel.host.port.Loop;
 import dev.semel.http.LiveTls;
+import dev.semel.http.TlsContents;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.security.TlsWatch;
@@ -17,11 +18,14 @@ final class NodeTls {
   /** The node's certificate, with the cluster's authority. Null without security. */
   final @Nullable LiveTls own;
 
+  /** For calls to other nodes' HTTP ports. It has only the authorities that {@link #own} took. */
+  private final @Nullable LiveTls trust;
+
   NodeTls(ClusterFile file, int node) throws IOException {
     Credentials credentials = file.credentials();
     own = credentials == null ? null : new LiveTls(credentials.mutualTls(node));
     watch.add(own, Rule.SIGNED_BY_ITS_AUTHORITY);
-    watch.add(credentials == null ? null : credentials.trust(), Rule.ANY);
+    trust = credentials == null ? null : credentials.trust();
     watch.add(file.webhooks().tls(), Rule.ANY);
     file.destinations().forEach(destination -> destination.watchTls(watch));
     file.remotes().forEach(remote -> watch.add(remote.tls(), Rule.ANY));
@@ -30,6 +34,13 @@ final class NodeTls {
   /** Looks now, and from then on in a thread that may wait for the disk. */
   void follow(Loop thread) {
     watch.look(Instant.now());
+    TlsContents taken = own == null ? null : own.contents();
+    if (taken != null && trust != null) {
+      TlsContents authorities = new TlsContents(trust.files(), taken.authorityPem(), "", "");
+      if (!authorities.equals(trust.contents())) {
+        trust.replace(authorities);
+      }
+    }
     thread.schedule(TlsWatch.PERIOD.toNanos(), () -> follow(thread));
   }
 
