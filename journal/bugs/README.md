@@ -80,6 +80,7 @@
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
 | [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
+| [Beside a paused node, ignored events shut out those with a route](applications/hanging-peer-starves-routed-events.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |
 | [Deployments halted nodes whose disks were full](applications/deploy-halts-nodes-on-full-disks.md) | fixed |
 | [Listing messages hung in a moving backlog](applications/messages-list-hangs-in-a-backlog.md) | fixed |
@@ -266,6 +267,7 @@
 | [A paused destination sent again once its kind was changed](effects/new-kind-ends-a-pause.md) | fixed |
 | [A paused primary was forgotten once its group had moved](effects/paused-primary-leaves-its-group.md) | fixed |
 | [A payment at a card reader got a verdict too early](effects/stripe-reader-timeout-reads-as-refused.md) | fixed |
+| [A payment whose request was misread counted as moving no money](effects/unread-request-passes-for-an-offer.md) | fixed |
 | [A pending outcome that is due cannot be discarded](effects/due-outcome-cannot-be-discarded.md) | fixed |
 | [A planned stop dropped a keyed provider's refusals](effects/planned-stop-drops-keyed-declines.md) | fixed |
 | [A planned stop drops keyed refusals beyond 8 MiB](effects/planned-stop-drops-large-declines.md) | fixed |
@@ -365,6 +367,7 @@
 | [One repeat sent equal calls twice](effects/one-repeat-sends-equal-calls-twice.md) | fixed |
 | [One resolve of several equal calls refused some](effects/bulk-resolve-of-equal-calls-fails.md) | fixed |
 | [One wrong clock spoilt signatures and the ages of keys](effects/wrong-clock-stops-signed-calls.md) | fixed |
+| [PayPal orders for a card form or a bank's page waited for an operator](effects/paypal-card-fields-order-waits.md) | fixed |
 | [PayPal's preset misreads two replies](effects/paypal-preset-misreads-two-replies.md) | fixed |
 | [Paying a paid Stripe invoice read as refused](effects/stripe-paid-invoice-reads-as-refused.md) | fixed |
 | [Pending outcomes on disk waited for a service that they did not need](effects/pending-outcomes-wait-behind-retries.md) | fixed |
@@ -446,6 +449,7 @@
 | [A forwarding node gave up on a slow query](network/forwarder-gives-up-on-a-slow-query.md) | fixed |
 | [A gzip body whose checksum failed passed as whole](network/bad-gzip-passes-as-whole.md) | fixed |
 | [A hand-over ended a wait with 202 before its timeout](network/hand-over-ends-waits-early.md) | fixed |
+| [A node that refused a new authority could no longer forward](network/refused-authority-stops-forwarding.md) | fixed |
 | [A node with no majority took over a second to refuse](network/slow-refusal.md) | fixed |
 | [A node without a majority took 3 s to refuse](network/minority-node-refuses-after-3-s.md) | fixed |
 | [A node without tokens served its records under any name](network/any-host-name-is-served.md) | fixed |

@@ -24,7 +24,7 @@ Status: fixed.
 - *A flood of ignored events.* They share rounds, which are at least 10 ms apart. With 50 ms, a provider that sends one event at a time waited 54 ms for each.
 - *A peer's filter reads a field that is not valid Unicode.* That threw, which would have halted the node. It now counts as a match.
 
-**Cost.** An ignored event waits for up to two rounds: about 10 ms, or 2 s beside a peer that is silent but refuses no connection.
+**Cost.** An ignored event waits for up to two rounds: about 10 ms, or 1 s [when a peer begins to hang](hanging-peer-starves-routed-events.md).
 
 **What remains.** An event is ignored if it comes before any node has its route, or while all that have it are a minority which this node has never heard with it.
 

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerRoutes {
   public static final String PATH = "/v1/event-filters";
 
-  /** A silent node delays each ignored event by up to twice this. */
+  /** A node that begins to hang delays ignored events by up to this. */
   public static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** Events that arrive within this time after one round of questions share the next. */
@@ -54,6 +54,15 @@ public final class PeerRoutes {
 
   /** Each is told the nodes that answered a round which began after it was added. */
   private List<Consumer<Set<Integer>>> waiting = new ArrayList<>();
+
+  /** The nodes that have an open question. */
+  private final Set<Integer> asked = new HashSet<>();
+
+  /**
+   * The nodes that neither answered their last question nor refused it. No round waits for them,
+   * since waiting events take the port's memory from those that have a route.
+   */
+  private final Set<Integer> hanging = new HashSet<>();
 
   private boolean isAsking;
 
@@ -126,21 +135,37 @@ public final class PeerRoutes {
     waiting = new ArrayList<>();
     Set<Integer> answered = new HashSet<>(Set.of(self));
     ClusterMap now = map.get();
-    CompletableFuture<?>[] answers =
-        (now == null ? List.<NodeEntry>of() : now.nodes())
-            .stream()
-                .filter(node -> node.id() != self)
-                .map(
-                    node ->
-                        ask.apply(node)
-                            .thenAcceptAsync(it -> onAnswer(node.id(), it, answered), loop))
-                .toArray(CompletableFuture[]::new);
+    List<CompletableFuture<?>> awaited = new ArrayList<>();
+    for (NodeEntry node : now == null ? List.<NodeEntry>of() : now.nodes()) {
+      if (node.id() != self && asked.add(node.id())) {
+        CompletableFuture<?> end = question(node, answered);
+        if (!hanging.remove(node.id())) {
+          awaited.add(end);
+        }
+      }
+    }
     var _ =
-        CompletableFuture.allOf(answers)
+        CompletableFuture.allOf(awaited.toArray(CompletableFuture[]::new))
             .whenComplete((_, _) -> loop.execute(() -> endRound(served, answered)));
   }
 
+  private CompletableFuture<?> question(NodeEntry node, Set<Integer> answered) {
+    CompletableFuture<?> end =
+        ask.apply(node)
+            .whenCompleteAsync((_, _) -> asked.remove(node.id()), loop)
+            .thenAccept(answer -> onAnswer(node.id(), answer, answered));
+    loop.schedule(
+        TIMEOUT.toNanos() / 2,
+        () -> {
+          if (!end.isDone()) {
+            hanging.add(node.id());
+          }
+        });
+    return end;
+  }
+
   private void onAnswer(int node, HttpResponse answer, Set<Integer> answered) {
+    hanging.remove(node);
     if (answer.status() == 200) {
       heard.put(node, StatusJson.read(answer.body(), Filters.class));
       answered.add(node);

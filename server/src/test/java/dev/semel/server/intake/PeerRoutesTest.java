@@ -33,6 +33,9 @@ class PeerRoutesTest {
   /** A node that is absent here is silent. */
   private final Map<Integer, HttpResponse> answers = new HashMap<>();
 
+  /** The next answers of the nodes that refuse no connection, and are slow. */
+  private final Map<Integer, CompletableFuture<HttpResponse>> hanging = new HashMap<>();
+
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<String> verdicts = new ArrayList<>();
   private ClusterMap map;
@@ -113,6 +116,36 @@ class PeerRoutesTest {
     assertThat(questions).isEqualTo(2 * 4);
   }
 
+  @Test
+  void aNodeThatHangsDelaysOneRoundAndIsHeardWhenItReturns() {
+    answers.remove(5);
+    hanging.put(5, new CompletableFuture<>());
+    offer("refund");
+    runTasks();
+    assertThat(verdicts).isEmpty();
+    hanging.put(5, new CompletableFuture<>()).completeExceptionally(new IOException("late"));
+    runTasks();
+    assertThat(verdicts).containsExactly(DROPPED);
+
+    questions = 0;
+    offer("refund");
+    runTasks();
+    offer("refund");
+    runTasks();
+    assertThat(verdicts).containsExactly(DROPPED, DROPPED, DROPPED);
+    assertThat(questions).as("node 5 has one open question").isEqualTo(2 * 3 + 1);
+
+    hanging.put(5, new CompletableFuture<>()).complete(WITHOUT);
+    runTasks();
+    verdicts.clear();
+    offer("refund");
+    runTasks();
+    assertThat(verdicts).as("it is awaited again").isEmpty();
+    hanging.get(5).complete(WITH);
+    runTasks();
+    assertThat(verdicts.getFirst()).contains("node 5 has one");
+  }
+
   private String verdictOn(String type) {
     verdicts.clear();
     offer(type);
@@ -138,7 +171,8 @@ class PeerRoutesTest {
     questions++;
     return answers.containsKey(node.id())
         ? CompletableFuture.completedFuture(answers.get(node.id()))
-        : CompletableFuture.failedFuture(new IOException("no answer"));
+        : hanging.getOrDefault(
+            node.id(), CompletableFuture.failedFuture(new IOException("no answer")));
   }
 
   private static HttpResponse routesFor(String type) {
