@@ -1,5 +1,9 @@
 package dev.semel.server.config;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.naturalOrder;
+import static java.util.stream.Collectors.joining;
+
 import dev.semel.api.Settings;
 import dev.semel.format.JarSettings;
 import dev.semel.server.destinations.Secrets;
@@ -33,5 +37,27 @@ public final class ApplicationSecrets {
           }
         });
     return new Settings(values);
+  }
+
+  /** Writes each secret that a text quotes as its reference, since a jar's error may quote one. */
+  public static String conceal(String text, JarSettings written, Path folder) {
+    Secrets secrets = new Secrets(folder, System.getenv());
+    // The longest goes first, because it may hold a shorter one.
+    Map<String, String> references =
+        new TreeMap<>(comparingInt(String::length).reversed().thenComparing(naturalOrder()));
+    for (JarSettings.Setting setting : written.all()) {
+      for (Matcher found = REFERENCE.matcher(setting.value()); found.find(); ) {
+        try {
+          references.put(secrets.expand(found.group()), found.group());
+        } catch (IllegalArgumentException absent) {
+          // No jar was given it.
+        }
+      }
+    }
+    return references.isEmpty()
+        ? text
+        : Pattern.compile(references.keySet().stream().map(Pattern::quote).collect(joining("|")))
+            .matcher(text)
+            .replaceAll(it -> Matcher.quoteReplacement(references.get(it.group())));
   }
 }

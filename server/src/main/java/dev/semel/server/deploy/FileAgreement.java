@@ -92,9 +92,9 @@ final class FileAgreement {
         others.forEach(this::poll);
       }
     } else if (awaitsSettings() && map != null) {
-      List<String> excess = SettingsFindings.excessIn(requireNonNull(subject.settings()));
-      if (!excess.isEmpty()) {
-        obstacle = excess.getFirst();
+      List<String> findings = SettingsFindings.unloggableIn(requireNonNull(subject.settings()));
+      if (!findings.isEmpty()) {
+        obstacle = String.join("; ", findings);
         return;
       }
       others.stream()

@@ -14,6 +14,8 @@ import dev.semel.server.config.ApplicationSecrets;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -201,11 +203,18 @@ public final class NodeJars implements JarStore {
       loader.preloader().await(LONGEST_PRELOAD.minusNanos(System.nanoTime() - startNanos));
       return apps;
     } catch (ExecutionException e) {
+      String why = jars + " cannot start: " + e.getCause();
       if (e.getCause() instanceof IllegalArgumentException refusal) {
-        throw refusal;
+        why = String.valueOf(refusal.getMessage());
+      } else {
+        StringWriter stack = new StringWriter();
+        e.getCause().printStackTrace(new PrintWriter(stack));
+        LOG.warn(
+            "{} cannot start: {}",
+            jars,
+            ApplicationSecrets.conceal(stack.toString(), settings, folder()));
       }
-      LOG.warn("{} cannot start", jars, e.getCause());
-      throw new BadSetting(jars + " cannot start: " + e.getCause());
+      throw new BadSetting(ApplicationSecrets.conceal(why, settings, folder()));
     } catch (TimeoutException | InterruptedException e) {
       loading.cancel(true);
       throw new BadSetting(jars + " did not start within " + LONGEST_LOAD.toSeconds() + " s");
@@ -217,14 +226,17 @@ public final class NodeJars implements JarStore {
         jars.stream()
             .flatMap(jar -> loader.load(jar.name(), files.pathOf(jar.sha256())).stream())
             .toList();
-    Path folder = config.toAbsolutePath().resolveSibling("");
     Map<String, Settings> settings = new TreeMap<>();
     for (Application app : found) {
-      settings.put(app.name(), ApplicationSecrets.fill(written, app.name(), folder));
+      settings.put(app.name(), ApplicationSecrets.fill(written, app.name(), folder()));
     }
     Map<String, Handlers> apps = applications.register(found, settings);
     loader.preloader().add(found);
     return apps;
+  }
+
+  private Path folder() {
+    return config.toAbsolutePath().resolveSibling("");
   }
 
   private void onDeployed(Deployment it) {

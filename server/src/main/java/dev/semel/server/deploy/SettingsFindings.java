@@ -45,9 +45,12 @@ public final class SettingsFindings {
                     it.application().equals(Handlers.OUTBOX)
                         || file.remotes().stream()
                             .anyMatch(r -> r.name().equals(it.application())));
-    return Stream.of(unreadIn(settings, jarApps), secretsIn(settings), excessIn(settings))
-        .flatMap(List::stream)
+    return Stream.concat(unreadIn(settings, jarApps).stream(), unloggableIn(settings).stream())
         .toList();
+  }
+
+  static List<String> unloggableIn(JarSettings settings) {
+    return Stream.concat(secretsIn(settings).stream(), excessIn(settings).stream()).toList();
   }
 
   static boolean isRead(Setting setting, Map<String, Handlers> apps) {

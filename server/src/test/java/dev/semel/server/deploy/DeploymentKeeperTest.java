@@ -8,6 +8,7 @@ import dev.semel.api.Application;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.app.NodeApplications;
+import dev.semel.app.NodeApplications.Standing;
 import dev.semel.format.Deployment;
 import dev.semel.format.Deployment.Jar;
 import dev.semel.format.JarSettings;
@@ -50,6 +51,7 @@ class DeploymentKeeperTest {
     @Override
     public void register(Registry registry, Settings settings) {
       var _ = settings.number("fee", 0);
+      var _ = settings.text("api-key", "");
     }
   }
 
@@ -79,6 +81,8 @@ class DeploymentKeeperTest {
   private final EventLoopGroup loops = Transport.loops("calls", 1);
   private NodeApplications applications;
   private List<Jar> jars;
+  private MapKeeper maps;
+  private FileAgreement agreement;
 
   @BeforeEach
   void storeJar() throws IOException {
@@ -132,13 +136,27 @@ class DeploymentKeeperTest {
   }
 
   @Test
+  void anUpgradeLogsNoLiteralSecret() throws IOException {
+    keep(null);
+    DeploymentKeeper keeper = start("api-key = 'sk_live_0123456789'");
+    assertThat(standingAfterAgreeingAlone()).isEqualTo(Standing.SETTINGS_LISTED);
+    assertThat(agreement.warning()).contains("settings.billing.api-key looks like a secret");
+    assertThat(keeper.newest().hasSettings()).isFalse();
+    assertThat(applications.isBehind()).isFalse();
+
+    Files.writeString(folder.resolve("key"), "sk_live_0123456789");
+    start("api-key = '${file:key}'");
+    assertThat(standingAfterAgreeingAlone()).isEqualTo(Standing.SETTINGS_AGREED);
+  }
+
+  @Test
   void aRestoredNodeRefusesThemUntilSettingsAreLogged() throws IOException {
     Deployment restored = Deployment.NONE.next(jars, null);
     new JarFiles(folder).keepRestored(restored);
-    assertRunsNoJar(start("commission = 30"), "which has no value for fee");
+    assertRunsNoJar(start("commission = 30"), "which has no value for api-key, fee");
     start("fee = 30");
     assertThat(fee()).isEqualTo(30);
-    assertRunsNoJar(start("commission = 30"), "which has no value for fee");
+    assertRunsNoJar(start("commission = 30"), "which has no value for api-key, fee");
 
     keep(fee("30"));
     start("commission = 30");
@@ -150,7 +168,7 @@ class DeploymentKeeperTest {
     DeploymentKeeper keeper = start("commission = 30");
     applications.onCommitted(Deployment.NONE.next(jars, null));
     keeper.loadStored();
-    assertRunsNoJar(keeper, "which has no value for fee");
+    assertRunsNoJar(keeper, "which has no value for api-key, fee");
   }
 
   @Test
@@ -177,6 +195,15 @@ class DeploymentKeeperTest {
     assertThat(applications.isBehind()).isTrue();
     assertThat(applications.installed().apps()).isEmpty();
     assertThat(keeper.warnings()).singleElement().asString().contains(why, "semel deploy");
+  }
+
+  private Standing standingAfterAgreeingAlone() throws IOException {
+    var nodes = ClusterFile.read(folder.resolve("cluster.toml")).nodes();
+    maps.start(ClusterMap.found(nodes, 1, Map.of(1, "1")));
+    for (int i = 0; i < 100; i++) {
+      agreement.tick();
+    }
+    return applications.installed().standing();
   }
 
   private long fee() {
@@ -207,7 +234,8 @@ class DeploymentKeeperTest {
     Idle idle = new Idle();
     Random random = new Random(1);
     OperatorClient calls = new OperatorClient(loops.next(), null, () -> null);
-    MapKeeper maps = new MapKeeper(file.node(1), file.nodes(), calls, idle, random, idle);
+    maps = new MapKeeper(file.node(1), file.nodes(), calls, idle, random, idle);
+    agreement = new FileAgreement(applications, maps, calls, idle, _ -> {});
     var keeper =
         new DeploymentKeeper(applications, store, maps, calls, idle::submitOwn, idle, random);
     keeper.loadStored();

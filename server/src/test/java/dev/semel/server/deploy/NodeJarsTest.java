@@ -36,6 +36,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeJarsTest {
+  /** Quotes a setting in a refusal, or in another error. */
+  public static final class Quoter implements Application {
+    @Override
+    public String name() {
+      return "quoter";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      var _ = settings.number("pin", 0);
+      throw new IllegalStateException("cannot reach " + settings.text("url", ""));
+    }
+  }
+
   @TempDir private Path folder;
 
   private final Applications loader = new Applications(_ -> {});
@@ -95,6 +109,20 @@ class NodeJarsTest {
     String backup = "\nbackup = { url = 'archive', key = '" + "k".repeat(32) + "' }";
     assertThatThrownBy(() -> start(file + backup, true, false))
         .hasMessageContaining("settings.spinner.greeting looks like a secret");
+  }
+
+  @Test
+  void aJarsErrorQuotesNoSecretThatTheNodeHasFilledIn() throws IOException {
+    Jars.of(folder, Quoter.class);
+    Files.writeString(folder.resolve("secret"), "hunter2\n");
+    for (String name : List.of("pin", "url")) {
+      String file = "['Quoter.jar']\nsettings.quoter." + name + " = 'ada:${file:secret}'";
+      assertThat(start(file, false, false).warnings())
+          .singleElement()
+          .asString()
+          .contains("ada:${file:secret}")
+          .doesNotContain("hunter2");
+    }
   }
 
   @Test
