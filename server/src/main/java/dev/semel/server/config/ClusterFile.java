@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.api.Settings;
+import dev.semel.app.Handlers;
 import dev.semel.format.JarSettings;
 import dev.semel.primary.port.Limits;
 import dev.semel.server.apps.remote.RemoteSettings;
@@ -100,16 +101,24 @@ public record ClusterFile(
 
   /**
    * Reads the applications' settings from a cluster file, or from a file that has nothing else. A
-   * misspelt table is refused, since its settings would otherwise take their defaults.
+   * misspelt table, or none at all, is refused, since settings would otherwise take their defaults.
    */
   public static JarSettings settingsToDeploy(Path file) throws IOException {
     SettingsTable top = new SettingsTable(parse(file), file.toAbsolutePath().resolveSibling(""));
-    if (top.has("nodes")) {
-      return read(file).writtenSettings;
+    boolean isClusterFile = top.has("nodes");
+    if (isClusterFile) {
+      var _ = read(file);
     }
     try {
-      JarSettings settings = settings(top.table("settings"));
-      top.refuseUnknown();
+      SettingsTable tables = top.table("settings");
+      JarSettings settings = settings(tables);
+      if (!isClusterFile) {
+        top.refuseUnknown();
+      }
+      if (!top.has("settings") || tables.names().equals(List.of(Handlers.OUTBOX))) {
+        throw new BadSetting(
+            "it has no settings of a jar. Leave --settings out to keep the deployed ones, or give an empty [settings.APP] to remove them all");
+      }
       return settings;
     } catch (IllegalArgumentException e) {
       throw new BadSetting(file + ": " + e.getMessage());

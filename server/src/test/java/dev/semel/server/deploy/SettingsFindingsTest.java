@@ -79,6 +79,18 @@ class SettingsFindingsTest {
         .hasMessageContaining("setings");
   }
 
+  @Test
+  void aFileThatSaysNothingOfSettingsDoesNotRemoveThemAll() throws IOException {
+    String cluster = "[[nodes]]\nid = 1\nhttp = '127.0.0.1:1'\npeer = '127.0.0.1:2'\n";
+    for (String text : List.of("", cluster, cluster + "[settings.outbox]\n")) {
+      assertThatThrownBy(() -> ClusterFile.settingsToDeploy(write(text)))
+          .hasMessageContaining("has no settings of a jar");
+    }
+    for (String text : List.of("settings = {}", cluster + "[settings.billing]")) {
+      assertThat(ClusterFile.settingsToDeploy(write(text))).isEqualTo(JarSettings.NONE);
+    }
+  }
+
   private Path write(String text) throws IOException {
     return Files.writeString(folder.resolve("file.toml"), text);
   }
