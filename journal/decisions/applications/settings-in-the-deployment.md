@@ -32,7 +32,7 @@ A deployment is jars and settings. A primary runs handlers only if its node has 
 | Logging the settings takes a number, and collides with an operator's deployment | It takes none. A deployment with settings comes after the same without. |
 | A leftover name stops an upgraded node | It is left out if the node has run these jars, or a peer runs them with the rest. The jars are then registered again without it, so that they cannot read it later. |
 | A restored folder passes for an upgraded one; or a blank node joins the restored cluster, and does | A restore of jars with no settings marks its folder, whatever it undoes. A blank node needs a peer that runs the jars. |
-| A literal secret enters the log at the upgrade, and the monitor's token reads it | The status has no settings, and `/v1/deployment` gives them only to nodes and operators. The check before an upgrade names such values, and a deployment refuses new ones. The test is a guess, but a wrong refusal has a cure that always works: a reference. |
+| A literal secret enters the log at the upgrade, and the monitor's token reads it | The status has no settings, and `/v1/deployment` gives them only to nodes and operators. The check before an upgrade names such values, the upgrade [logs none](../../bugs/applications/upgrade-logs-a-literal-secret.md), and a deployment refuses new ones. The test is a guess, but a wrong refusal has a cure that always works: a reference. |
 | Every checkpoint rewrites the group's fields | At most 32 KiB of settings, twice. A deployment's entry is the only one that holds them. |
 | `[settings.Outbox]` starts a node that has no jars, and every call gets a final 400, [as it once did](../../bugs/applications/misspelt-outbox-table-starts-a-node.md) | A node that refuses its file, and knows of no deployment, leads no group and runs no outbox. It still replicates. |
 
