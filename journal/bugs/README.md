@@ -18,6 +18,7 @@
 | [A command that read many records halted its primary](applications/command-holds-all-that-it-reads.md) | fixed |
 | [A command with a random record name never committed](applications/fresh-record-name-never-commits.md) | fixed |
 | [A distant worker got one run in each request](applications/distant-worker-gets-one-run-a-request.md) | fixed |
+| [A file with no settings reset them all](applications/empty-file-resets-every-setting.md) | fixed |
 | [A fill changed text that was not UTF-8](applications/fill-changes-text-that-is-not-utf-8.md) | fixed |
 | [A filled call was dropped during a rolling restart](applications/fill-is-dropped-during-a-rolling-restart.md) | fixed |
 | [A full table of messages never drained](applications/full-message-table-never-drains.md) | fixed |
@@ -27,6 +28,7 @@
 | [A hung disk got a sound handler barred on every node](applications/hung-disk-bars-a-sound-handler.md) | fixed |
 | [A jar that drops a setting's fallback takes the default](applications/dropped-fallback-takes-a-default.md) | fixed |
 | [A jar's classes were not found by name](applications/jar-classes-not-found-by-name.md) | fixed |
+| [A jar's error showed a secret in the status and the log](applications/jars-error-quotes-a-secret.md) | fixed |
 | [A key was refused long after its worker was back](applications/healthy-worker-is-refused-after-a-pause.md) | fixed |
 | [A list of a key's records named an op at which some had expired](applications/list-names-an-op-that-expires-its-records.md) | fixed |
 | [A long answer withdrew the call that it was to fill](applications/long-answer-withdraws-its-fill.md) | fixed |
@@ -78,6 +80,7 @@
 | [An enum's stuck initialiser froze its node](applications/stuck-initialiser-freezes-the-node.md) | fixed |
 | [An event dropped a guard of the outbox](applications/event-drops-an-outbox-guard.md) | fixed |
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
+| [An upgrade put a literal secret into the log and the archive](applications/upgrade-logs-a-literal-secret.md) | fixed |
 | [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Beside a paused node, ignored events shut out those with a route](applications/hanging-peer-starves-routed-events.md) | fixed |
@@ -812,6 +815,7 @@
 
 | Page | Status |
 |---|---|
+| [A copy through a Map loses its record's renames](values/copy-through-a-map-loses-its-renames.md) | accepted |
 | [A bare map lost an entry whose key was written like another](values/top-level-map-keys-are-unchecked.md) | fixed |
 | [A bean with only getters ran with null](values/getter-only-bean-runs-with-null.md) | fixed |
 | [A class could not change two kinds of its own records](values/own-records-refused.md) | fixed |
