@@ -629,6 +629,7 @@
 | [A short-lived history made the archive's checks fail for good](restore/short-lived-history-spoils-the-archives-checks.md) | fixed |
 | [A shut-out cluster fenced its successor out](restore/shut-out-cluster-lifts-its-view.md) | fixed |
 | [A shut-out cluster's next primary fenced its successor out](restore/next-primary-shows-an-unarchived-lift.md) | fixed |
+| [A stray segment hid the archive's end](restore/stray-segment-hides-the-end.md) | fixed |
 | [A surviving minority hid a detachment](restore/surviving-node-hides-a-detachment.md) | fixed |
 | [A take-over of a copy stopped the live cluster](restore/take-over-of-a-copy-stops-the-live-cluster.md) | fixed |
 | [A take-over overlooked an added node](restore/take-over-overlooks-an-added-node.md) | fixed |

@@ -40,6 +40,7 @@ An idle node of three, with one group, made 2.9 requests a second before all thi
 - *A stream's first segment is pruned before any listing has the stream.* The guess was that this takes a lag of one retention. Seed 770553554713 showed otherwise within 78 seeds: a segment that no checkpoint needs is pruned at once, and the search then had nothing to start from. So pruning keeps the last listed object.
 - *A listing drops a young name that it had shown,* as one that is served by several replicas may. So a stream's search also starts from the manifest's first segment. That costs four requests, and only opening, pruning and commands search streams. Checkpoints and manifests are pruned only when what is kept is old, and [backup.md](../../../docs/backup.md) requires that such names stay listed.
 - *Storage is put back, and the write that lands beyond the hole is unlisted.* The search stopped at the hole, so the node left that segment, and a restore was refused once it was listed (`Disasters`, seed 5200000813). The first guess blamed the attack above. A node now asks for its own write by name.
+- *The node crashes before it can.* That was missed, and [a restore lost commands](../../bugs/restore/stray-segment-hides-the-end.md).
 - *An object is lost while it and its successors are unlisted.* The search may stop at the hole. The nodes that relied on those objects still ask for them by name, and note the loss. Until they have, a restore may be refused.
 - *A listing still shows a deleted name.* Reading it fails, and the work is repeated. That is a wait.
 - *A node of level 11 writes a note during a roll.* It is not indexed, and is found once it is listed, as before.

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.semel.backup.layout.Archive;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest.Description;
+import dev.semel.backup.layout.Mark;
 import dev.semel.backup.layout.Retention;
 import dev.semel.backup.layout.Shortfall;
+import dev.semel.backup.layout.StreamEnd;
 import dev.semel.backup.layout.StreamWriter;
 import dev.semel.backup.store.ArchiveKey;
 import dev.semel.backup.store.MemoryStore;
@@ -94,6 +96,32 @@ class LaggingListingTest {
     assertThat(history.stream(1).has(9)).isFalse();
   }
 
+  /** Its writer crashed before it could take segment 9 back, and a later one fills the hole. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void aStraySegmentBeyondAHoleHidesNothingThatWasStoredAfterIt(int filledThrough)
+      throws IOException {
+    write(1, 8).append(1, List.of(), List.of(markAt(0, 10)));
+    for (long lost = 4; lost < 9; lost++) {
+      store.delete(history.stream(1).nameOf(lost));
+    }
+    List<Mark> later = List.of(markAt(0, 20), markAt(1, 30));
+    write(1, filledThrough - 1).append(2, List.of(), later);
+    isListed = _ -> true;
+
+    assertThat(history.streamEnds().get(1)).isEqualTo(new StreamEnd(9, false, 2, later));
+    new StreamWriter(history, 1).append(3, List.of(), List.of());
+    assertThat(history.stream(1).get(10).marks()).isEqualTo(later);
+  }
+
+  @Test
+  void aDamagedSegmentBeforeTheLastStopsNoWriter() throws IOException {
+    write(1, 9);
+    store.objects().put(history.stream(1).nameOf(8), new byte[3]);
+
+    assertThat(new StreamWriter(history, 1).last()).isEqualTo(9);
+  }
+
   @Test
   void aSealShutsOutTheWriterOfAnUnlistedStream() throws IOException {
     StreamWriter writer = write(7, 3);
@@ -134,6 +162,10 @@ class LaggingListingTest {
     isListed = name -> name.endsWith("-b");
 
     assertThat(history.notes()).containsExactly("a", "b", "c");
+  }
+
+  private static Mark markAt(int group, long op) {
+    return new Mark(group, op, op, op, op, 1);
   }
 
   private StreamWriter write(int node, int segments) throws IOException {

@@ -214,7 +214,7 @@ class BackupTest extends ProcessTest {
 
     semel("backup", "detach").succeeded();
     emitAndAwait();
-    assertThat(semel("backup", "attach").exitedWith(2).err()).contains("an empty backup.url");
+    assertThat(semel("backup", "attach").exitedWith(2).err()).contains("a new, empty archive");
     assertThat(semel("backup", "status").exitedWith(3).out()).contains("incomplete");
 
     edit("url = \"archive\"", "url = \"next\"");

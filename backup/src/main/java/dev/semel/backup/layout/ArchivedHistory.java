@@ -190,7 +190,7 @@ public final class ArchivedHistory {
   public SortedMap<Integer, StreamEnd> streamEnds() throws IOException {
     SortedMap<Integer, StreamEnd> ends = new TreeMap<>();
     for (int node : streams()) {
-      ends.put(node, StreamEnd.of(stream(node)));
+      ends.put(node, StreamEnd.pastAnyStray(stream(node)));
     }
     return ends;
   }

@@ -43,7 +43,7 @@ public final class StreamWriter {
     } else if (stream.last() == 0) {
       history.beginStream(number);
     }
-    StreamEnd end = StreamEnd.of(stream);
+    StreamEnd end = StreamEnd.pastAnyStray(stream);
     if (end.sealed() || history.isSealed()) {
       throw new Sealed();
     }

@@ -161,7 +161,7 @@ public record ArchiveStatus(
                 case ELSEWHERE ->
                     "the effects of %d groups wait for an archive that not every node has; if you moved or copied it, run `semel backup detach` and then `attach`, and otherwise give all nodes the original's [backup], on storage that they share";
                 case FORKED ->
-                    "%d groups are forked and refuse their clients, because the archive has commands that their disks have lost; run `semel restore`, or to go on with what the disks hold, run `semel backup detach`, restart the nodes with an empty backup.url, and run `semel backup attach`";
+                    "%d groups are forked and refuse their clients, because the archive has commands that their disks have lost; run `semel restore`, or to go on with what the disks hold, run `semel backup detach`, restart the nodes with a new, empty archive as backup.url, and run `semel backup attach`";
               };
           if (!text.isEmpty()) {
             warnings.add(text.formatted(count));

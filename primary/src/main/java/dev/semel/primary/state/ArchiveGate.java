@@ -44,7 +44,7 @@ public final class ArchiveGate {
   public static final GroupReply ABANDONED =
       new GroupReply.Failure(
           GroupReply.Problem.CONFLICT,
-          "this archive has commands that the group's disks have lost, so it takes no more; restart the nodes with an empty backup.url, and attach that");
+          "this archive has commands that the group's disks have lost, so it takes no more; restart the nodes with a new, empty archive as backup.url, and attach that");
   private static final GroupReply NO_CHECKPOINT =
       new GroupReply.Failure(
           GroupReply.Problem.NO_MAJORITY,
