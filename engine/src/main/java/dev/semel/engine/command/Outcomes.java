@@ -175,8 +175,7 @@ final class Outcomes {
           public void onDecided(List<OpenEffect> calls) {
             DestinationQueue queue = outbox.queueOf(effect);
             OnceName freed = HeldNames.freedBy(effect.row());
-            if (freed != null
-                && calls.stream().anyMatch(it -> freed.equals(OnceName.of(it.row())))) {
+            if (freed != null && calls.stream().anyMatch(it -> freed.equals(it.row().onceName()))) {
               queue.handOnName(effect);
             }
             if (queue.isDraining()) {

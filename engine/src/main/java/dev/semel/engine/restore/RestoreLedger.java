@@ -318,7 +318,7 @@ final class RestoreLedger {
     call.mayBeCopied &= !isSendable(call.progress);
     if (step.emits()) {
       boolean shared = row.commandId() <= lastSharedCommandId;
-      OnceName name = OnceName.of(row);
+      OnceName name = row.onceName();
       if (name != null) {
         carried.addName(
             name, Destination.keyMemory(Duration.ofMillis(call.destination.keyLifetimeMillis())));
@@ -411,7 +411,7 @@ final class RestoreLedger {
       return fate;
     }
     // Any other reason would let an operator repeat it under a key that another call may have used.
-    OnceName name = OnceName.of(row);
+    OnceName name = row.onceName();
     return row.mayShareKey() || (name != null && carried.hasName(name))
         ? EffectProgress.NAME_DROPPED
         : fate;
@@ -433,7 +433,7 @@ final class RestoreLedger {
       findings.accept(new Finding(Finding.Kind.WITHDRAWN_LATER, id, destination, row, end));
       // The withdrawal freed its once name, if it has one, and another effect may have acted under
       // it.
-      return hasOtherHistory || OnceName.of(row) != null
+      return hasOtherHistory || row.onceName() != null
           ? LedgerCall.WITHDRAWAL_IN_DOUBT
           : LedgerCall.WITHDRAWAL_DROPPED;
     } else if (end != null) {

@@ -100,9 +100,14 @@ public record EffectRow(
     return fields.bytes(EffectField.ONCE_KEY).length > 0;
   }
 
+  /** The name that it holds, or null. */
+  public @Nullable OnceName onceName() {
+    return OnceName.in(fields);
+  }
+
   /** The row of an effect that holds its {@link OnceName} no longer, if it had one. */
   public EffectRow withoutOnceName() {
-    return OnceName.of(this) == null ? this : withFields(fields.with(EffectField.ONCE_NAME, 0));
+    return onceName() == null ? this : withFields(fields.with(EffectField.ONCE_NAME, 0));
   }
 
   /** The row of an unknown effect that an operator wants sent once more. */

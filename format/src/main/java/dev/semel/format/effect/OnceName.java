@@ -27,9 +27,9 @@ public record OnceName(long high, long low) {
     return readFrom(Digests.sha256(new ByteWriter().bytes(appKey.prefix()).text(name), NOTHING));
   }
 
-  /** The name that an effect holds, or null. */
-  public static @Nullable OnceName of(EffectRow row) {
-    byte[] stored = row.fields().bytes(EffectField.ONCE_NAME);
+  /** The name that an effect with these fields holds, or null. */
+  static @Nullable OnceName in(Fields<EffectField> fields) {
+    byte[] stored = fields.bytes(EffectField.ONCE_NAME);
     return stored.length == 0 ? null : readFrom(ByteBuffer.wrap(stored));
   }
 

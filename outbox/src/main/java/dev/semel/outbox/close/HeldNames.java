@@ -20,12 +20,12 @@ public record HeldNames(PendingState pending, GroupClock clock, Duration retenti
   public static @Nullable OnceName freedBy(EffectRow row) {
     return row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)
             && answer.isWithdrawn()
-        ? OnceName.of(row)
+        ? row.onceName()
         : null;
   }
 
   public void onClosing(EffectRow row) {
-    OnceName name = OnceName.of(row);
+    OnceName name = row.onceName();
     if (name != null) {
       byte[] value = freedBy(row) == null ? OnceName.value() : null;
       pending.overwrite(name.takenRow(), value, clock.bucketFor(retention));
