@@ -101,7 +101,7 @@ public final class Deployer {
     JarSettings chosen = settings == null ? choice.present() : choice.given(settings);
     if (!waivers.contains(Waiver.LOG_SECRETS)) {
       JarSettings logged = Objects.requireNonNullElse(current.settings(), JarSettings.NONE);
-      refuse(SettingsFindings.secretsIn(chosen.without(logged::has)));
+      SettingsChoice.refuse(SettingsFindings.secretsIn(chosen.without(logged::has)));
     }
     return commit(current.next(jars, logsSettings ? chosen : null));
   }
@@ -127,12 +127,6 @@ public final class Deployer {
     Deployment last = newest();
     if (last.comesAfter(deployment) && !deployment.isMetBy(last.jars(), last.settings())) {
       throw new IOException("this deployment has already been replaced, by " + last);
-    }
-  }
-
-  static void refuse(List<String> findings) {
-    if (!findings.isEmpty()) {
-      throw new BadSetting("nothing was deployed, because " + String.join("; ", findings));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.Deployment;
 import dev.semel.format.JarSettings;
+import dev.semel.server.settings.BadSetting;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -55,6 +56,13 @@ record SettingsChoice(
   }
 
   private static void refuse(String why, JarSettings some, JarSettings others) {
-    Deployer.refuse(List.of(why.formatted(String.join(", ", some.differencesFrom(others)))));
+    refuse(List.of(why.formatted(String.join(", ", some.differencesFrom(others)))));
+  }
+
+  /** Ends the deployment if there are any findings. */
+  static void refuse(List<String> findings) {
+    if (!findings.isEmpty()) {
+      throw new BadSetting("nothing was deployed, because " + String.join("; ", findings));
+    }
   }
 }
