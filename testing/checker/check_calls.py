@@ -1,10 +1,47 @@
 """The rules for the calls of Flow.java."""
 
+import bisect
 import json
 import math
 
 from journals import Flows
-from records import Case, Json, group_of, many
+from records import Case, Floor, Json, group_of, is_answer, many
+
+RECOVERY_SECONDS = 10  # After a fault on the way to a service, a connection that it broke may still lose a call.
+
+
+class LostAttempts:
+    """Says whether Semel may have had an attempt in doubt that its service never saw."""
+
+    def __init__(self, case: Case) -> None:
+        self.groups, self.answers, self.breaks = case.plan["groups"], many(), many()
+        for event in case.by["do"] + case.by["head"] + case.by["list"] + case.by["try"] + case.by["read"]:
+            if is_answer(event) and "view" in event["r"]:
+                self.answers[event["r"]["group"]].append((event["t0"], event["r"]["view"], event["t1"]))
+        for answers in self.answers.values():
+            answers.sort()
+        self.floors = {group: Floor((t1, view, 0) for _, view, t1 in each) for group, each in self.answers.items()}
+        for at, event in enumerate(case.faults):
+            if event["e"] == "begin" and event["kind"] in ("service-kill", "service-pause"):
+                names, end = [event["service"]], {"e": "end", "kind": event["kind"]}
+            elif event["e"] == "rules" and any("10.77.0.100" in rule for rule in event["rules"]):
+                names, end = case.plan["services"], {"e": "unrules", "node": event["node"]}
+            else:
+                continue
+            until = next((each["t"] for each in case.faults[at:] if end.items() <= each.items()), math.inf)
+            for name in names:
+                self.breaks[name].append((event["t"], until + RECOVERY_SECONDS))
+
+    def are_possible(self, effect: Json, lapsed: float, arrived: float) -> bool:
+        """The way to the service broke before the call lapsed, or its group changed view before it arrived."""
+        emitted, group = effect["emitted"]["t0"], group_of(f"flow/{effect['from']}", self.groups)
+        answers = self.answers[group]
+        at = bisect.bisect(answers, (arrived,))
+        return (
+            any(began < lapsed and emitted < ended for began, ended in self.breaks[effect["destination"]])
+            or at == len(answers)
+            or answers[at][1] != self.floors[group].before(emitted)[1]
+        )
 
 
 def judge(case: Case, flows: Flows) -> None:
@@ -13,7 +50,7 @@ def judge(case: Case, flows: Flows) -> None:
     decisions, listed, drained, restores, lossy = case.decisions, case.listed, case.drained, case.restores, case.lossy
     rewound, findings, need, era = case.rewound, case.findings, case.need, case.era
     runs, effects, committed = flows.runs, flows.effects, flows.committed
-    stalls = ends_of_pauses(case)
+    stalls, lost_attempts = ends_of_pauses(case), LostAttempts(case)
     troubles = [
         each["t"]
         for each in faults
@@ -120,7 +157,6 @@ def judge(case: Case, flows: Flows) -> None:
                     events,
                     listed.get(tag, [])[-2:],
                 )
-            # An attempt that got lost makes a later one right, so with faults this can be judged only where nothing is resent.
             first = next(
                 (
                     each
@@ -129,27 +165,27 @@ def judge(case: Case, flows: Flows) -> None:
                 ),
                 None,
             )
-            if (
-                first
-                and not decided
-                and not restores
-                and (kind == "once" or not any(t < first["t"] for t in troubles))
-                and not any(-3 < t - first["t"] < 8 for t in stalls)
-            ):
-                slack = plan["timeout"] + 1
-                need(
-                    first["t"] < deadline + slack,
-                    "TM6 no call starts after its deadline",
-                    first["t"] - deadline,
-                    events,
-                    effect,
-                )
-                need(
-                    not effect["cancelled"] or first["t"] < committed(effect["cancelled"]) + slack,
-                    "P12 no call starts after its cancellation",
-                    events,
-                    effect,
-                )
+            lapses = {
+                "TM6 no call starts after its deadline": deadline,
+                "P12 no call starts after its cancellation": committed(effect["cancelled"])
+                if effect["cancelled"]
+                else math.inf,
+            }
+            for claim, lapsed in lapses.items() if not decided and not restores else ():
+                latest = lapsed + plan["timeout"] + 1
+                arrived = first["t"] if first else latest
+                # An attempt that got lost makes a later one right, where attempts are resent.
+                if (
+                    latest < math.inf
+                    and not any(-3 < t - arrived < 8 for t in stalls)
+                    and (
+                        kind == "once"
+                        or not any(t < arrived for t in troubles)
+                        or not lost_attempts.are_possible(effect, latest, arrived)
+                    )
+                ):
+                    counts["lapses judged"] += 1
+                    need(not first or arrived < latest, claim, arrived - lapsed, events, effect)
             if first and kind == "once" and not decided and not rewound:
                 need(
                     deadline > effect["emitted"]["t0"] - 0.003

@@ -8,8 +8,9 @@ from typing import Any
 
 import check_calls
 import check_feed
+import check_once
 from journals import Flows, place
-from records import Case, Json, group_of, many
+from records import Case, Json, group_of, is_name_taken, many
 
 
 def judge(case: Case) -> None:
@@ -42,6 +43,7 @@ def judge(case: Case) -> None:
         judge_messages,
         check_calls.judge,
         check_calls.judge_restores,
+        check_once.judge,
         judge_deployments,
         check_feed.judge,
     ):
@@ -166,7 +168,7 @@ def judge_runs(case: Case, flows: Flows) -> None:
                     "asked": timer,
                     "run": line,
                 }
-            for effect in step.get("effects", []):
+            for effect in (each for each in step.get("effects", []) if each["id"] != line.get("skipped")):
                 opened[effect["id"]] = effects[effect["id"]]
                 opened[effect["id"]]["emitted"] = line
                 stock -= effect.get("step", {}).get("gift", 0)
@@ -279,6 +281,13 @@ def judge_answers(case: Case, flows: Flows) -> None:
         known[where] = [t for t, _ in pairs], list(itertools.accumulate((n for _, n in pairs), max))
 
 
+def may_be_refused(step: Json) -> bool:
+    """By its own rule, or since it emits a once name that is not its own without asking."""
+    return "even" in step or any(
+        each.get("once", each["id"]) != each["id"] and "ask" not in each for each in step.get("effects", [])
+    )
+
+
 def judge_repeats(case: Case, flows: Flows) -> None:
     counts, by, restores, rewound, need = case.counts, case.by, case.restores, case.rewound, case.need
     era = case.era
@@ -292,6 +301,7 @@ def judge_repeats(case: Case, flows: Flows) -> None:
             end = runs.get(effect["id"] + "!")
             if (
                 "bare" not in effect
+                and effect["emitted"]
                 and not effect["purged"]
                 and (not end or end["t0"] > t or unsettled(end["step"], t))
             ):
@@ -359,7 +369,8 @@ def judge_repeats(case: Case, flows: Flows) -> None:
             if each["s"] == 410 and era(each) == len(restores):
                 counts["repeats after a purge"] += 1
                 need(
-                    (line or "even" in root["step"] or rewound) and any(purge["t0"] < each["t1"] for purge in later),
+                    (line or may_be_refused(root["step"]) or rewound)
+                    and any(purge["t0"] < each["t1"] for purge in later),
                     "FE5 410 means that it ran and was purged",
                     each,
                     line,
@@ -371,7 +382,7 @@ def judge_repeats(case: Case, flows: Flows) -> None:
                     each,
                     later[:1],
                 )
-            elif each["s"] == 409 and "at" not in each:
+            elif each["s"] == 409 and "at" not in each and not is_name_taken(each):
                 counts["retries of dropped commands"] += 1
                 need(
                     rewound and not (line and era(each) == len(restores)),
@@ -437,6 +448,12 @@ def judge_deployments(case: Case, flows: Flows) -> None:
         each for each in faults if each["e"] == "deployed"
     ], many()
     for key, lines in journals.items():
+        for line in lines:
+            need(
+                line.get("setting", 0) == (0 if plan["old"] else line["jar"]),
+                "RV15 a jar runs with the settings that were deployed with it",
+                line,
+            )
         by_group[group_of(f"flow/{key}", plan["groups"])] += lines
     for group, lines in by_group.items() if not rewound else ():
         at = 0

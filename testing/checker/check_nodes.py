@@ -73,7 +73,7 @@ def judge(case: Case) -> list[list[Any]]:
             "B5/E32/O9 all work ends once faults have",
             event,
         )
-        if event["e"] == "harness" or event["e"] == "stopped" and event["seconds"] > 7:
+        if event["e"] == "stopped" and event["seconds"] > 7:
             notes[event["e"]].append(event)
     spans = []
     begun: dict[tuple[int, ...], list[Any]] = {}

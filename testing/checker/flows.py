@@ -50,6 +50,12 @@ def call(name: str) -> Json:
     return made
 
 
+def contested_name() -> str:
+    """A once name that every step picks for a while, so that some outlast a fault, a purge or a restore."""
+    seconds = rng.choice([1, 5, 30])
+    return f"race-{seconds}-{int(now() / seconds)}"
+
+
 def step(name: str, key: str, depth: int) -> Json:
     made: Json = {"id": name, "hours": rng.choice([0, 0, 1, 5, 900]), "pad": pad() // 4}
     names = rng.sample(["da", "db", "dc"], rng.choice([0, 1, 1, 2]))
@@ -96,6 +102,9 @@ def step(name: str, key: str, depth: int) -> Json:
         made.setdefault("effects", []).append(effect)
     for each in made.get("timers", []) + made.get("effects", []) if wide else ():
         each["pad"] = min(each["pad"], 4000)
+    calls = [each for each in made.get("effects", []) if "tag" in each]
+    if calls and chance(plan["races"]):
+        rng.choice(calls).update(once=contested_name(), ask=True)
     return made
 
 
@@ -141,28 +150,47 @@ async def attempt(root: Json, **options: Any) -> bool:
     return final
 
 
-async def one(number: int) -> Any:
-    draw, key = rng.random(), pick_key()
+async def send(body: Json, key: str) -> None:
+    """Sends a new step as a command or an event. Half of the commands emit a contested name without asking."""
+    body |= {"root": True, "key": key} | ({"even": True} if chance(0.1) else {})
+    event = chance(0.2)
+    for effect in body.get("effects", []) if not event and chance(0.5) else ():
+        effect.pop("ask", None)
+    root = {
+        "id": body["id"],
+        "key": f"flow/{key}",
+        "bytes": json.dumps(body).encode(),
+        "event": event,
+        "answered": False,
+        "born": now(),
+    }
+    log(e="step", step=body, event=event, t=now())
+    if event and chance(0.05):
+        await deliver(root, forged=True)
+        return
+    roots.append(root)
+    if chance(0.05):
+        await asyncio.gather(*(attempt(root) for _ in range(3)))
+    for _ in range(rng.choice([1, 1, 2, 5, 20])):
+        if root["answered"] or state["phase"] != "load" or await attempt(root) and not event:
+            break
+        await asyncio.sleep(rng.random() * 0.3)
+
+
+async def race(name: str, key: str) -> None:
+    """Three different commands or events, each through its own connection, emit one name at once."""
+    once = rng.choice([name, contested_name()])
+    rivals = [
+        {"id": own, "effects": [{"id": f"{own}.0"} | call(f"{own}.0") | {"once": once, "ask": True}]}
+        for own in (name + letter for letter in "abc")
+    ]
+    await asyncio.gather(*(send(each, key) for each in rivals))
+
+
+async def one(number: int) -> None:
+    draw, key, name = rng.random(), pick_key(), f"{me}{number}"
     if draw < 0.6 or not roots:
-        body = step(f"{me}{number}", key, 0) | {"root": True, "key": key} | ({"even": True} if chance(0.1) else {})
-        root = {
-            "id": body["id"],
-            "key": f"flow/{key}",
-            "bytes": json.dumps(body).encode(),
-            "event": chance(0.2),
-            "answered": False,
-            "born": now(),
-        }
-        log(e="step", step=body, event=root["event"], t=now())
-        if root["event"] and chance(0.05):
-            return await deliver(root, forged=True)
-        roots.append(root)
-        if chance(0.05):
-            await asyncio.gather(*(attempt(root) for _ in range(3)))
-        for _ in range(rng.choice([1, 1, 2, 5, 20])):
-            if root["answered"] or state["phase"] != "load" or await attempt(root) and not root["event"]:
-                break
-            await asyncio.sleep(rng.random() * 0.3)
+        await asyncio.gather(send(step(name, key, 0), key), *([race(name, key)] if chance(plan["races"] / 5) else []))
     elif draw < 0.75:
         await attempt(recent(roots))
     else:

@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable
 from typing import Any
 
-from records import PLANNED, Json
+from records import PLANNED, Json, is_name_taken, pick
 
 
 def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
@@ -13,7 +13,7 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
     last = 10 * len(restores)  # Answers from earlier clusters may have been undone.
 
     def find(kind: str, test: Callable[..., Any] = lambda each: True, node: int = last) -> Any:
-        return next(
+        return pick(
             each for each in reversed(clients) if each["e"] == kind and each.get("n", node) >= node and test(each)
         )
 
@@ -33,7 +33,7 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
     index([each["step"] for each in roots.values()])
 
     def run(test: Callable[..., Any]) -> Any:
-        return next(name for name, (line, _) in lines.items() if test(line, parts[name.rstrip("!")]))
+        return pick(name for name, (line, _) in lines.items() if test(line, parts[name.rstrip("!")]))
 
     def line(name: str, **change: Any) -> tuple[Json, Json]:
         old, journal = lines[name]
@@ -118,7 +118,7 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         )
 
     def finding(state: str, where: str = "") -> Any:
-        return next(
+        return pick(
             each["path"][3:]
             for each in record["findings"]
             if each["state"] == state and where in each["destination"] and each["path"][3:] in acts
@@ -126,7 +126,7 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
 
     def withdrawn_call_acts(repeated: bool) -> Any:
         """In the history that the restore began. No repeat excuses a dropped command's call."""
-        found = next(each for each in record["findings"] if (each["why"], each["state"]) == ("dropped", "withdrawn"))
+        found = pick(each for each in record["findings"] if (each["why"], each["state"]) == ("dropped", "withdrawn"))
         call = {"id": found["id"], "tag": found["path"][3:]}
         repeat = find("decision", lambda each: each["s"] == 200, 0) | call | {"verb": "repeat?", "t0": 0}
         return None, act() | call | {"from": str(10 * found["restore"] + 1)}, *[repeat] * repeated
@@ -143,6 +143,35 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
 
     def is_head(each: Any) -> Any:
         return each[1:3] == ["k0", "head"]
+
+    def late_call(destination: str, by_deadline: bool) -> Any:
+        """A withdrawn call arrives 6 s late, long after a fault. Only a record with few faults surely has no excuse."""
+        if restores or not set(plan["faults"]) <= {"backlog", "archive"}:
+            return None
+        end = pick(
+            line
+            for line, journal in sorted(lines.values(), key=lambda each: -int(each[0]["t0"]))
+            if line.get("withdrawn")
+            and (effect := parts[line["id"][:-1]])["destination"] == destination
+            and ("notAfter" in effect) == by_deadline
+            and not any(each.get("tag") == effect["tag"] for each in services)
+            and journal["of"] in ("k0", "k1")
+            and line["t0"] / 1e9 < write()["t0"] - 1
+        )
+        call = {"e": "call", "res": "503", "tag": end["id"][:-1], "dest": destination, "t": end["t1"] / 1e9 + 6}
+        return None, act() | call, {"e": "begin", "kind": "service-busy", "t": 0, "wall": ""}
+
+    def lost_race() -> Any:
+        """A run that found a name taken by a call which acted, with that call."""
+        held = {(lines[tag + "!"][1]["of"], parts[tag].get("once")): tag for tag in acts if tag + "!" in lines}
+        return pick(
+            (name, held[slot])
+            for name, (line, journal) in lines.items()
+            if "skipped" in line and (slot := (journal["of"], parts[line["skipped"]]["once"])) in held
+        )
+
+    def refusal() -> Any:
+        return find("do", is_name_taken)
 
     soon = {"name": "forged", "at": 1, "step": {"id": "forged"}}
     return {
@@ -167,14 +196,16 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         ),
         "TM11 two wrong": lambda: line(plain(), now=2 * 10**12),
         "P2 a key's stock": lambda: line(plain(), stock=-999),
-        "P11 stock": lambda: line(find("journal", lambda each: each["of"] == "k0")["lines"][-1]["id"], stock=10**6),
+        "P11 stock": lambda: line(
+            find("journal", lambda each: each["of"] == "k0" and each["lines"])["lines"][-1]["id"], stock=10**6
+        ),
         "P10 a timer has": lambda: part(plain(), timers=[soon]),
         "HC2 a good": lambda: (None, write() | {"s": 422, "r": {"applied": "no"}}),
         "P2/FE5 a query": lambda: (head(), reply(head(), saw={"da": "forged"})),
         "P6 an answer": lambda: (None, write() | {"c": run(lambda line, step: step.get("key") == "k0")}),
         "P1 an answered": lambda: (write(), reply(write(), nonce="0")),
         "BR2": lambda: (
-            first := next(
+            first := pick(
                 each for each in clients if restores and each["e"] == "do" and each["s"] == 200 and not each["rep"]
             ),
             reply(first, nonce="0"),
@@ -316,9 +347,20 @@ def forgeries(record: Json) -> dict[str, Callable[[], Any]]:
         ),
         "ED8/ED9": lambda: (
             None,
-            (keyed := next(each for each in acts.values() if each["key"]))
+            (keyed := pick(each for each in acts.values() if each["key"]))
             | {"e": "call", "tag": withdrawn()[:-1], "t": keyed["t"] + 1},
         ),
+        "TM6 no call starts": lambda: late_call("keyed", True),
+        "P12 no call starts": lambda: late_call("fenced", False),
+        "P16 a key emits": lambda: line(lost_race()[0], skipped=None),
+        "P16 hasEmitted": lambda: part(lines[lost_race()[0]][0]["skipped"], "tag", once="forged"),
+        "P16 a second": lambda: (None, refusal() | {"c": plain()}),
+        "P16 only": lambda: (None, refusal() | {"t1": 0}),
+        "P16 a name acts": lambda: (
+            None,
+            acts[lost_race()[1]] | {"tag": lines[lost_race()[0]][0]["skipped"], "t": 10**9},
+        ),
+        "RV15": lambda: line(plain(), setting=999),
         "RV10": lambda: not restores and line(plain(), jar=999),
         "P15 a cursor holds": lambda: (None, find("page") | {"s": 500}),
         "P15 a cursor from": lambda: restores

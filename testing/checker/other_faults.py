@@ -34,7 +34,7 @@ from cluster import (
     tainted,
     write_cluster_file,
 )
-from settings import KINDS, faults, now, options, plan, state
+from settings import KINDS, faults, folder, now, options, plan, state
 
 
 def service_lane(rng: random.Random) -> None:
@@ -85,11 +85,17 @@ def clock_lane(rng: random.Random) -> None:
 
 
 def deploy_lane(rng: random.Random) -> None:
-    """Deploys and rolls back. A second rollback keeps the jar. It ends on a jar that is not faulty."""
+    """Deploys and rolls back. A second rollback keeps the jar. It ends on a jar that is not faulty.
+
+    Each jar gets its own number as a setting, except in an upgrade, during which `--settings` is refused.
+    """
     sure, number = [0], 0
     while not over.wait(rng.choice([1, 4, 10])) or not sure or sure[-1] % 3 == 2:
         back, number, began = len(sure) > 1 and rng.random() < 0.3 and "restore" not in faults, number + 1, now()
-        done = cli("deploy", "--rollback" if back else build_jar(number), "--timeout", "20s")
+        (settings := folder / "settings.toml").write_text(f"settings.flow.number = '{number}'\n")
+        words: list[object] = ["--rollback"] if back else [build_jar(number)]
+        words += ["--settings", settings] * (not back and not options.old)
+        done = cli("deploy", *words, "--timeout", "20s")
         note(
             "deployed",
             jar=sure[-2] if back else number,

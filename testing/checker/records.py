@@ -21,10 +21,25 @@ def many() -> Lists:
     return collections.defaultdict(list)
 
 
-def load(folder: pathlib.Path) -> Json:
-    def lines(path: pathlib.Path) -> list[Json]:
-        return [json.loads(line) for line in path.open() if line.endswith("\n")]
+class Absent(Exception):
+    """The record lacks the event that a planted error would change."""
 
+
+def pick(found: Iterable[Any]) -> Any:
+    for each in found:
+        return each
+    raise Absent()
+
+
+def lines(path: pathlib.Path) -> list[Json]:
+    return [json.loads(line) for line in path.open() if line.endswith("\n")]
+
+
+def client_events(folder: pathlib.Path) -> list[Json]:
+    return [each for path in folder.glob("client-*.jsonl") for each in lines(path)]
+
+
+def load(folder: pathlib.Path) -> Json:
     return {
         "plan": json.loads((folder / "plan.json").read_text()),
         "faults": lines(folder / "faults.jsonl"),
@@ -33,7 +48,7 @@ def load(folder: pathlib.Path) -> Json:
             for path in folder.glob("findings-*.jsonl")
             for each in lines(path)
         ],
-        "clients": [each for path in folder.glob("client-*.jsonl") for each in lines(path)],
+        "clients": client_events(folder),
         "services": sorted(
             (each | {"dest": path.stem[8:]} for path in folder.glob("service-*.jsonl") for each in lines(path)),
             key=operator.itemgetter("t"),
@@ -52,6 +67,14 @@ def group_of(key: str, groups: int) -> int:
 
 def is_answer(event: Json) -> bool:
     return event["s"] in (200, 202) or (event["r"] or {}).get("code") == "refused"
+
+
+def is_new_commit(event: Json) -> bool:
+    return event["e"] in ("try", "do") and event["s"] in (200, 202) and not event["rep"]
+
+
+def is_name_taken(event: Json) -> bool:
+    return event["s"] == 409 and "has already emitted the action" in event["r"]["detail"]
 
 
 def did_nothing(attempt: Json) -> bool:
@@ -93,7 +116,7 @@ class Case:
     def __init__(self, record: Json) -> None:
         self.record, self.plan, self.faults = record, record["plan"], record["faults"]
         self.finished = {each["name"] for each in self.faults if each["e"] == "phase" and each["finished"]}
-        self.wrong, self.notes = many(), many()
+        self.wrong, self.thin, self.notes = many(), many(), many()
         self.counts: collections.Counter[str] = collections.Counter()
         self.by, self.seen, self.decisions, self.listed = many(), many(), many(), many()
         for event in record["clients"]:

@@ -61,6 +61,7 @@ from other_faults import (
     worker_lane,
 )
 from planned_stops import may_stop_lane, upgrade_lane, watch_members
+from records import client_events, is_new_commit
 from restores import restore_lane
 from settings import HERE, KINDS, faults, folder, now, options, plan, shapes, skewed, state
 
@@ -85,6 +86,27 @@ def phase(name: str, waits_for: list[str], seconds: float) -> None:
     ) and now() - began < seconds:
         time.sleep(0.2)
     note("phase", name=name, seconds=now() - began, finished=not missing)
+
+
+def await_commands(since: float) -> None:
+    """Waits until the clients' records show 100 new commands that were sent after this time and acknowledged."""
+    while sum(is_new_commit(each) and each["t0"] > since for each in client_events(folder)) < 100:
+        if now() > since + 180:
+            raise RuntimeError("too few commands were acknowledged for --lose")
+        time.sleep(2)
+
+
+def lose_commits() -> None:
+    """Copies every disk, and puts the copies back once later commands have been acknowledged."""
+    for source, target in ("{}", "{}.old"), ("{}.old", "{}"):
+        stop(list(members))
+        for node in members:
+            sh("umount", disk(node))
+            sh("cp", "--sparse=always", source.format(image(node)), target.format(image(node)))
+            mount(node)
+            start(node)
+        if source == "{}":
+            await_commands(now())
 
 
 def main() -> None:
@@ -184,14 +206,8 @@ def main() -> None:
     if options.zones:
         lane(watch_members, 0)
     time.sleep(3)
-    for source, target in [("{}", "{}.old"), ("{}.old", "{}")] * options.lose:
-        stop(list(members))
-        for node in members:
-            sh("umount", disk(node))
-            sh("cp", "--sparse=always", source.format(image(node)), target.format(image(node)))
-            mount(node)
-            start(node)
-        time.sleep(12)
+    if options.lose:
+        lose_commits()
     tasks = [node_lane, node_lane] + [
         task
         for name, task in (
@@ -233,6 +249,9 @@ def main() -> None:
     if plan["backup"]:
         verified = cli("backup", "verify")
         note("verified", code=verified.returncode, said=verified.stdout + verified.stderr)
+    for name in everyone:
+        if "Traceback" in (said := (folder / f"client-{name}.log").read_text()):
+            note("harness", said=said[-2000:])
     state["phase"] = "over"
     with lock:
         for process in [*nodes.values(), *clients, *services.values()]:

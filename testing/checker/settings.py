@@ -82,7 +82,7 @@ parser.add_argument(
     "--once",
     type=float,
     default=0.3,
-    help="the share of Flow's calls that have a once name; none with --old or a restore",
+    help="the share of Flow's calls that have a once name, and of its steps that race for one; none with --old",
 )
 parser.add_argument("--cps", type=int, default=0, help="calls-per-second for the fenced and the at-most-once service")
 options = parser.parse_args()
@@ -142,7 +142,9 @@ plan: Json = {
 }
 plan |= {
     "flows": options.flows,
-    "once": 0 if options.old or "restore" in faults else options.once,
+    "once": 0 if options.old else options.once,
+    "old": bool(options.old),
+    "lose": options.lose,
     "worker": options.worker,
     "rates": dict.fromkeys(["fenced", "once"], options.cps) if options.cps else {},
     "wall": time.time() - now(),
@@ -152,6 +154,7 @@ plan |= {
     "lossy": "restore" in faults and "lossy" in options.restores,
     "pad": chosen(options.pad, [0, 0, 2000, 20000]),
 }
+plan["races"] = 0 if plan["lossy"] else plan["once"]  # After a lost entry, a name must still mean one action.
 state: Json = {
     "phase": "load",
     "nodes": list(range(1, rng.choice([7, 8]) if "heal" in faults else options.size + 1)),

@@ -27,6 +27,7 @@ class Transaction:
     def __init__(self, run: Json) -> None:
         self.run, self.purged = run, False
         self.read: set[str] = set()
+        self.asked: set[str] = set()
         self.written: Json = {}
         self.lifetimes: Json = {}
         self.timers: Json = {}
@@ -42,6 +43,10 @@ class Transaction:
     def put(self, name: str, value: Any, lifetime: str | None = None) -> None:
         """A value of None deletes the record."""
         self.written[name], self.lifetimes[name] = value, lifetime
+
+    def has_emitted(self, name: str) -> bool:
+        self.asked.add(name)
+        return name in self.run.get("emitted", [])
 
     def purge(self) -> None:
         self.purged, self.written, self.lifetimes, self.timers = True, {}, {}, {}
@@ -175,6 +180,9 @@ def run_step(tx: Transaction, step: Json, line: Json, gain: int) -> Json:
     for timer in step.get("timers", []):
         schedule(tx, timer, line)
     for effect in step.get("effects", []):
+        if "ask" in effect and tx.has_emitted(effect["once"]):
+            line["skipped"] = effect["id"]
+            continue
         stock -= gift_of(effect)
         emit(tx, effect)
     reply = {"n": n, "nonce": f"{random.getrandbits(32):x}"}
@@ -233,7 +241,7 @@ def answer(run: Json) -> Json:
         said = {"failure": {"kind": "time", "detail": ""}}
     except Exception:
         said = {"failure": {"kind": "error", "detail": traceback.format_exc()}}
-    return said | {"read": list(tx.read)}
+    return said | {"read": list(tx.read), "asked": list(tx.asked)}
 
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
