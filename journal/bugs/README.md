@@ -274,6 +274,7 @@
 | [A pending outcome that is due cannot be discarded](effects/due-outcome-cannot-be-discarded.md) | fixed |
 | [A planned stop dropped a keyed provider's refusals](effects/planned-stop-drops-keyed-declines.md) | fixed |
 | [A planned stop drops keyed refusals beyond 8 MiB](effects/planned-stop-drops-large-declines.md) | fixed |
+| [A provider that closed idle connections soon got no calls from a distant group](effects/new-connection-waits-two-round-trips.md) | fixed |
 | [A provider's true answer was taken for a page](effects/true-answer-is-taken-for-a-page.md) | fixed |
 | [A raised key-lifetime had no effect while any effect was open](effects/raised-key-lifetime-is-ignored.md) | fixed |
 | [A receiver never heard that a restored history's effects were closed](effects/retired-destination-never-reported.md) | fixed |

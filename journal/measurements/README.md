@@ -25,6 +25,7 @@
 | [Sweeping new seeds of restores](checks/sweeping-restores.md) | latest |
 | [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
 | [Trying `once` names and `check-upgrade` from outside](checks/trying-once-names.md) | latest |
+| [Trying fresh clocks and held refusals on real nodes](checks/trying-fresh-clocks-and-held-refusals.md) | latest |
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |
 | [Trying the leads on values and routes](checks/trying-the-leads-on-values.md) | latest |
 | [What the code assumes of Netty, RocksDB, HTTP and files](checks/assumptions.md) | latest |

@@ -34,7 +34,8 @@ A standstill before the connection opened shows in the echoes, or has ended the 
 | Dead members' heartbeats count after a standstill | They give only the lower bound |
 | So do their echoes, until the next round, which a sleeping group never starts | Any later heartbeat that overtakes its sender's echo by 1 s voids the round. That keeps no state, and costs one round trip. |
 | A fast clock is among the first three echoes | A round whose majority is over 1 s apart waits for the other members that are up, for at most 250 ms. Later echoes still count. |
-| Reads start rounds so fast that a distant member never answers the last | Only one round in 200 ms is timed, unless something waits, and never two at once |
+| Reads start rounds so fast that a distant member never answers the last | Only one round in 200 ms is timed, unless something waits, and the oldest is counted until it is answered |
+| A connection opens while a round is under way | It gets a round of its own at once. At first it waited for both, which [stopped some calls for good](../../bugs/effects/new-connection-waits-two-round-trips.md). |
 | A group with no majority blocks the queue that all groups of a loop share | Its calls wait outside the queue, and fail as unsent after 2 s |
 | A server closes each connection, and a call finds a newer one after every round | Over HTTP/1.1 it keeps the one that it has |
 | The wait makes the connection stale, since a server that restarts teaches an idle limit of 50 ms | A first version then never sent a call while rounds took longer than that. A connection beside which a call has waited may now be idle for 500 ms. |

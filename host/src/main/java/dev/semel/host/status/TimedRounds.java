@@ -10,10 +10,13 @@ import dev.semel.primary.port.Confirmations;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.port.Echoes;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,11 @@ public final class TimedRounds implements Confirmations {
   /** Every call asks for the time, so one answer serves this long. */
   private static final long REUSE_NANOS = MILLISECONDS.toNanos(1);
 
+  /** Beyond this many rounds under way, a caller waits for one of them to end. */
+  private static final int MOST_QUEUED = 256;
+
+  private record Begun(long number, long nanos, long ownMillis) {}
+
   /**
    * A round that a majority has answered.
    *
@@ -59,12 +67,21 @@ public final class TimedRounds implements Confirmations {
   private final Runnable onWanted;
   private final Set<Runnable> waiters = Collections.synchronizedSet(new LinkedHashSet<>());
 
-  // The last timed round: its number or 0, when it began, and its readings so far by slot.
+  /** Timed rounds whose echoes are counted once the open one is answered, oldest first. */
+  private final Queue<Begun> queued = new ArrayDeque<>();
+
+  /** When the newest timed round began, and whether a caller waits for a later one. */
+  private volatile long newestNanos;
+
+  private final AtomicBoolean needsNewer = new AtomicBoolean();
+
+  // The round whose echoes are counted: its number or 0, when it began, and its readings so far by
+  // slot.
   private long number;
   private long beganNanos;
   private final long[] readings;
 
-  /** Whether that round has yet to become {@link #answered}. No other is timed meanwhile. */
+  /** Whether that round has yet to become {@link #answered}. */
   private boolean isOpen;
 
   private volatile @Nullable Answered answered;
@@ -88,6 +105,7 @@ public final class TimedRounds implements Confirmations {
     this.levelOf = levelOf;
     this.onWanted = onWanted;
     readings = new long[members.size()];
+    newestNanos = clocks.nanos();
   }
 
   public boolean belongsTo(Echoes primary) {
@@ -99,7 +117,9 @@ public final class TimedRounds implements Confirmations {
     Answered round = answered;
     if (round != null && round.beganNanos - nanos > 0) {
       return true;
-    } else if (waiters.add(again)) {
+    }
+    boolean isFirstToNeed = newestNanos - nanos <= 0 && !needsNewer.getAndSet(true);
+    if (waiters.add(again) || isFirstToNeed) {
       onWanted.run();
     }
     return false;
@@ -145,16 +165,14 @@ public final class TimedRounds implements Confirmations {
   /** Call it just before the primary sends. Times the round that this starts, if one is due. */
   public void beforeFlush() {
     long next = echoes.roundAboutToStart();
-    if (next == 0 || isOpen) {
+    if (next == 0) {
       return;
     }
+    boolean isNeeded = needsNewer.getAndSet(false) && queued.size() < MOST_QUEUED;
     long nowNanos = clocks.nanos();
-    if (nowNanos - beganNanos >= PERIOD_NANOS || isWanted()) {
-      number = next;
-      beganNanos = nowNanos;
-      isOpen = true;
-      Arrays.fill(readings, UNKNOWN);
-      readings[members.slots().indexOf(self)] = clocks.ownMillis();
+    if (isNeeded || (!isOpen && (nowNanos - beganNanos >= PERIOD_NANOS || isWanted()))) {
+      newestNanos = nowNanos;
+      queued.add(new Begun(next, nowNanos, clocks.ownMillis()));
       countEchoes();
     }
   }
@@ -162,7 +180,8 @@ public final class TimedRounds implements Confirmations {
   /** Call it at each tick, and when asked to. Starts a round if one is wanted, or was lost. */
   public void review() {
     countEchoes();
-    if (isOpen ? clocks.nanos() - beganNanos >= STRAGGLERS_NANOS : isWanted()) {
+    if (needsNewer.get()
+        || (isOpen ? clocks.nanos() - beganNanos >= STRAGGLERS_NANOS : isWanted())) {
       echoes.requestRound();
     }
   }
@@ -173,6 +192,19 @@ public final class TimedRounds implements Confirmations {
 
   /** Call it when an echo has brought a clock. Each one counts, also after a majority's. */
   public void countEchoes() {
+    countPresentRound();
+    while (!isOpen && !queued.isEmpty()) {
+      Begun round = queued.remove();
+      number = round.number;
+      beganNanos = round.nanos;
+      isOpen = true;
+      Arrays.fill(readings, UNKNOWN);
+      readings[members.slots().indexOf(self)] = round.ownMillis;
+      countPresentRound();
+    }
+  }
+
+  private void countPresentRound() {
     boolean gained = false;
     boolean awaitsMore = false;
     for (int slot = 0; number != 0 && slot < readings.length; slot++) {

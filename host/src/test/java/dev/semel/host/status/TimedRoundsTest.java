@@ -79,6 +79,37 @@ class TimedRoundsTest {
     assertThat(rounds.isConfirmedAfter(openedNanos, () -> {})).isFalse();
   }
 
+  /** Its server may close it soon, and the next connection would meet a round under way too. */
+  @Test
+  void aConnectionThatOpensWhileARoundIsUnderWayWaitsOnlyOneRoundTrip() {
+    run(0L, 0L, 0L, 0L, 0L);
+    long[] openedNanos = new long[3];
+    long[] numbers = new long[3];
+    Runnable again = () -> {};
+    for (int connection = 0; connection < 3; connection++) {
+      pass(10);
+      openedNanos[connection] = nanos;
+      assertThat(rounds.isConfirmedAfter(nanos, again)).isFalse();
+      assertThat(wanted).isEqualTo(connection + 1);
+      pass(1);
+      rounds.review();
+      flush();
+      numbers[connection] = primary.round;
+    }
+
+    for (int answered = 0; answered < 3; answered++) {
+      pass(11);
+      echoRound(numbers[answered], 2, 3);
+      for (int connection = 0; connection < 3; connection++) {
+        assertThat(rounds.isConfirmedAfter(openedNanos[connection], again))
+            .isEqualTo(connection <= answered);
+      }
+      assertThat(rounds.time().mayHavePassed(trueMillis - 1)).isTrue();
+      rounds.review();
+      assertThat(primary.isWanted).as("a round is under way for each").isFalse();
+    }
+  }
+
   @Test
   void oneRoundServesEveryCallAndConnectionThatWaits() {
     run(0L, 0L, 0L, 0L, 0L);
@@ -297,11 +328,15 @@ class TimedRoundsTest {
   }
 
   private void echo(int... nodes) {
+    echoRound(primary.round, nodes);
+  }
+
+  private void echoRound(long round, int... nodes) {
     Arrays.stream(nodes)
-        .filter(node -> primary.echoed[node] < primary.round)
+        .filter(node -> primary.echoed[node] < round)
         .forEach(
             node -> {
-              primary.echoed[node] = primary.round;
+              primary.echoed[node] = round;
               primary.shown[node] = primary.losesClocks ? 0 : clock(node);
               rounds.countEchoes();
             });
