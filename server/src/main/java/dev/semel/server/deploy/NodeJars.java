@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -208,7 +209,7 @@ public final class NodeJars implements JarStore {
         why = String.valueOf(refusal.getMessage());
       } else {
         StringWriter stack = new StringWriter();
-        e.getCause().printStackTrace(new PrintWriter(stack));
+        Objects.requireNonNull(e.getCause()).printStackTrace(new PrintWriter(stack));
         LOG.warn(
             "{} cannot start: {}",
             jars,
