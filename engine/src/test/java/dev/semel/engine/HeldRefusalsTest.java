@@ -100,6 +100,15 @@ class HeldRefusalsTest {
     assertThatTheReleaseEndsAllAsRefusedWithNoCall();
   }
 
+  /** Each then leaves memory as soon as the next is read, and never waits there for its turn. */
+  @Test
+  void soItDoesWhileMemoryIsFull() {
+    group.limits = group.limits.withLittleMemory(4).withMemory(1 << 20, 1_000, 0);
+    restartWith(12);
+    lone.runSeconds(20);
+    assertThatTheReleaseEndsAllAsRefusedWithNoCall();
+  }
+
   @Test
   void aCallThatIsCancelledAfterItsFirstRefusalIsNotSentByTheNextPrimary() {
     restartWith(1);

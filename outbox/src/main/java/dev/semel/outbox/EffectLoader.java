@@ -337,8 +337,8 @@ final class EffectLoader {
       effect.onReloaded(Scheduler.WHY_SPILLED);
       if (row.progress() instanceof EffectProgress.Unknown) {
         scheduler.park(effect);
-      } else if (isDue && !effect.awaitsWithdrawal() && progress.waitNanos(effect) == 0) {
-        scheduler.resume(effect);
+      } else if (isDue && (effect.awaitsWithdrawal() || progress.waitNanos(effect) == 0)) {
+        scheduler.resumeLoaded(effect);
       } else {
         scheduler.awaitRetry(effect);
       }

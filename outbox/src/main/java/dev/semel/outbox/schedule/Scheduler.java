@@ -292,19 +292,30 @@ public final class Scheduler {
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
-        if (restartCheck.believesRefusal(effect)) {
-          acknowledgements.acknowledge(effect, requireNonNull(effect.heldRefusal()).answer());
-        } else if (effect.isRecalled()) {
-          makeUnknown(
-              effect, "it was cancelled before its repeat was sent, and may have acted earlier");
-        } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
-          resume(effect);
-        } else {
-          withdrawals.explainWait(effect);
-          effect.waitOn(nowNanos + SECOND_NANOS);
-          queue.add(effect);
-        }
+        passOn(effect, queue, nowNanos);
       }
+    }
+  }
+
+  /** The same for an effect that has just been loaded because it is due. */
+  public void resumeLoaded(OpenEffect effect) {
+    long nowNanos = ports.nanos();
+    effect.backOff(nowNanos);
+    passOn(effect, queueOf(effect), nowNanos);
+  }
+
+  private void passOn(OpenEffect effect, RetryQueue queue, long nowNanos) {
+    if (restartCheck.believesRefusal(effect)) {
+      acknowledgements.acknowledge(effect, requireNonNull(effect.heldRefusal()).answer());
+    } else if (effect.isRecalled()) {
+      makeUnknown(
+          effect, "it was cancelled before its repeat was sent, and may have acted earlier");
+    } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
+      resume(effect);
+    } else {
+      withdrawals.explainWait(effect);
+      effect.waitOn(nowNanos + SECOND_NANOS);
+      queue.add(effect);
     }
   }
 
