@@ -378,6 +378,7 @@
 | [Refusals at a limit were in no metric](effects/refusals-at-a-limit-are-not-counted.md) | fixed |
 | [Refusals that no handler heard were dropped](effects/newest-refusal-is-dropped.md) | fixed |
 | [Refused calls that are cancelled after a release become unknown](effects/released-refusals-need-an-operator-each.md) | fixed |
+| [Released refusals circled through the store while memory was full](effects/held-refusals-circle-through-the-store.md) | fixed |
 | [Requests for a token ignored `Retry-After`](effects/token-requests-ignore-retry-after.md) | fixed |
 | [Retries that would succeed starved among those that fail](effects/good-retries-among-bad-ones.md) | fixed |
 | [Some of Adyen's successes were never heard](effects/adyen-session-is-never-heard.md) | fixed |

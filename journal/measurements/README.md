@@ -24,6 +24,7 @@
 | [Restoring weakened checks, and following old leads](checks/restoring-weakened-checks.md) | latest |
 | [Sweeping new seeds of restores](checks/sweeping-restores.md) | latest |
 | [The bugs of `semel recover` have not returned with `backup import`](checks/old-cases-with-import.md) | latest |
+| [The seeds that failed at level 12](checks/seeds-of-level-12.md) | latest |
 | [Trying `once` names and `check-upgrade` from outside](checks/trying-once-names.md) | latest |
 | [Trying fresh clocks and held refusals on real nodes](checks/trying-fresh-clocks-and-held-refusals.md) | latest |
 | [Trying refused values and logged settings](checks/trying-values-and-settings.md) | latest |

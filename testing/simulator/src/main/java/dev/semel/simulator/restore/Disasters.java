@@ -72,6 +72,7 @@ public final class Disasters {
       run.load(prng.oneOf(0, 2, 6, 12, 20));
     }
     run.start();
+    run.obeyAnyArchivedAlarm();
     run.settle();
   }
 

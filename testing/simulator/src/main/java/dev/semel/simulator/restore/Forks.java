@@ -40,16 +40,26 @@ final class Forks implements Checker {
   private final BitSet forked = new BitSet();
   private final BitSet refusing = new BitSet();
   private final int[] eras;
+  private final long[] highestViews;
+
+  /** The groups that have gone on in an earlier view than one which had begun before. */
+  private final BitSet lostAView = new BitSet();
+
+  private boolean mayHaveArchivedAnAlarm;
 
   /** Each group's highest op in the storage when the disks were put back; empty until then. */
   private List<Long> heldOps = List.of();
 
   Forks(History run, int groups) {
     eras = new int[groups];
+    highestViews = new long[groups];
     this.run = run;
   }
 
   void onHistoryBegun() {
+    lostAView.andNot(forked);
+    mayHaveArchivedAnAlarm |= !lostAView.isEmpty();
+    lostAView.clear();
     formerLogs.clear();
     forked.clear();
     refusing.clear();
@@ -79,8 +89,21 @@ final class Forks implements Checker {
           forked.set(group);
         }
       }
-      log.put(entry.op(), entry.hash());
+      if (log.put(entry.op(), entry.hash()) == null
+          && !heldOps.isEmpty()
+          && entry.view() < highestViews[group]) {
+        lostAView.set(group);
+      }
+      highestViews[group] = Math.max(highestViews[group], entry.view());
     }
+  }
+
+  /**
+   * Whether the disks of an earlier history lost a view of a group, and no archived entry. That
+   * group went on archiving, also the alarm of any receiver that had seen the view.
+   */
+  boolean mayHaveArchivedAnAlarm() {
+    return mayHaveArchivedAnAlarm;
   }
 
   /** It is known once the group has committed an entry of its own since its disks went back. */

@@ -124,7 +124,7 @@ final class Releases {
     return "";
   }
 
-  private List<PrimaryReport> primaries() {
+  List<PrimaryReport> primaries() {
     Map<Integer, PrimaryReport> latest = new TreeMap<>();
     cluster.machines().stream()
         .flatMap(machine -> Cluster.statusOf(machine).stream())

@@ -46,6 +46,7 @@ public final class RestoreRun {
   static final Duration RETENTION = Duration.ofHours(1);
   private static final long POLL_NANOS = 250 * World.MILLI;
   private static final int MOST_POLLS = 720;
+  private static final String SETTLES = "a restored cluster settles";
 
   /** What becomes of the old nodes that still run when a take-over begins. */
   enum OldCluster {
@@ -236,14 +237,32 @@ public final class RestoreRun {
         });
   }
 
+  /** If an alarm that the world has given cause for keeps orders open, does as that alarm says. */
+  void obeyAnyArchivedAlarm() {
+    if (forks.mayHaveArchivedAnAlarm()) {
+      await(SETTLES, () -> showsALostView() ? List.of() : openOrders());
+      if (showsALostView()) {
+        takeOver(RestoreOptions.NONE.asIncomplete(), OldCluster.DESTROYED, Releases.Manner.CAREFUL);
+        start();
+      }
+    }
+  }
+
+  private boolean showsALostView() {
+    return releases.primaries().stream()
+        .flatMap(it -> it.destinations().stream())
+        .anyMatch(it -> String.valueOf(it.alarm()).contains("knows a later view"));
+  }
+
+  private List<Integer> openOrders() {
+    return orders.stream()
+        .filter(it -> it.state == State.SENDING || it.state == State.READING)
+        .map(it -> it.number)
+        .toList();
+  }
+
   void settle() {
-    await(
-        "a restored cluster settles",
-        () ->
-            orders.stream()
-                .filter(it -> it.state == State.SENDING || it.state == State.READING)
-                .map(it -> it.number)
-                .toList());
+    await(SETTLES, this::openOrders);
     checkOneLog();
     checker.compare(orders);
     orders.forEach(times::checkKept);
@@ -488,6 +507,9 @@ public final class RestoreRun {
     forks.onHistoryBegun();
     users = newUsers();
     releases = new Releases(world, history, cluster, losses, manner, isIntact);
+    if (forks.mayHaveArchivedAnAlarm()) {
+      releases.onDisksPutBack();
+    }
   }
 
   private Users newUsers() {

@@ -1,0 +1,52 @@
+# The seeds that failed at level 12
+
+Status: latest.
+
+Fresh seeds from 21,000,000 ran on each newest commit, a thousand at a time or until one failed. A model traced each failure on its own commit. A cure counts as confirmed if the seed passes there with only that cure applied.
+
+| Seed | Commit | Rule | Cause | Cure |
+|---|---|---|---|---|
+| 21006711 | `1f5b91a6` | P3 | **Product, a wrong result.** [A former primary called after it had been heard](../../bugs/effects/former-primary-calls-after-it-was-heard.md). | The end of a view stops its calls. Confirmed. |
+| 21002049 | `237b74ff` | A group runs only what its log names | **Product, a wrong result.** A group logged a deployment without its settings. | `1f5b91a6` deletes the only line that did so. The seed passes there, but its story parts at 1.31 s, before the failure. |
+| 21008641 | `e35e28dd` | A restored cluster settles | **Product, a stall.** [Released refusals circled through the store](../../bugs/effects/held-refusals-circle-through-the-store.md). | One decision for every effect that is due. Confirmed. |
+| 21000393, 874058979641 | `fb583556`, `1f5b91a6` | The same | **Product, a stall.** [An alarm outlasted the restore that it asked for](../../bugs/restore/alarm-outlasts-the-restore-that-it-asks-for.md). | `d4c00e4d`. Confirmed. |
+| 21001513, 21004153 | `237b74ff` | The same | **Check.** The operator ignored an alarm. | [It now obeys](#an-archived-alarm). Confirmed together with `d4c00e4d`. |
+| 21005057 | `237b74ff` | Forked exactly if an archived entry is lost | **Check.** Four of five disks were proved old, so no majority was left to give a verdict. | `08ad259f`. Confirmed. |
+| 21003141 | `237b74ff` | Progress with a connected majority | **Check.** It still let absent members vouch for a clock. The wait also gave no reason. | [The check follows the assumption](#a-disputed-deadline), and the effect names the clocks. Confirmed. |
+
+## Checks that were changed
+
+### A disputed deadline
+
+In seed 21003141 a group of three had lost one member for good, and one of the other two clocks was 133 s slow. A call's deadline lay between those two clocks.
+
+| | The run | One that looks the same |
+|---|---|---|
+| Clocks | One right, one 133 s slow | One 133 s fast, one right |
+| The deadline | Has passed, so the call must not be sent | Is to come, so it must not be withdrawn |
+
+No member can act in both, so the call must wait, as [the assumption](../../../docs/guarantees.md#a-wrong-clock-counts-as-one-of-the-two-faults) says. The check allowed that only if half of all clocks were wrong.
+
+It now also allows it if the members without a permanent fault have no majority on either side of the deadline, and one of their clocks is over 5 s wrong and on the wrong side. It goes by the world's clocks and faults, and by nothing that a node says. The call must still be known not to have acted. No rule of safety has changed.
+
+`DueByMostClocksTest` has six runs that it must not excuse. `PausedPrimaryScriptsTest.aDeadlineThatABareMajorityDisputesWaitsAndSaysWhy` shows that the wait ends with no call once the clock is set.
+
+### An archived alarm
+
+Disks that are put back can lose a view that a receiver has seen, and no archived entry. The group is then not forked. It halts that destination, says to restore with `--incomplete`, and archives that alarm. Any restore without the option inherits it, and refuses its release with the same advice.
+
+The simulated operator foresaw this only if the streams had been stalled, and otherwise waited for ever. An archive that is down for a moment has the same effect, and so has a later restore that returns to that history.
+
+It now restores once more at the end of a run, with `--incomplete`, after which the cluster must settle as before. That needs both of these:
+
+- A primary shows that very alarm.
+- The world has given cause: after a put-back, a group that was not forked committed a new entry in a lower view than one that it had committed in before.
+
+Only with that cause may a later history's release ask for such a restore. Every check of repeats, outcomes and findings still runs.
+
+### Two fakes
+
+| Fake | Was | Is |
+|---|---|---|
+| `FullRestartTest.aHeldEffectCannotBeGivenUpWhileALostHistorysCallMayBeRunning` | Its late call waited 5 s for a connection, and so began after its process had ended | The call is written at once, and travels for 5 s. The assertions are the same. |
+| `FakeProcess.block` | Up to three more tasks ran before the stall | None does |
