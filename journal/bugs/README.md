@@ -82,6 +82,7 @@
 | [An outcome that waited for its jar or worker was listed as failed](applications/waiting-outcome-is-listed-as-failed.md) | fixed |
 | [An upgrade put a literal secret into the log and the archive](applications/upgrade-logs-a-literal-secret.md) | fixed |
 | [An upgrade stopped a node that had an unread setting](applications/upgrade-stops-a-node-with-an-unread-setting.md) | fixed |
+| [An upgrade takes a misspelt setting for a leftover](applications/upgrade-takes-a-misspelt-setting.md) | fixed |
 | [Archiving a large jar exhausted a small heap](applications/large-jar-exhausts-a-small-heap.md) | fixed |
 | [Beside a paused node, ignored events shut out those with a route](applications/hanging-peer-starves-routed-events.md) | fixed |
 | [Deploying the running jar kept the old settings](applications/redeploy-keeps-the-old-settings.md) | fixed |

@@ -312,13 +312,17 @@ public final class DeploymentKeeper {
       return LoadedJars.of(store, wanted.jars(), wanted.settings());
     }
     boolean hasRun = store.hasRun(wanted);
+    boolean lacksNone = store.listsFormerSettings();
     DeploymentCalls.Known peer =
         runningPeer != null && runningPeer.deployment().equals(wanted) ? runningPeer : null;
     return LoadedJars.of(
         store,
         wanted.jars(),
         store.listedSettings(),
-        read -> hasRun || (peer != null && requireNonNullElse(peer.given(), read).equals(read)));
+        read ->
+            lacksNone
+                && (hasRun
+                    || (peer != null && requireNonNullElse(peer.given(), read).equals(read))));
   }
 
   private @Nullable LoadedJars loaded(Deployment wanted) {

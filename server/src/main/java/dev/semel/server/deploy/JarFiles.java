@@ -211,12 +211,20 @@ public final class JarFiles {
    * logged since. The cluster file may then be meant for other jars.
    */
   public boolean awaitsSettings() throws IOException {
+    return settingNames().contains(RESTORED);
+  }
+
+  /** The settings that an earlier release gave its jars, each as {@code APPLICATION.NAME}. */
+  List<String> formerSettings() throws IOException {
+    return settingNames().stream().filter(name -> !name.equals(RESTORED)).toList();
+  }
+
+  private List<String> settingNames() throws IOException {
     try {
       return ChecksummedFile.read(folder.resolve(SETTINGS), FORMAT, in -> in.list(it -> it.text()))
-          .orElse(List.of())
-          .contains(RESTORED);
+          .orElse(List.of());
     } catch (DamagedDisk unknown) {
-      return true;
+      return List.of(RESTORED);
     }
   }
 

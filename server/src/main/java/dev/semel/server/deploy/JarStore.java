@@ -39,6 +39,9 @@ public interface JarStore {
   /** Whether this node has run a deployment that logs no settings. A restored folder has not. */
   boolean hasRun(Deployment deployment) throws IOException;
 
+  /** Whether the cluster file still has every setting that an earlier release gave its jars. */
+  boolean listsFormerSettings() throws IOException;
+
   /** Puts a proposal's jars into the archive, if there is one, so that a restore has them. */
   void archive(Deployment next) throws IOException;
 

@@ -182,6 +182,14 @@ public final class NodeJars implements JarStore {
   }
 
   @Override
+  public boolean listsFormerSettings() throws IOException {
+    return ClusterFile.settingsIn(config).all().stream()
+        .map(it -> it.application() + "." + it.name())
+        .toList()
+        .containsAll(files.formerSettings());
+  }
+
+  @Override
   public void prune(Deployment deployment) throws IOException {
     files.prune(deployment);
   }

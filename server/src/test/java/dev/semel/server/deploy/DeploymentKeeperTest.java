@@ -24,6 +24,7 @@ import dev.semel.server.config.ClusterFile;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
+import dev.semel.storage.ChecksummedFile;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,6 +134,18 @@ class DeploymentKeeperTest {
         .contains("settings.billing.toll, settings.gone.fee");
     assertThatThrownBy(() -> keeper.check(jars, null))
         .hasMessageContaining("toll is not a setting");
+  }
+
+  @Test
+  void aNameThatIsMisspeltInTheUpgradeIsNoLeftover() throws IOException {
+    keep(null);
+    Files.write(
+        folder.resolve("jars/settings"),
+        ChecksummedFile.wrap(1, out -> out.list(List.of("billing.fee"), (it, to) -> to.text(it))));
+
+    assertRunsNoJar(start("fees = 30"), "fees is not a setting");
+    start("fee = 30\ntoll = 5");
+    assertThat(fee()).isEqualTo(30);
   }
 
   @Test

@@ -190,6 +190,11 @@ final class FakeJars implements JarStore {
   }
 
   @Override
+  public boolean listsFormerSettings() {
+    return true;
+  }
+
+  @Override
   public boolean hasRun(Deployment deployment) {
     return has(KEPT) && kept().equals(deployment);
   }
