@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A form is read only if each name is a word, perhaps with brackets after it. Any other request passes no test, and so counts as one that moves money. Skipping the mark was rejected, since it would mend one spelling of many.
 
-**A path can be misread too.** Behind a proxy whose `url` ends in `/accounts`, a POST to `/charges` looked like a change of the account `charges`, and succeeded while it was pending. Stripe's rules for money now come before the success of a change.
+**A path can be misread too.** Behind a proxy whose `url` ends in `/accounts`, a POST to `/charges` looked like a change of the account `charges`, and succeeded while it was pending. Stripe's rules for money now come before both the success and the refusal of a change.
 
 **Test.** Five rows of `preset-replies.txt`.

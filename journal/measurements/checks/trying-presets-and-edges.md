@@ -28,7 +28,7 @@ The rows of the deleted `StripeSubscriptionTest` were compared with `preset-repl
 
 ## What is left
 
-- A `url` whose path ends in one of Stripe's nouns, such as a proxy's `/accounts`, still has any error of a new payment or refund read as final, as that of a change is. With `/v1` after the prefix it does not.
+- A `url` whose path ends in one of Stripe's nouns, such as a proxy's `/accounts`, had any error of a new payment or refund read as final, as that of a change is. With `/v1` after the prefix it does not. That was [mended afterwards](../../bugs/effects/unread-request-passes-for-an-offer.md).
 - Adyen's `AuthenticationFinished` and `AuthenticationNotRequired` succeed, though nothing is authorised. Adyen gives them only to a payment that asked for authentication alone.
 - These wait for an operator: a Stripe refund whose error has neither code nor parameter; `confirm=False` with a capital; a PayPal order for Google Pay, Apple Pay or BLIK that its payer has yet to approve.
 - An ignored event holds the port's memory for a round, and is parsed once more for each peer. With 500 MB heaps and every node up, 1,000 events a second, or 100 of 100 kB, got 429s, routed ones too. That was not compared with `b3d71c79`.
