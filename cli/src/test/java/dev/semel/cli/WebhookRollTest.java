@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WebhookRollTest extends ProcessTest {
@@ -40,7 +41,8 @@ class WebhookRollTest extends ProcessTest {
 
     restart(1);
     restart(2);
-    awaitAnswer(2, "refunded", "taken");
+    // A delivery that got 503 in a change of view may have committed.
+    awaitAnswer(2, "refunded", "taken", "repeated");
   }
 
   private void restart(int node) throws Exception {
@@ -48,10 +50,10 @@ class WebhookRollTest extends ProcessTest {
     cluster.await(ClusterStatus::healthy);
   }
 
-  private void awaitAnswer(int node, String type, String result) {
+  private void awaitAnswer(int node, String type, String... results) {
     await()
         .atMost(LocalCluster.PATIENCE)
-        .until(() -> deliver(node, "cards", type), it -> it.contains(result));
+        .until(() -> deliver(node, "cards", type), it -> Stream.of(results).anyMatch(it::contains));
   }
 
   private String deliver(int node, String webhook, String type) throws Exception {
