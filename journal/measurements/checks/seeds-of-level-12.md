@@ -44,6 +44,12 @@ It now restores once more at the end of a run, with `--incomplete`, after which 
 
 Only with that cause may a later history's release ask for such a restore. Every check of repeats, outcomes and findings still runs.
 
+### A query at a hand-over
+
+`BacklogScriptsTest.outcomesThatDoNotFitWaitForExpiryWhichDoesNotWaitForThem` got "not primary" for the query that it sends each second. After 192 s three nodes had deleted an expired file a moment before the primary, which handed over for its full disk, as it should. The test found its primary in a status that is up to 100 ms old, and asked the node that had just stepped down. That node named its successor.
+
+The query now follows that one pointer, by the rule that the scripts' commands already had: only if that node has counted a hand-over and announced a view within two periods of the status. The successor must answer at once, so a crash, a timeout or any other refusal fails as before.
+
 ### Two fakes
 
 | Fake | Was | Is |

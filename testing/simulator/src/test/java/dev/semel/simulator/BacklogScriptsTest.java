@@ -135,7 +135,7 @@ class BacklogScriptsTest {
   private void assertStillServing() {
     assertThat(processes()).as("the nodes' processes").isEqualTo(processes);
     GroupRequest query = new GroupRequest.Query("shop", "key 0", "paid", Map.of());
-    assertThat(semel.ask(semel.primary(0), 0, query)).isInstanceOf(GroupReply.Done.class);
+    assertThat(semel.askPrimary(0, query)).isInstanceOf(GroupReply.Done.class);
   }
 
   private void restartAll() {

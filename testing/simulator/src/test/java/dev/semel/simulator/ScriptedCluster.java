@@ -278,8 +278,12 @@ final class ScriptedCluster {
     commit(group, command(key, bytes));
   }
 
-  /** A status is a little old, so if its primary has just handed over, the successor is asked. */
   private void commit(int group, GroupRequest command) {
+    requireDone(askPrimary(group, command));
+  }
+
+  /** A status is a little old, so if its primary has just handed over, the successor is asked. */
+  GroupReply askPrimary(int group, GroupRequest command) {
     Machine primary = primary(group);
     GroupReply reply = ask(primary, group, command);
     if (reply instanceof GroupReply.NotPrimary(int node)
@@ -287,7 +291,7 @@ final class ScriptedCluster {
         && hasJustHandedOver(primary, group)) {
       reply = ask(cluster.machine(node), group, command);
     }
-    requireDone(reply);
+    return reply;
   }
 
   private boolean hasJustHandedOver(Machine machine, int group) {
