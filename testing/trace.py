@@ -3,7 +3,7 @@
 
     testing/trace.py --rate 80000 --duration 40 --sync-delay 2ms
 
-A row covers five seconds. docs/lab.md explains the columns.
+A row covers five seconds. testing/README.md explains the columns.
 """
 
 import json
@@ -131,13 +131,15 @@ def main(options: list[str], folder: Path) -> int:
     pauses = longest_pauses(folder, machine.nodes, began)
     first = report["warm_up_s"] // ROW_SECONDS
     end = min(first + report["duration_s"] // ROW_SECONDS, len(totals) - 1)
-    print("s p50 p99 | wr rd trim busy w-ms f-ms dirty |", *CORES, "| pauses")
+    print("s p50 p99 429s slow longest | wr rd trim busy w-ms f-ms dirty |", *CORES, "| pauses")
     for row in range(max(0, first - 1), end):
         used = totals[row + 1] - totals[row]
         seconds = report["timeline"][row * ROW_SECONDS :][:ROW_SECONDS]
         print(
             (row + 1) * ROW_SECONDS,
             *(round(max(each[f"wait_{p}_ms"] for each in seconds)) for p in ("p50", "p99")),
+            *(sum(each[name] or 0 for each in seconds) for name in ("turned_away", "slow_syncs")),
+            max(each["longest_sync_ms"] or 0 for each in seconds),
             "|",
             *(used[name] // ROW_SECONDS // 10**6 for name in ("wr", "rd", "trim")),
             f"{used['busy'] // ROW_SECONDS // 10}%",

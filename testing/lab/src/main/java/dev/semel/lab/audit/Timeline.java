@@ -14,6 +14,10 @@ public final class Timeline {
     public long offered;
     public long requests;
     public long unanswered;
+
+    /** Unanswered requests too, but by when they ended, so the count is whole at once. */
+    public long givenUp;
+
     public long acknowledged;
     public long settled;
     public long calls;
@@ -23,6 +27,7 @@ public final class Timeline {
       offered += other.offered;
       requests += other.requests;
       unanswered += other.unanswered;
+      givenUp += other.givenUp;
       acknowledged += other.acknowledged;
       settled += other.settled;
       calls += other.calls;
@@ -94,7 +99,10 @@ public final class Timeline {
     Second second = at(ended.scheduledMicros());
     second.requests++;
     second.offered += kind == Kind.PLACE ? 1 : 0;
-    second.unanswered += ended.ending().unanswered() ? 1 : 0;
+    if (ended.ending().unanswered()) {
+      second.unanswered++;
+      at(ended.micros()).givenUp++;
+    }
     second.waitMicros.recordValue(wait);
     if (isMeasured(ended.scheduledMicros())) {
       measuredWaits.recordValue(wait);

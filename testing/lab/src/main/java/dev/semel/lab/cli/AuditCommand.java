@@ -91,7 +91,7 @@ final class AuditCommand implements Callable<Integer> {
       RunDescription run = audit.begin();
       List<RecordSource> all = Stream.concat(loads.stream(), services.stream()).toList();
       try (Gauges gauges = new Gauges(run, operator, all)) {
-        Findings findings = audit.follow(run, Summary.progressTo(out));
+        Findings findings = audit.follow(run, Summary.progressTo(out, gauges));
         report = new Reporter(run, findings).report(gauges, List.of(), Map.of());
       }
       audit.release();

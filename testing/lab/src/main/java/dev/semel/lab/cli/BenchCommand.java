@@ -6,6 +6,7 @@ import dev.semel.lab.report.Report;
 import dev.semel.lab.testbed.App;
 import dev.semel.lab.testbed.NodeFault;
 import dev.semel.lab.testbed.Setup;
+import dev.semel.lab.testbed.Steps;
 import dev.semel.lab.testbed.Testbed;
 import dev.semel.lab.testbed.Trial;
 import java.io.PrintWriter;
@@ -39,6 +40,9 @@ final class BenchCommand implements Callable<Integer> {
               + " equally.")
   private List<NodeFault> faults = new ArrayList<>();
 
+  @Option(names = "--steps", paramLabel = "STEP", split = ",", description = Steps.FORMS)
+  private List<String> steps = new ArrayList<>();
+
   @Option(names = "--down", paramLabel = "N", description = "Kill so many nodes before the load.")
   private int down;
 
@@ -58,10 +62,16 @@ final class BenchCommand implements Callable<Integer> {
     if (feedStart != null && setup.app != App.PLAIN) {
       throw new IllegalArgumentException("--feed needs --app plain");
     }
+    if (!steps.isEmpty() && !faults.isEmpty()) {
+      throw new IllegalArgumentException("give either --steps or --fault");
+    }
+    Trial.Script script =
+        steps.isEmpty()
+            ? NodeFault.inTurn(faults, workload.duration)
+            : new Steps(steps, setup, workload);
     output.check();
     PrintWriter out = spec.commandLine().getOut();
     out.printf("Seed %d. Starting %d nodes and five services.%n", workload.seed, setup.nodes);
-    Trial.Script script = NodeFault.inTurn(faults, workload.duration);
     if (feedStart != null) {
       script = new FeedBench(feedStart, workload, script, out);
     }

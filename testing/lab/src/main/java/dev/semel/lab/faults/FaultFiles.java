@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -17,10 +18,12 @@ import java.util.function.Consumer;
 public final class FaultFiles {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private final Path data;
   private final Path faults;
   private final Path countsFile;
 
   public FaultFiles(Path data) {
+    this.data = data;
     faults = data.resolveSibling(data.getFileName() + ".faults");
     countsFile = data.resolveSibling(data.getFileName() + ".toll");
   }
@@ -57,6 +60,10 @@ public final class FaultFiles {
 
   void report(Map<FaultCounts, Long> counts) throws IOException {
     replace(countsFile, counts);
+  }
+
+  void report(List<SlowSyncs.Sync> syncs) throws IOException {
+    SlowSyncs.append(data, syncs);
   }
 
   private static void replace(Path file, Object value) throws IOException {

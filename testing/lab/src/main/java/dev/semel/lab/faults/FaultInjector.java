@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.backup.store.ObjectStore;
 import dev.semel.host.port.Network;
+import dev.semel.lab.record.WallClock;
 import dev.semel.primary.port.Sender;
 import dev.semel.server.Halt;
 import dev.semel.server.Ports;
@@ -12,10 +13,15 @@ import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's ports, wrapped to inject the faults that its {@link FaultFiles} name. */
@@ -28,6 +34,7 @@ public final class FaultInjector implements Ports {
   private final FaultFiles faultFiles;
   private final long leastSyncNanos;
   private final Map<FaultCounts, Long> counts = new ConcurrentHashMap<>();
+  private final Queue<SlowSyncs.Sync> slowSyncs = new ConcurrentLinkedQueue<>();
   private @Nullable Map<FaultCounts, Long> reported;
   private volatile Faults faults;
   private volatile @Nullable FaultyDisk disk;
@@ -41,6 +48,7 @@ public final class FaultInjector implements Ports {
   /** Every sync of the log is real, and takes at least {@code leastSync}. */
   public static FaultInjector start(FaultFiles faultFiles, Duration leastSync) throws IOException {
     FaultInjector injector = new FaultInjector(faultFiles, leastSync);
+    faultFiles.report(List.of());
     Thread.ofPlatform().name("fault-injector").daemon().start(injector::follow);
     return injector;
   }
@@ -108,18 +116,26 @@ public final class FaultInjector implements Ports {
     counts.merge(kind, amount, Long::sum);
   }
 
-  /** Blocks until a sync that began at this time may end. */
-  void awaitSync(long beganNanos) {
+  /** Blocks until a sync that began at this time may end, and gives its nanoseconds. */
+  long awaitSync(long beganNanos) {
     if (faults.syncMillis > 0) {
       count(FaultCounts.SLOW_SYNCS, 1);
     }
     while (true) {
       long takesNanos = Math.max(leastSyncNanos, MILLISECONDS.toNanos(faults.syncMillis));
-      long leftNanos = takesNanos - (System.nanoTime() - beganNanos);
-      if (leftNanos <= 0) {
-        return;
+      long tookNanos = System.nanoTime() - beganNanos;
+      if (tookNanos >= takesNanos) {
+        return tookNanos;
       }
-      LockSupport.parkNanos(Math.min(leftNanos, POLL_NANOS));
+      LockSupport.parkNanos(Math.min(takesNanos - tookNanos, POLL_NANOS));
+    }
+  }
+
+  /** The same for a sync of the log, which is reported if it was slow, whatever the cause. */
+  void awaitLogSync(long beganNanos) {
+    long tookNanos = awaitSync(beganNanos);
+    if (tookNanos >= leastSyncNanos + MILLISECONDS.toNanos(SlowSyncs.EXCESS_MILLIS)) {
+      slowSyncs.add(new SlowSyncs.Sync(WallClock.micros(), tookNanos / 1000));
     }
   }
 
@@ -137,6 +153,9 @@ public final class FaultInjector implements Ports {
     if (!now.equals(reported)) {
       faultFiles.report(now);
       reported = now;
+    }
+    if (!slowSyncs.isEmpty()) {
+      faultFiles.report(Stream.generate(slowSyncs::poll).takeWhile(Objects::nonNull).toList());
     }
   }
 

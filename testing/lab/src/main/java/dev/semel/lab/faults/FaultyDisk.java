@@ -50,7 +50,7 @@ final class FaultyDisk implements Disk {
       injector.awaitSync(beganNanos);
       writeBack(name);
     }
-    real.sync(name, () -> injector.awaitSync(beganNanos));
+    real.sync(name, () -> injector.awaitLogSync(beganNanos));
     whenDurable.run();
   }
 
@@ -62,7 +62,7 @@ final class FaultyDisk implements Disk {
   @Override
   public void syncFolder(Runnable whenDurable) throws IOException {
     long beganNanos = System.nanoTime();
-    real.syncFolder(() -> injector.awaitSync(beganNanos));
+    real.syncFolder(() -> injector.awaitLogSync(beganNanos));
     whenDurable.run();
   }
 

@@ -63,7 +63,7 @@ final class Arrivals implements Shopper.Job {
       if (nextSinceStart < rampMicros && random.nextDouble() > shareOfRate()) {
         continue;
       }
-      int customer = customers.draw(random);
+      int customer = customers.draw(random, pace());
       if (customer == Customers.SOMEONE_ELSES) {
         continue;
       }
@@ -78,10 +78,13 @@ final class Arrivals implements Shopper.Job {
     return nextSinceStart >= lengthMicros && operations.finished();
   }
 
-  /** The pace is that of the schedule's own time, or a late shopper would skip part of a surge. */
   private double drawGap() {
-    double pace = controls.paceAt(startMicros + (long) nextSinceStart);
-    return meanGapMicros / pace * random.nextExponential();
+    return meanGapMicros / pace() * random.nextExponential();
+  }
+
+  /** The pace is that of the schedule's own time, or a late shopper would skip part of a surge. */
+  private double pace() {
+    return controls.paceAt(startMicros + (long) nextSinceStart);
   }
 
   /** The rate starts low, because the JVMs have not yet compiled their hot code. */

@@ -42,6 +42,9 @@ final class Customers {
   private final double leastArea = area(1.5) - 1;
   private final double mostArea;
 
+  /** The busiest customers of the busiest one's group, to whom a hot surge goes. */
+  private final int[] hot;
+
   Customers(Workload workload, int shopper, int shoppers) {
     this.workload = workload;
     this.shopper = shopper;
@@ -53,6 +56,11 @@ final class Customers {
           .subList(shopper * groups / shoppers, (shopper + 1) * groups / shoppers)
           .forEach(ownGroups::set);
     }
+    hot =
+        IntStream.range(0, workload.customers)
+            .filter(rank -> groupOf(rank) == groupOf(0))
+            .limit(workload.hotSurge)
+            .toArray();
   }
 
   /** It asks no cluster, since all of a run's processes must come to the same order. */
@@ -80,14 +88,25 @@ final class Customers {
   }
 
   private boolean owns(int rank) {
-    return ownGroups.isEmpty()
-        ? rank % shoppers == shopper
-        : ownGroups.get(Keys.groupOf(key(rank), workload.groups));
+    return ownGroups.isEmpty() ? rank % shoppers == shopper : ownGroups.get(groupOf(rank));
+  }
+
+  private int groupOf(int rank) {
+    return Keys.groupOf(key(rank), workload.groups);
   }
 
   /** Draws from all the customers. A Poisson stream thinned in this way is still Poisson. */
   int draw(RandomGenerator random) {
     int rank = drawRank(random) - 1;
+    return owns(rank) ? rank : SOMEONE_ELSES;
+  }
+
+  /** The same for an arrival while the load is at a multiple of its rate. */
+  int draw(RandomGenerator random, double pace) {
+    if (hot.length == 0 || random.nextDouble(pace) < 1) {
+      return draw(random);
+    }
+    int rank = hot[random.nextInt(hot.length)];
     return owns(rank) ? rank : SOMEONE_ELSES;
   }
 

@@ -50,6 +50,12 @@ public final class Workload {
   public boolean oneGroup;
 
   @Option(
+      names = "--hot-surge",
+      paramLabel = "KEYS",
+      description = "What a pace above 1 adds goes to so many keys of one group, and not to all.")
+  public int hotSurge = 0;
+
+  @Option(
       names = "--order-bytes",
       paramLabel = "N",
       description = "The median order; the largest is 20 times that (${DEFAULT-VALUE}).")
@@ -112,6 +118,7 @@ public final class Workload {
     require(orderBytes >= 300 && orderBytes <= 50_000, "--order-bytes must be from 300 to 50000");
     require(readBackEvery > 0, "--read-back-every must be positive");
     require(askAnyNode >= 0 && askAnyNode <= 1, "--ask-any-node must be from 0 to 1");
+    require(hotSurge >= 0, "--hot-surge must not be negative");
     require(shoppers >= 0, "--shoppers must not be negative");
     require(
         retention.compareTo(deadline.multipliedBy(2)) > 0,

@@ -1,8 +1,10 @@
 package dev.semel.lab.report;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.lab.audit.RecordSource;
+import dev.semel.lab.faults.SlowSyncs;
 import dev.semel.lab.record.RecordServer;
 import dev.semel.lab.record.RunDescription;
 import dev.semel.lab.record.WallClock;
@@ -68,13 +70,15 @@ public final class Gauges implements AutoCloseable {
     }
   }
 
+  private final long startMicros;
   private final long warmMicros;
 
   /** An audit that starts after the warm-up has only the rest of the run to go by. */
   private final long fromMicros;
 
   private volatile long toMicros;
-  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(4);
+  private final Strain strain;
   private final Map<String, Meter> labCpu = new TreeMap<>();
   private final Map<Integer, Meter> nodeCpu = new TreeMap<>();
   private final Map<ThreadKind, Meter> threadCpu = new EnumMap<>(ThreadKind.class);
@@ -88,6 +92,8 @@ public final class Gauges implements AutoCloseable {
   /** Starts asking. Without an {@code operator}, the nodes' figures stay zero. */
   public Gauges(RunDescription run, @Nullable ClusterAdmin operator, List<RecordSource> sources)
       throws IOException {
+    startMicros = run.startMicros();
+    strain = new Strain(startMicros);
     warmMicros = run.startMicros() + SECONDS.toMicros(run.warmUpSeconds());
     fromMicros = Math.max(warmMicros, WallClock.micros());
     endAfter(run.durationSeconds());
@@ -100,12 +106,14 @@ public final class Gauges implements AutoCloseable {
     }
     timer.scheduleAtFixedRate(() -> readLab(named), 0, 1, SECONDS);
     if (operator != null) {
-      timer.scheduleAtFixedRate(() -> readNodes(operator), 0, 1, SECONDS);
+      asEachSecondEnds(() -> readNodes(operator));
     }
   }
 
-  /** Also measures the threads of the nodes, which run on this machine under these process IDs. */
-  public void watchThreads(Supplier<LongStream> processIds) {
+  /** Also measures this machine, whose nodes have these process IDs and data in this folder. */
+  public void watchMachine(Supplier<LongStream> processIds, Path folder) {
+    strain.watch(new SlowSyncs(folder));
+    asEachSecondEnds(() -> strain.readSteal(Path.of("/proc/stat"), WallClock.micros()));
     ThreadTimes times = new ThreadTimes(Path.of("/proc"), processIds);
     timer.scheduleAtFixedRate(
         () -> times.read().forEach((kind, micros) -> read(threadCpu, kind, micros)), 0, 1, SECONDS);
@@ -114,6 +122,10 @@ public final class Gauges implements AutoCloseable {
   /** Sets the length of the measured time, before it has passed. */
   public void endAfter(int durationSeconds) {
     toMicros = warmMicros + SECONDS.toMicros(durationSeconds);
+  }
+
+  Report.Strain strainIn(int second) {
+    return strain.in(second);
   }
 
   synchronized Use use() {
@@ -140,6 +152,11 @@ public final class Gauges implements AutoCloseable {
     timer.shutdownNow();
   }
 
+  private void asEachSecondEnds(Runnable reading) {
+    long delayMicros = Math.floorMod(startMicros - WallClock.micros(), 1_000_000);
+    timer.scheduleAtFixedRate(reading, delayMicros, 1_000_000, MICROSECONDS);
+  }
+
   private void readLab(Map<String, RecordSource> sources) {
     read(labCpu, "audit", RecordServer.cpuMicros());
     sources.forEach(
@@ -153,8 +170,12 @@ public final class Gauges implements AutoCloseable {
   }
 
   private void readNodes(ClusterAdmin operator) {
+    long askedMicros = WallClock.micros();
     try {
-      operator.clusterStatus().answers().values().forEach(this::read);
+      for (NodeStatus node : operator.clusterStatus().answers().values()) {
+        read(node);
+        strain.readTurnedAway(node.node(), node.counters().overloadRefusals(), askedMicros);
+      }
     } catch (IOException allDown) {
       // The next reading covers the gap.
     }

@@ -1,11 +1,13 @@
 package dev.semel.lab.report;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's figures, in the shape of the JSON report. {@code docs/lab.md} defines each field.
@@ -86,11 +88,20 @@ public record Report(
       long settled,
       long calls,
       long refused,
+      long givenUp,
       long backlog,
       long viewChanges,
       double waitP50Ms,
       double waitP99Ms,
-      double waitMaxMs) {}
+      double waitMaxMs,
+      @JsonUnwrapped Strain strain) {}
+
+  /** What one second asked of all nodes and their host. A figure is null where none is measured. */
+  public record Strain(
+      @Nullable Long turnedAway,
+      @Nullable Long slowSyncs,
+      @Nullable Long longestSyncMs,
+      @Nullable Long stealMs) {}
 
   public void writeJson(Path file) throws IOException {
     new ObjectMapper()

@@ -33,7 +33,7 @@ public final class Reporter {
     int to = from + run.durationSeconds();
     double duration = run.durationSeconds();
     Timeline.Second measured = timeline.sum(from, to);
-    List<Report.Second> seconds = seconds();
+    List<Report.Second> seconds = seconds(gauges);
     Report.Verdict verdict = verdict();
     Histogram waits = timeline.waitMicros();
     Histogram dispatch = timeline.dispatchMicros();
@@ -101,7 +101,7 @@ public final class Reporter {
         millis(micros, 50), millis(micros, 99), millis(micros, 99.9), millis(micros, 100));
   }
 
-  private List<Report.Second> seconds() {
+  private List<Report.Second> seconds(Gauges gauges) {
     long[] viewChanges = new long[timeline.length()];
     for (Findings.ViewChange change : findings.viewChanges()) {
       double second = secondOf(change.micros());
@@ -121,11 +121,13 @@ public final class Reporter {
               second.settled,
               second.calls,
               second.unanswered,
+              second.givenUp,
               backlog,
               viewChanges[i],
               millis(second.waitMicros, 50),
               millis(second.waitMicros, 99),
-              millis(second.waitMicros, 100)));
+              millis(second.waitMicros, 100),
+              gauges.strainIn(i)));
     }
     return seconds;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A run in words, for the terminal. */
 public final class Summary {
@@ -18,21 +19,31 @@ public final class Summary {
   private Summary() {}
 
   /** Prints a heading now, and then a line for each second. */
-  public static Audit.Progress progressTo(PrintWriter out) {
-    out.println("second   orders  settled    calls  wait p50    p99    max (ms)");
-    return (index, second) -> out.println(progress(index, second));
+  public static Audit.Progress progressTo(PrintWriter out, Gauges gauges) {
+    out.println(
+        "second   orders  settled    calls  wait p50    p99    max (ms) given up     429s  slow syncs  longest  steal (ms)");
+    return (index, second) -> out.println(progress(index, second, gauges.strainIn(index)));
   }
 
-  private static String progress(int index, Timeline.Second second) {
+  private static String progress(int index, Timeline.Second second, Report.Strain strain) {
     return text(
-        "%6d %,8d %,8d %,8d %9.1f %6.1f %6.1f",
+        "%6d %,8d %,8d %,8d %9.1f %6.1f %6.1f %,13d %8s %11s %8s %6s",
         index + 1,
         second.acknowledged,
         second.settled,
         second.calls,
         Reporter.millis(second.waitMicros, 50),
         Reporter.millis(second.waitMicros, 99),
-        Reporter.millis(second.waitMicros, 100));
+        Reporter.millis(second.waitMicros, 100),
+        second.givenUp,
+        ifKnown(strain.turnedAway()),
+        ifKnown(strain.slowSyncs()),
+        ifKnown(strain.longestSyncMs()),
+        ifKnown(strain.stealMs()));
+  }
+
+  private static String ifKnown(@Nullable Long figure) {
+    return figure == null ? "-" : text("%,d", figure);
   }
 
   /** All the figures that were measured, with the verdicts last. */

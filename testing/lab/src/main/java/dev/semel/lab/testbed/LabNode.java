@@ -24,6 +24,9 @@ import picocli.CommandLine.Unmatched;
 public final class LabNode implements Callable<Integer> {
   static final String SYNC_DELAY_PROPERTY = "larkfield.sync-delay";
 
+  /** Names the file through which the node joins the control group that caps its disk. */
+  static final String GROUP_PROPERTY = "larkfield.control-group";
+
   @Option(
       names = "--sync-delay",
       converter = Workload.Time.class,
@@ -43,6 +46,10 @@ public final class LabNode implements Callable<Integer> {
   /** Without a data folder no node starts: {@code semel} shows its help, or asks for one. */
   @Override
   public Integer call() throws IOException {
+    String group = System.getProperty(GROUP_PROPERTY);
+    if (group != null) {
+      Files.writeString(Path.of(group), Long.toString(ProcessHandle.current().pid()));
+    }
     Ports ports = Ports.REAL;
     if (data != null) {
       semelArguments.add("--data=" + data);

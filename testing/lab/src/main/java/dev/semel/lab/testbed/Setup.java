@@ -42,6 +42,21 @@ public final class Setup {
       description = "Makes every sync of a node's log take at least this long (0ms).")
   public Duration syncDelay = Duration.ZERO;
 
+  @Option(
+      names = "--disk-cap",
+      paramLabel = "MB:OPERATIONS",
+      converter = DiskCap.Converter.class,
+      description =
+          "Gives each node a disk of its own that does so much a second, such as 125:3000. It needs"
+              + " root, loop devices and cgroup v1.")
+  public @Nullable DiskCap diskCap;
+
+  @Option(
+      names = "--disk-size",
+      paramLabel = "GB",
+      description = "The size of each capped disk (${DEFAULT-VALUE}).")
+  public int diskGigabytes = 16;
+
   @Option(names = "--tls", description = "TLS and tokens on every connection that is measured.")
   public boolean tls;
 

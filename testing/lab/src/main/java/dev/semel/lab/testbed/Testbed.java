@@ -53,6 +53,7 @@ public final class Testbed implements AutoCloseable {
   private final Path folder;
   private final LocalCluster cluster;
   private final ServiceProcesses services;
+  private final @Nullable CappedDisks disks;
   private final List<JavaProcess> others = new CopyOnWriteArrayList<>();
   private final Thread onExit = new Thread(this::shutDown);
   private volatile boolean keepFolder;
@@ -61,10 +62,14 @@ public final class Testbed implements AutoCloseable {
     this.setup = setup;
     keepFolder = setup.folder != null;
     folder = setup.folder == null ? Files.createTempDirectory("larkfield-") : fresh(setup.folder);
+    disks = setup.diskCap == null ? null : new CappedDisks(CappedDisks.CONTROLLER);
     List<String> nodeOptions = new ArrayList<>(jvmOptions(JavaProcess.NODE_OPTIONS));
     nodeOptions.add("-D" + LabNode.SYNC_DELAY_PROPERTY + "=" + setup.syncDelay.toMillis() + "ms");
     if (setup.nodeMain == LabNode.class) {
       nodeOptions.addAll(App.classPathWithoutLarkfield());
+    }
+    if (disks != null) {
+      nodeOptions.add("-D" + LabNode.GROUP_PROPERTY + "=" + disks.members());
     }
     cluster = new LocalCluster(folder, setup.nodeMain, nodeOptions);
     services = new ServiceProcesses(folder, setup.light, setup.thirdParty);
@@ -81,6 +86,9 @@ public final class Testbed implements AutoCloseable {
     workload.check();
     if (setup.nodes < 1) {
       throw new IllegalArgumentException("--nodes must be positive");
+    }
+    if (setup.diskGigabytes < 1) {
+      throw new IllegalArgumentException("--disk-size must be positive");
     }
     Testbed bed = new Testbed(setup);
     try {
@@ -131,6 +139,19 @@ public final class Testbed implements AutoCloseable {
     return new FaultFiles(cluster.data(node));
   }
 
+  void capDisk(int node, DiskCap cap) throws IOException {
+    Objects.requireNonNull(disks, "the nodes have no capped disks").cap(node, cap);
+  }
+
+  /** For the report: what capped disks have written since they were made. */
+  Map<String, Long> diskNotes() throws IOException {
+    if (disks == null) {
+      return Map.of();
+    }
+    CappedDisks.Written written = disks.written();
+    return Map.of("disk_written_bytes", written.all(), "disk_capped_bytes", written.capped());
+  }
+
   /** Leaves the data and logs in place at the end, for a look at what went wrong. */
   public void keepFolder(PrintWriter out) {
     keepFolder = true;
@@ -172,6 +193,9 @@ public final class Testbed implements AutoCloseable {
       cluster.declare(id, port, setup.zones == 0 ? "" : "zone-" + id % setup.zones);
       if (setup.tables.stream().anyMatch(table -> table.startsWith("[webhooks."))) {
         cluster.declareWebhookPort();
+      }
+      if (disks != null && setup.diskCap != null) {
+        disks.add(id, cluster.data(id), setup.diskGigabytes, setup.diskCap);
       }
     }
     List<String> options = new ArrayList<>(List.of("--seed=" + workload.seed));
@@ -276,13 +300,17 @@ public final class Testbed implements AutoCloseable {
 
   private synchronized void shutDown() {
     others.forEach(JavaProcess::kill);
-    cluster.close();
     services.close();
-    if (keepFolder || !Files.exists(folder)) {
-      return;
-    }
     try {
-      Folders.delete(folder);
+      try (disks;
+          cluster) {
+        if (disks != null) {
+          disks.lift();
+        }
+      }
+      if (!keepFolder && Files.exists(folder)) {
+        Folders.delete(folder);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -72,7 +72,7 @@ public final class Trial {
         out.printf("That took %d s.%n", (WallClock.micros() - beganMicros) / 1_000_000);
       }
       Gauges gauges = new Gauges(run, operator, sources);
-      gauges.watchThreads(bed::nodeProcessIds);
+      gauges.watchMachine(bed::nodeProcessIds, bed.folder());
       TrialContext trial = new TrialContext(bed, run, audit, gauges, out);
       FutureTask<TrialContext> playing =
           new FutureTask<>(
@@ -81,11 +81,12 @@ public final class Trial {
                 return trial;
               });
       try (gauges) {
-        Audit.Progress progress = Summary.progressTo(out);
+        Audit.Progress progress = Summary.progressTo(out, gauges);
         Thread.ofPlatform().name("script").daemon().start(playing);
         audit.watchHistories(script::onHistory);
         Findings findings = audit.follow(run, progress);
         playing.get();
+        bed.diskNotes().forEach(trial::note);
         return new Reporter(trial.run(), findings).report(gauges, trial.marks(), trial.notes());
       } catch (ExecutionException e) {
         throw new IOException("the fault script failed: " + e.getCause(), e);

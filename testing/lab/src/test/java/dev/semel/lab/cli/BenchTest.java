@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,33 @@ class BenchTest {
     cleanShortRun("--app=tuned", "--data=" + data());
 
     assertThat(clusterFile()).containsPattern("applications = .*/larkfield/target/larkfield.jar");
+  }
+
+  /** The stall outlasts the clients' deadline, and a slow machine can only lengthen it. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void stalledDisksInTheWarmUpShowInTheTableAndTheReport() throws IOException {
+    Path file = folder.resolve("report.json");
+    String words =
+        "bench --light --nodes=3 --groups=4 --rate=100 --warm-up=8 --duration=6 --customers=500"
+            + " --deadline=2s --steps=-6:stall:0:4000,1:freeze:0:300,2:pace:3";
+    assertThat(larkfield(words, "--report=" + file)).as(output.toString()).isZero();
+
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    List<JsonNode> seconds = report.at("/timeline").valueStream().toList();
+    assertThat(sum(seconds.subList(0, 8), "given_up")).isPositive();
+    assertThat(sum(seconds, "given_up")).isEqualTo(sum(seconds, "refused"));
+    assertThat(seconds).anyMatch(it -> it.at("/longest_sync_ms").asLong() > 2000);
+    assertThat(sum(seconds, "slow_syncs")).isGreaterThanOrEqualTo(3);
+    assertThat(seconds).allMatch(it -> it.at("/steal_ms").isNumber());
+    assertThat(seconds).allMatch(it -> it.at("/turned_away").isNumber());
+    assertThat(sum(seconds.subList(12, 14), "offered")).isGreaterThan(400);
+    assertThat(output.toString())
+        .containsPattern("(?m)^ +[1-8]( +\\S+){6} +[1-9]\\d*( +[\\d,]+){4}$");
+  }
+
+  private static long sum(List<JsonNode> seconds, String field) {
+    return seconds.stream().mapToLong(second -> second.required(field).longValue()).sum();
   }
 
   /** An experiment whose change costs a whole core, on a thread that counts as a loop. */

@@ -3,9 +3,12 @@ package dev.semel.lab.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.semel.client.Keys;
 import dev.semel.lab.record.WallClock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,24 @@ class ArrivalsTest implements Arrivals.Operations {
     assertThat(scheduledIn(3)).isCloseTo(10_000, withinPercentage(4));
     assertThat(scheduledIn(4)).isCloseTo(30_000, withinPercentage(4));
     assertThat(scheduledIn(5)).isCloseTo(10_000, withinPercentage(4));
+  }
+
+  @Test
+  void hotSurgeGoesToAFewKeysOfOneGroupAndLeavesTheOthersTheirRate() {
+    Workload workload = new Workload();
+    workload.hotSurge = 4;
+    Customers customers = new Customers(workload, 0, 1);
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Integer, Integer> draws = new HashMap<>();
+    for (int i = 0; i < 30_000; i++) {
+      draws.merge(customers.draw(random, 3), 1, Integer::sum);
+    }
+
+    draws.values().removeIf(count -> count < 1000);
+    assertThat(draws.values()).hasSize(4).allMatch(count -> count > 4700 && count < 5500);
+    assertThat(draws.keySet())
+        .map(rank -> Keys.groupOf(customers.key(rank), workload.groups))
+        .containsOnly(Keys.groupOf(customers.key(0), workload.groups));
   }
 
   private void catchUp() {
