@@ -105,7 +105,7 @@ final class FeedAudit {
         Order order = orderAt(text, name + "order/".length());
         int value = text.indexOf(VALUE, name, end) + VALUE.length();
         CRC32C digest = new CRC32C();
-        digest.update(page, value, end - 1 - ORDER_END.length() - value);
+        digest.update(page, value, endOfValue(text, end) - ORDER_END.length() - value);
         digest.update('}');
         order.seenDigest = (int) digest.getValue();
         order.seenMicros = order.seenMicros == 0 ? micros : order.seenMicros;
@@ -180,6 +180,15 @@ final class FeedAudit {
       orders.values().forEach(all -> all.forEach(order -> order.isHeld &= order.group != group));
     }
     begun.set(group);
+  }
+
+  /** Stored JSON may end in white space, which then comes before the line's closing brace. */
+  private static int endOfValue(String text, int endOfLine) {
+    int end = endOfLine - 1;
+    while (text.charAt(end - 1) == ' ' || text.charAt(end - 1) == '\t') {
+      end--;
+    }
+    return end;
   }
 
   private Order orderAt(String text, int id) {

@@ -43,6 +43,12 @@ class FeedAuditTest {
   }
 
   @Test
+  void passesOverWhiteSpaceAfterAnOrderButNotWithinIt() {
+    assertThat(judge(Ending.ANSWERED, ORDER.replace("true}", "true} \t") + SETTLED).clean()).isTrue();
+    assertThat(judge(Ending.ANSWERED, ORDER.replace("\"a\"", "\"a\" ") + SETTLED).wrong()).isOne();
+  }
+
+  @Test
   void findsARefusedOrder() {
     assertThat(judge(Ending.REFUSED, ORDER + SETTLED).wrong()).isOne();
   }
