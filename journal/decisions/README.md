@@ -213,6 +213,7 @@
 | [A load that is not what is measured](testing/load.md) | in force |
 | [A simulator that can fail](testing/simulator.md) | in force |
 | [An audit that follows the run](testing/audit.md) | in force |
+| [Capped disks, and what each second asks of the nodes](testing/capped-disks-and-seconds.md) | in force |
 | [How Larkfield keeps an order](testing/larkfield-records.md) | in force |
 | [Measuring what users run, and counts that CI can judge](testing/counts-in-ci.md) | in force |
 | [The client and the server's own logic in the simulator](testing/server-in-the-simulator.md) | in force |

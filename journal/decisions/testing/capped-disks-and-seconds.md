@@ -16,7 +16,7 @@ No run at the peak was made for this page, since other work filled the machine. 
 | A queue of bytes in `FaultyDisk` and `FaultyStore` | Not built. The store's files and RocksDB's threads pass neither wrapper, so their bytes and their timing would be guessed. That timing is the thing under suspicion. |
 | The kernel's throttle on the machine's own disk | Not tried. It would also cap each node's reads of jars, and the nodes would still share a file system. |
 | A loop device for each node, throttled, with ext4's journal | Tried. In runs of three nodes at 100 and 300 orders a second, the cap saw only 62 of 149 MB, and 104 of 205. |
-| **The same without a journal** | Kept. @@ |
+| **The same without a journal** | Kept. At 300 orders a second, with a kill and a return, the cap saw all but 12 KB of 236 MB. |
 
 **Wrong guess:** that a node's syncs make nearly all of its disk's writes. Under cgroup v1 a write belongs to the thread that submits it, and the journal has a thread of its own.
 It wrote about 30 KB for each commit, and a node that starts makes a thousand commits. The test that asks for more than half of the bytes to be capped found it.

@@ -44,7 +44,8 @@ class FeedAuditTest {
 
   @Test
   void passesOverWhiteSpaceAfterAnOrderButNotWithinIt() {
-    assertThat(judge(Ending.ANSWERED, ORDER.replace("true}", "true} \t") + SETTLED).clean()).isTrue();
+    assertThat(judge(Ending.ANSWERED, ORDER.replace("true}", "true} \t") + SETTLED).clean())
+        .isTrue();
     assertThat(judge(Ending.ANSWERED, ORDER.replace("\"a\"", "\"a\" ") + SETTLED).wrong()).isOne();
   }
 
