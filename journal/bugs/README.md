@@ -248,6 +248,7 @@
 | [A hand-over made every refusal that waited for a release unknown](effects/hand-over-makes-held-refusals-unknown.md) | fixed |
 | [A hand-over ran every waiting outcome first](effects/hand-over-runs-every-retry.md) | fixed |
 | [A hand-over started unkeyed calls while it waited for others](effects/hand-over-starts-calls-and-drops-them.md) | fixed |
+| [A held refusal kept its own handler from running](effects/held-refusal-holds-its-handler.md) | fixed |
 | [A kept refusal had neither its body nor the provider's answer](effects/refused-call-loses-its-body.md) | fixed |
 | [A key that was claimed in the old form acted twice](effects/old-claim-makes-a-key-young.md) | fixed |
 | [A keyed call's refusal was believed after every member had restarted](effects/refusal-is-believed-after-a-full-restart.md) | fixed |

@@ -9,6 +9,7 @@ Fresh seeds from 21,000,000 ran on each newest commit, a thousand at a time or u
 | 21006711 | `1f5b91a6` | P3 | **Product, a wrong result.** [A former primary called after it had been heard](../../bugs/effects/former-primary-calls-after-it-was-heard.md). | The end of a view stops its calls. Confirmed. |
 | 21002049 | `237b74ff` | A group runs only what its log names | **Product, a wrong result.** A group logged a deployment without its settings. | `1f5b91a6` deletes the only line that did so. The seed passes there, but its story parts at 1.31 s, before the failure. |
 | 21008641 | `e35e28dd` | A restored cluster settles | **Product, a stall.** [Released refusals circled through the store](../../bugs/effects/held-refusals-circle-through-the-store.md). | One decision for every effect that is due. Confirmed. |
+| 22002953 | `31a20927` | The same | **Product, a stall.** [A held refusal kept its own handler from running](../../bugs/effects/held-refusal-holds-its-handler.md). | An outcome ends the hold. Confirmed. |
 | 21000393, 874058979641 | `fb583556`, `1f5b91a6` | The same | **Product, a stall.** [An alarm outlasted the restore that it asked for](../../bugs/restore/alarm-outlasts-the-restore-that-it-asks-for.md). | `d4c00e4d`. Confirmed. |
 | 21001513, 21004153 | `237b74ff` | The same | **Check.** The operator ignored an alarm. | [It now obeys](#an-archived-alarm). Confirmed together with `d4c00e4d`. |
 | 21005057 | `237b74ff` | Forked exactly if an archived entry is lost | **Check.** Four of five disks were proved old, so no majority was left to give a verdict. | `08ad259f`. Confirmed. |

@@ -109,6 +109,32 @@ class HeldRefusalsTest {
     assertThatTheReleaseEndsAllAsRefusedWithNoCall();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHandlerThatFailsOnTheOutcomeRunsAgain(boolean isReplayed) {
+    var working = lone.app.onOutcome;
+    lone.app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("not yet");
+        };
+    pay.instead =
+        _ ->
+            FakeServices.response(
+                402, DECLINE, "idempotent-replayed", "" + (isReplayed && pay.calls.size() > 1));
+    restartWith(1);
+    lone.runSeconds(20);
+    if (!isReplayed) {
+      group.release();
+      lone.runSeconds(2);
+    }
+    assertThat(group.primary.report().pendingOutcomes()).isOne();
+
+    lone.app.onOutcome = working;
+    group.release();
+    lone.runSeconds(120);
+    assertThat(heard).containsExactly(HEARD_REFUSED);
+  }
+
   @Test
   void aCallThatIsCancelledAfterItsFirstRefusalIsNotSentByTheNextPrimary() {
     restartWith(1);

@@ -193,7 +193,7 @@ public final class OpenEffect {
     heldRefusal = heldRefusal == null ? null : heldRefusal.withNoMoreCalls();
   }
 
-  /** Null unless it has had such a refusal, and no attempt is in doubt. */
+  /** Null unless it has had such a refusal, no attempt is in doubt, and it has no outcome yet. */
   public @Nullable HeldRefusal heldRefusal() {
     return heldRefusal;
   }
@@ -217,6 +217,7 @@ public final class OpenEffect {
   public void handle(ServiceAnswer given, boolean again) {
     moveTo(Stage.HANDLING);
     answer = given;
+    heldRefusal = null;
     retriesHandler |= again;
   }
 
