@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.base.Invariant;
 import dev.semel.vsr.message.Message;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EpochTest extends Script {
@@ -84,6 +85,27 @@ class EpochTest extends Script {
     runMillis(2_000);
     assertThat(d.replica.members().epoch()).isOne();
     assertThat(d.committed()).containsExactly("x");
+  }
+
+  /** Those three recover among themselves, and so learn of no view of the new epoch. */
+  @Test
+  void entriesOfAMissedEpochDoNotHideAFullRestart() {
+    crash(d, e);
+    catchLearnerUp();
+    Runnable putBack = c.snapshotDisk();
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
+    runMillis(2_000);
+    primary().append("x");
+    runMillis(500);
+    crash(a, b, c, learner);
+    putBack.run();
+
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(1_000);
+    List.of(a, b, learner).forEach(ScriptedNode::restart);
+    runMillis(10_000);
+    assertThat(primary().committed()).containsExactly("x");
+    assertThat(primary().lastViewStart().followsFullRestart()).isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.semel.vsr.viewchange;
 
 import dev.semel.base.Interval;
 import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.Abstain;
 import dev.semel.vsr.message.Message.Announce;
 import dev.semel.vsr.message.Message.CopyReport;
@@ -104,6 +105,16 @@ public final class ViewChange implements Role {
     return newPrimary == null ? null : newPrimary.betterPrimary();
   }
 
+  /**
+   * Recovery learns only of its own epoch's views. One of a later epoch may be from before the
+   * boot, so there only catching up with a primary counts.
+   */
+  private boolean holdsEntryOfANewView() {
+    long lastView = state.log.lastView();
+    return lastView > bootView
+        && (Members.epochOf(lastView) == Members.epochOf(bootView) || state.isWitness());
+  }
+
   private void report() {
     ReplicaLog log = state.log;
     DoViewChange report =
@@ -112,7 +123,7 @@ public final class ViewChange implements Role {
             log.lastOp(),
             log.lastView(),
             log.tailHashes(),
-            log.lastView() <= bootView && !state.isFormerWitness(),
+            !holdsEntryOfANewView() && !state.isFormerWitness(),
             state.isWitness());
     if (newPrimary != null) {
       newPrimary.onReport(state.self, report);
