@@ -544,6 +544,7 @@
 | [A snapshot over a slow link never ended](replication/snapshot-over-a-slow-link.md) | fixed |
 | [A snapshot's pace could keep it behind its group for ever](replication/pace-keeps-a-snapshot-behind.md) | fixed |
 | [After two restarts, a hand-over waited for the slow disk that it fled](replication/hand-over-awaits-the-slow-disk.md) | fixed |
+| [Entries of a missed epoch hid a full restart](replication/missed-epoch-hides-a-full-restart.md) | fixed |
 | [Nodes that were full of uncommitted entries stopped for good](replication/uncommitted-entries-fill-every-node.md) | fixed |
 | [Old copies go on by themselves beside a member that saw them stop](replication/copies-beside-a-running-member.md) | fixed |
 | [One old disk outweighed two complete copies](replication/moved-folders-let-an-old-volume-win.md) | fixed |

@@ -7,6 +7,7 @@ Fresh seeds from 21,000,000 ran on each newest commit, a thousand at a time or u
 | Seed | Commit | Rule | Cause | Cure |
 |---|---|---|---|---|
 | 21006711 | `1f5b91a6` | P3 | **Product, a wrong result.** [A former primary called after it had been heard](../../bugs/effects/former-primary-calls-after-it-was-heard.md). | The end of a view stops its calls. Confirmed. |
+| 25003233 | `83c5d45c` | A full restart holds at-most-once effects | **Product, a missing guard.** [Entries of a missed epoch hid a full restart](../../bugs/replication/missed-epoch-hides-a-full-restart.md). | In a later epoch, only catching up with a primary counts. Confirmed. |
 | 21002049 | `237b74ff` | A group runs only what its log names | **Product, a wrong result.** A group logged a deployment without its settings. | `1f5b91a6` deletes the only line that did so. The seed passes there, but its story parts at 1.31 s, before the failure. |
 | 21008641 | `e35e28dd` | A restored cluster settles | **Product, a stall.** [Released refusals circled through the store](../../bugs/effects/held-refusals-circle-through-the-store.md). | One decision for every effect that is due. Confirmed. |
 | 22002953 | `31a20927` | The same | **Product, a stall.** [A held refusal kept its own handler from running](../../bugs/effects/held-refusal-holds-its-handler.md). | An outcome ends the hold. Confirmed. |
@@ -14,8 +15,15 @@ Fresh seeds from 21,000,000 ran on each newest commit, a thousand at a time or u
 | 21001513, 21004153 | `237b74ff` | The same | **Check.** The operator ignored an alarm. | [It now obeys](#an-archived-alarm). Confirmed together with `d4c00e4d`. |
 | 21005057 | `237b74ff` | Forked exactly if an archived entry is lost | **Check.** Four of five disks were proved old, so no majority was left to give a verdict. | `08ad259f`. Confirmed. |
 | 21003141 | `237b74ff` | Progress with a connected majority | **Check.** It still let absent members vouch for a clock. The wait also gave no reason. | [The check follows the assumption](#a-disputed-deadline), and the effect names the clocks. Confirmed. |
+| 25003666 | `83c5d45c` | A group of sound nodes has a primary | **Check.** It asked every node while a hand-over was on the wire. | [It asks once more](#a-command-at-a-hand-over). Confirmed. |
 
 ## Checks that were changed
+
+### A command at a hand-over
+
+`PacingRun` asks every node when no status names a primary, and failed if all refused. In seed 25003666 it asked within 30 µs of a hand-over. The old primary had stopped, and the message to its successor takes 1 ms, so no node could take the command.
+
+It now sends the same command once more after 5 ms, and fails as before if all refuse that.
 
 ### A disputed deadline
 

@@ -44,8 +44,8 @@ final class Roles {
   private PreVotes preVotes;
 
   /**
-   * The view adopted at boot. Until the log holds an entry of a later view of its epoch, this replica's
-   * view-change reports say that it has restarted.
+   * The view adopted at boot. Until the log holds an entry of a later view of its epoch, this
+   * replica's view-change reports say that it has restarted.
    */
   private long bootView;
 

@@ -45,6 +45,7 @@ public final class PacingRun implements Application {
   private static final int GROUPS = 6;
   private static final int LIMITED_SECONDS = 4;
   private static final int CALLS_A_SECOND_IN_AN_OUTAGE = 2;
+  private static final long HAND_OVER_NANOS = 5 * World.MILLI;
 
   /** A command that emits many effects. */
   public record Burst(Provider provider, int effects) {}
@@ -163,11 +164,12 @@ public final class PacingRun implements Application {
               .getBytes(UTF_8);
       GroupRequest command =
           new GroupRequest.Command(name(), key, "burst", "" + commands++, body, 0);
-      submit(asked, group, command);
+      submit(asked, group, command, /* isLastTry= */ false);
     }
   }
 
-  private static void submit(List<Machine> asked, int group, GroupRequest command) {
+  /** While a hand-over is on its way to the successor, every node turns a command away. */
+  private void submit(List<Machine> asked, int group, GroupRequest command, boolean isLastTry) {
     List<Machine> mayLead = new ArrayList<>(asked);
     for (Machine machine : asked) {
       machine.withHandler(
@@ -180,7 +182,11 @@ public final class PacingRun implements Application {
                         && !(reply instanceof GroupReply.Done)
                         && mayLead.remove(machine)
                         && mayLead.isEmpty()) {
-                      throw new Violation("a group of sound nodes has a primary", "group " + group);
+                      if (isLastTry) {
+                        throw new Violation(
+                            "a group of sound nodes has a primary", "group " + group);
+                      }
+                      world.after(HAND_OVER_NANOS, () -> submit(asked, group, command, true));
                     }
                   }));
     }
