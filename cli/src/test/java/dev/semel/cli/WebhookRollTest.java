@@ -43,6 +43,12 @@ class WebhookRollTest extends ProcessTest {
     restart(2);
     // A delivery that got 503 in a change of view may have committed.
     awaitAnswer(2, "refunded", "taken", "repeated");
+    URI version = cluster.urls().getFirst().resolve("/v1/apps/outbox/k/version");
+    await()
+        .atMost(LocalCluster.PATIENCE)
+        .until(
+            () -> send(HttpRequest.newBuilder(version).build()),
+            it -> it.contains("\"version\":1"));
   }
 
   private void restart(int node) throws Exception {
@@ -63,6 +69,10 @@ class WebhookRollTest extends ProcessTest {
             .header("authorization", "s")
             .POST(HttpRequest.BodyPublishers.ofString("{\"id\":\"e1\",\"type\":\"" + type + "\"}"))
             .build();
+    return send(request);
+  }
+
+  private static String send(HttpRequest request) throws Exception {
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       HttpResponse<String> answer = client.send(request, HttpResponse.BodyHandlers.ofString());
       return answer.statusCode() + " " + answer.body();
