@@ -16,8 +16,15 @@ Fresh seeds from 21,000,000 ran on each newest commit, a thousand at a time or u
 | 21005057 | `237b74ff` | Forked exactly if an archived entry is lost | **Check.** Four of five disks were proved old, so no majority was left to give a verdict. | `08ad259f`. Confirmed. |
 | 21003141 | `237b74ff` | Progress with a connected majority | **Check.** It still let absent members vouch for a clock. The wait also gave no reason. | [The check follows the assumption](#a-disputed-deadline), and the effect names the clocks. Confirmed. |
 | 25003666 | `83c5d45c` | A group of sound nodes has a primary | **Check.** It asked every node while a hand-over was on the wire. | [It asks once more](#a-command-at-a-hand-over). Confirmed. |
+| 25009641 | `83c5d45c` | Forked exactly if an archived entry is lost | **Check.** The group had lost no archived entry, and served, but the check's own query got 429. | [Any client's answer counts](#a-verdict-behind-a-full-queue). Confirmed. |
 
 ## Checks that were changed
+
+### A verdict behind a full queue
+
+After a put-back, a group that has lost no archived entry must answer. In seed 25009641 an alarm kept many orders open, and their clients' requests filled the group's tiny queue just before each query of the check.
+
+The check now counts an answer to any command or query that arrives while it waits, as it already counted any client's refusal. A group that has lost an archived entry must still refuse, and one that answers nobody still fails.
 
 ### A command at a hand-over
 

@@ -2,7 +2,6 @@ package dev.semel.simulator.restore;
 
 import dev.semel.api.Application;
 import dev.semel.engine.Engine;
-import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.map.ClusterMap;
@@ -28,7 +27,6 @@ import dev.semel.vsr.log.Members;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -303,7 +301,7 @@ public final class RestoreRun {
    * group does neither if frames from before the put-back have proved most of its disks old.
    */
   void awaitVerdicts() {
-    BitSet answered = new BitSet();
+    users.answered.clear();
     GroupRequest query = new GroupRequest.Query(OrderApp.NAME, "0", OrderApp.OUTCOMES, Map.of());
     await(
         Forks.RULE,
@@ -314,12 +312,12 @@ public final class RestoreRun {
                       it ->
                           forks.hasLostArchivedEntry(it)
                               ? !forks.hasRefused(it)
-                              : !answered.get(it))
+                              : !users.answered.get(it))
                   .filter(this::hasMostOfItsFirstDisks)
                   .boxed()
                   .toList();
           for (int group : left) {
-            users.ask(group, query, reply -> answered.set(group, reply instanceof GroupReply.Done));
+            users.ask(group, query, _ -> {});
           }
           return left;
         });

@@ -17,6 +17,7 @@ import dev.semel.simulator.service.ProviderLedger;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -36,6 +37,9 @@ final class Users {
   private final Consumer<EffectId> onRepeat;
   private final IntConsumer onForked;
   private boolean superseded;
+
+  /** The groups that have answered a command or a query since this was cleared. */
+  final BitSet answered = new BitSet();
 
   Users(
       World world,
@@ -170,6 +174,8 @@ final class Users {
           if (!superseded) {
             if (reply.equals(ArchiveGate.FORKED)) {
               onForked.accept(group);
+            } else if (reply instanceof GroupReply.Done) {
+              answered.set(group);
             }
             then.accept(reply);
           }
