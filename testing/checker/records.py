@@ -74,7 +74,7 @@ def is_new_commit(event: Json) -> bool:
 
 
 def is_name_taken(event: Json) -> bool:
-    return event["s"] == 409 and "has already emitted the action" in event["r"]["detail"]
+    return event["s"] == 409 and "has already emitted the action" in event["r"].get("detail", "")
 
 
 def did_nothing(attempt: Json) -> bool:
