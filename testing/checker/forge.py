@@ -71,6 +71,7 @@ def of_tally(record: Json) -> Forgeries:
             and each["s"] == 200
             and sent[each["c"]] == 1
             and each["r"]["effects"]
+            and result(each)["version"] > 1
             and not each["wait"]
             and not each["rep"],
         )
@@ -119,7 +120,7 @@ def of_tally(record: Json) -> Forgeries:
         "C2 no step": lambda: (None, later(read())),
         "C2/C7": lambda: (read(), reply(read(), records={name: "pc0" for name in result(read())["records"]})),
         "C1/C2 a record that exists": lambda: (stored(), not_found(stored())),
-        "C1/C2 one command": lambda: (write(), reply(write(), version=result(write())["version"] - 1 or 2)),
+        "C1/C2 one command": lambda: (write(), reply(write(), version=result(write())["version"] - 1)),
         "C4 a repeat": lambda: (None, later(reply(write(), version=10**6)) | {"rep": True}),
         "H3 a repeat is marked": lambda: (None, later(write())),
         "H3 another body": lambda: (None, write() | {"other": True}),

@@ -64,7 +64,7 @@ parser.add_argument("--haste", type=float, default=1, help="makes faults so many
 parser.add_argument(
     "--lose",
     action="store_true",
-    help="put all five disks back in time, which no promise covers; the check must then fail",
+    help="put all five disks back in time, with no archive to prove it; no promise covers that, so the check must fail",
 )
 parser.add_argument("--heap", default="512m")
 parser.add_argument(
@@ -86,6 +86,8 @@ parser.add_argument(
 )
 parser.add_argument("--cps", type=int, default=0, help="calls-per-second for the fenced and the at-most-once service")
 options = parser.parse_args()
+if absent := [each for each in ("unshare", "nsenter", "ip", "nft", "mkfs.ext4") if not shutil.which(each)]:
+    parser.error(f"install {', '.join(absent)}, or put it on the PATH")
 if not os.environ.get(
     "RECORD_INSIDE"
 ):  # Every address, firewall rule, mount and process lives and ends in these namespaces.
@@ -148,7 +150,7 @@ plan |= {
     "worker": options.worker,
     "rates": dict.fromkeys(["fenced", "once"], options.cps) if options.cps else {},
     "wall": time.time() - now(),
-    "backup": chosen(options.backup, [0, 1]) or "restore" in faults,
+    "backup": chosen(options.backup, [0, 1]) and not options.lose or "restore" in faults,
     "erasure": rng.choice([5, 86400]),
     "stable": rng.choice(["true", "false"]),
     "lossy": "restore" in faults and "lossy" in options.restores,
