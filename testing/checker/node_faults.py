@@ -146,6 +146,12 @@ def node_fault(kind: str, node: int, rng: random.Random) -> None:
         start(node)
 
 
+def has_left(node: int, witness: int) -> bool:
+    """A node that has been removed meanwhile never becomes ready."""
+    routing = get(witness, "/v1/routing")
+    return bool(routing) and not any(node in group for group in routing["groups"])
+
+
 def several_nodes_fault(kind: str, rng: random.Random) -> None:
     some = rng.sample(members, 3 if kind == "killthree" else len(members))
     if kind == "split":
@@ -169,7 +175,7 @@ def several_nodes_fault(kind: str, rng: random.Random) -> None:
         for node in some[:2]:
             stop([node], signal.SIGTERM)
             start(node)
-            while not over.wait(0.3) and get(node, "/readyz") is None:
+            while not over.wait(0.3) and get(node, "/readyz") is None and not has_left(node, some[-1]):
                 pass
     elif kind == "tangle":
         for _ in range(rng.randint(5, 25)):
