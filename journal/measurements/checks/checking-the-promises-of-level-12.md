@@ -43,6 +43,7 @@ Each is `testing/checker/run.py` with these options. *Commands* are new ones tha
 | 10 | 83c5d45c | As 7 | | | | **Fail, as it must**: 146 answered runs were lost, and three rules of P16 broke too |
 | 11 | 83c5d45c | `--seed 4 --seconds 150 --faults all` | 13,127 | 13,906 | 862 | Pass, but with only 4 faults of nodes: a rolling restart waited for a node that was being replaced. That wait is mended. |
 | 12 | 83c5d45c | `--seed 7 --seconds 110 --faults killall,powerall,killthree,split,tangle,pauseall,roll,bare,clock,services,backlog,deploy --backup 1 --tls 1 --groups 4` | 2,204 | 14,561 | 915 | Pass, with 4 restarts of all nodes and 4 of three |
+| 13 | 7289f158 | As 11 | 12,752 | 13,617 | 825 | Pass, with 31 faults of nodes and 4 changes of members. It had no rolling restart, so the mended wait is untried. |
 
 In run 9, a group was silent for 30 s, with two members down and a third just restarted. That fits P1's limit on three that fall silent together, but no log line confirmed it. Other silences, of up to 16 s in runs 5, 6 and 12, came on busy cores and were not traced.
 
