@@ -55,6 +55,7 @@
 | [Three losses that no fix can close](design/three-limits.md) | in force |
 | [Three refusals in place of three guesses](design/three-refusals.md) | in force |
 | [Why chronon is slow, and what Semel does instead](design/why-chronon-is-slow.md) | in force |
+| [Writing only the last release's level, and the next](design/writing-only-two-levels.md) | in force |
 | [A layout and a vocabulary that a newcomer can read](design/layout-and-names.md) | partly replaced |
 | [No shared contexts, and what they had saved](design/no-shared-contexts.md) | partly replaced |
 | [Upgrades that roll](design/feature-levels.md) | partly replaced |
@@ -216,6 +217,7 @@
 | [Capped disks, and what each second asks of the nodes](testing/capped-disks-and-seconds.md) | in force |
 | [How Larkfield keeps an order](testing/larkfield-records.md) | in force |
 | [Measuring what users run, and counts that CI can judge](testing/counts-in-ci.md) | in force |
+| [Testing the modules side by side](testing/modules-side-by-side.md) | in force |
 | [The client and the server's own logic in the simulator](testing/server-in-the-simulator.md) | in force |
 | [The record checker lives in the tree, and excuses nothing](testing/record-checker.md) | in force |
 | [Third parties in the lab](testing/third-parties-in-the-lab.md) | in force |

@@ -65,6 +65,7 @@
 | [What each way in costs](speed/ways-in.md) | latest |
 | [What the disk does at the peak, and two designs that did not help](speed/the-disk-at-the-peak.md) | latest |
 | [What the fixes up to level 11 cost the headline](speed/the-price-of-level-11.md) | latest |
+| [What the nine rules cost](speed/the-price-of-level-12.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
 | [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |

@@ -1,0 +1,20 @@
+# Stalls that the rules of level 12 leave
+
+Status: open.
+
+**Found by** the models that wrote and tried those rules. None loses data or acts twice, and none has a test that is expected to fail yet.
+
+| Stall or small fault | How it is known |
+|---|---|
+| A provider that closes a new connection sooner than a round trip to a majority gets no calls | Shown |
+| One request on each HTTP/2 connection gives one call for each round trip and loop | Shown |
+| A call that waits for a round says that its deadline passed, or gives no reason | Shown |
+| A full restart during the upgrade, or a hand-over during a refused call's second attempt, leaves that refusal unknown | Shown |
+| After a restore to an earlier time, a keyed call whose `once` name was dropped cannot be repeated, even if the dropped call never left | By design of the mend |
+| With a preset, these need an operator or a rule: a payment that awaits authentication, a pending refund, a declined invoice, a change of a subscription with an unpaid invoice, and a Stripe refund's error with no code | Against mocks |
+| `resolve --refused` with no `--body` leaves the outcome pending if its handler parses the body | By reading |
+| Events that no route takes hold the webhooks' memory while peers are asked. At 1,000 a second, or beside a peer that begins to hang, others get 429. | Shown on a starved machine |
+| With under 32 MiB free, a new view cannot log its comparison with the archive, so its calls wait | By reading |
+| Beside a fork, `semel status` can advise `attach` or `--incomplete` where a new archive or a plain restore is right | Shown |
+| A primary with a full disk can hand over to a node whose disk is full too | In the simulator |
+| While every node refuses its jars, a deployment that lacks a handler needs no `--drop` | By reading |

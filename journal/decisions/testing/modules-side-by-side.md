@@ -1,0 +1,23 @@
+# Testing the modules side by side
+
+Status: in force.
+
+**The problem.** The suite took 22 to 24 minutes on 32 cores, and used few of them. Maven tests a module only after every module that it depends on, so the engine, the server, the command line and the lab ran one after another.
+
+| Option | Result |
+|---|---|
+| A Maven extension that starts a module once its dependencies are packaged | The artifact could not be fetched here, so it was not tried |
+| `mvn install`, and then one Maven for each module | Leaves snapshots in the user's repository, which two checkouts share and later builds take in silence |
+| One Maven for each module, on `target/classes` | The lab's tests need the jars, to hide one from the nodes |
+| **One Maven for each module, with `jar:jar` before `surefire:test`** | The jars are up to date, so that goal writes nothing, and only tells Maven where they are |
+| Error Prone in the build that the tests wait for | It had reached the engine after 164 s on a busy machine. A plain build takes 15 to 38 s. |
+| **Error Prone on a copy, beside the tests** | A warning no longer hides the tests' results either |
+
+Tests with no clock run at low priority, so that those with real nodes are not starved. The seeds get a quarter of the cores, and the longest scenario starts first. The suite also gained an upgrade from the previous release under load, a short run of the peers, and a check that planted mistakes apply.
+
+| Run | Other work on the machine | Time | Failed by starvation |
+|---|---|---|---|
+| First | Eight builds and their clusters; a load average of 180 | Stopped after 17 minutes | About six tests |
+| Second | Four builds, and seeds | 15 minutes | One, on a 503 |
+
+**The aim of 12 minutes is not shown.** No run had the machine to itself. The command line's tests end last, after 892 s in the second run: four of its classes take about four minutes each, on four forks. The lab took 574 s, so `grow`'s cool-down was left as it is. More forks for `cli` are the next step, and need a quiet machine to show that they starve nothing. A small machine runs one module at a time, which was not tried.
