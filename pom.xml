@@ -41,6 +41,8 @@
   </modules>
 
   <properties>
+    <!-- One test JVM for every eight cores, and at least one. Many tests start a cluster. -->
+    <forks>0.125C</forks>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "external" need other programs; bin/test runs them when asked for all. -->
@@ -219,8 +221,7 @@
           <configuration>
             <!-- bin/node-jvm.options gives the reason for the last option. -->
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-SplitIfBlocks</argLine>
-            <!-- One test JVM for every eight cores, and at least one. Many tests start a cluster. -->
-            <forkCount>0.125C</forkCount>
+            <forkCount>${forks}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

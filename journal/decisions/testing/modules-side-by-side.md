@@ -17,7 +17,10 @@ Tests with no clock run at low priority, so that those with real nodes are not s
 
 | Run | Other work on the machine | Time | Failed by starvation |
 |---|---|---|---|
-| First | Eight builds and their clusters; a load average of 180 | Stopped after 17 minutes | About six tests |
+| First | Eight builds and their clusters; a load average of 180 | Stopped after 17 minutes | Five tests |
 | Second | Four builds, and seeds | 15 minutes | One, on a 503 |
+| Third | Two builds, and seeds at low priority | 17 minutes | One: each primary fell silent before its bar of a stuck handler had committed |
 
-**The aim of 12 minutes is not shown.** No run had the machine to itself. The command line's tests end last, after 892 s in the second run: four of its classes take about four minutes each, on four forks. The lab took 574 s, so `grow`'s cool-down was left as it is. More forks for `cli` are the next step, and need a quiet machine to show that they starve nothing. A small machine runs one module at a time, which was not tried.
+**A wrong guess** was that low priority would shield the tests with real nodes. Both later runs lost a test of `cli` to a node that stood still. So `cli` now runs last and alone, on twice the forks. No test's limits changed.
+
+**The aim of 12 minutes is missed.** The lab takes about nine, and `cli` follows it. To get there, shorten `grow`'s cool-down and the four classes of `cli` that take about four minutes each. A small machine runs one module at a time, which was not tried.

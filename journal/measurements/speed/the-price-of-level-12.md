@@ -62,6 +62,8 @@ Only the rule that removed a feature made the product smaller. Each rule that re
 
 ## Did rules breed fewer bugs?
 
-Five models that had written none of it tried the rules on real processes, and found eight wrong answers, double actions or leaks in the new code, besides stalls. Seven are mended, and [one is a limit](../../bugs/values/copy-through-a-map-loses-its-renames.md). No rule had to be undone. [Seeds](../checks/seeds-of-level-12.md) and the work on the call rules found four more that `b3d71c79` has too.
+Five models that had written none of it tried the rules on real processes, and found nine wrong answers, double actions or leaks in the new code, besides stalls. Eight are mended, and [one is a limit](../../bugs/values/copy-through-a-map-loses-its-renames.md). No rule had to be undone. [Seeds](../checks/seeds-of-level-12.md) and the work on the call rules found four more that `b3d71c79` has too.
+
+Of 29,847 new seeds on successive commits, 12 failed, and each is settled. Only the last 8,000 ran on the finished code, and they were clean.
 
 The simulator's checks that changed after failing seeds were read by a second model, which accepted them. One is weaker on progress, exactly by the assumption that a wrong clock is a fault. The mends themselves, and the record checker's new rules, have had no second tester.
