@@ -21,6 +21,6 @@ Tests with no clock run at low priority, so that those with real nodes are not s
 | Second | Four builds, and seeds | 15 minutes | One, on a 503 |
 | Third | Two builds, and seeds at low priority | 17 minutes | One: each primary fell silent before its bar of a stuck handler had committed |
 
-**A wrong guess** was that low priority would shield the tests with real nodes. Both later runs lost a test of `cli` to a node that stood still. So `cli` now runs last and alone, on twice the forks. No test's limits changed.
+**A wrong guess** was that low priority would shield the tests with real nodes. Both later runs lost a test of `cli` to a node that stood still. So `cli` now runs last and alone, on twice the forks. So does `server`, after a fourth run of 15 minutes in which a fence's timeout of 1 s ran out beside the other modules' starts. No test's limits changed.
 
 **The aim of 12 minutes is missed.** The lab takes about nine, and `cli` follows it. To get there, shorten `grow`'s cool-down and the four classes of `cli` that take about four minutes each. A small machine runs one module at a time, which was not tried.

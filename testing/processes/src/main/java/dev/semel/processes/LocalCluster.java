@@ -29,6 +29,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Long enough for many JVMs to start on few cores. */
   public static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** A new cluster answers 429 until it has agreed on its first jars, and some tests' never do. */
+  private static final Duration JARS_PATIENCE = Duration.ofSeconds(10);
+
   private final Path folder;
   private final Class<?> main;
   private final List<String> jvmOptions;
@@ -75,6 +78,8 @@ public final class LocalCluster implements AutoCloseable {
    */
   public ClusterStatus startAll() throws IOException, InterruptedException, TimeoutException {
     ClusterFile file = file();
+    boolean isNew = !file.applications().isEmpty() && processes.isEmpty();
+    long jarsDeadline = Long.MAX_VALUE;
     for (NodeEntry node : file.nodes()) {
       start(node.id());
     }
@@ -83,7 +88,12 @@ public final class LocalCluster implements AutoCloseable {
       while (true) {
         try {
           admin.found(Duration.ofSeconds(1));
-          return admin.await(ClusterStatus::healthy, Duration.ofSeconds(1));
+          ClusterStatus whole = admin.await(ClusterStatus::healthy, Duration.ofSeconds(1));
+          jarsDeadline = Math.min(jarsDeadline, System.nanoTime() + JARS_PATIENCE.toNanos());
+          if (!isNew || runsJars(whole) || System.nanoTime() > jarsDeadline) {
+            return whole;
+          }
+          Thread.sleep(20);
         } catch (TimeoutException notYet) {
           checkRunning();
           if (System.nanoTime() - deadline > 0) {
@@ -92,6 +102,10 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
     }
+  }
+
+  private static boolean runsJars(ClusterStatus status) {
+    return status.deployment().number() > 0 && status.groupsBefore(status.deployment()).isEmpty();
   }
 
   /** Has a node run another build from its next start on, or this one again if that is null. */
