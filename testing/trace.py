@@ -32,7 +32,7 @@ KINDS = {
     "C2 ": "jit",
 }
 CORES = ["loop", "store", "gc", "jit", "lab", "sys", "idle", "steal"]
-SUMMARY = re.compile(r"Orders|Wait|Dispatch|An order|Threads|Views|Audit|At ")
+SUMMARY = re.compile(r"Orders|Wait|Send lag|Dispatch|An order|Threads|Views|Audit|At ")
 
 
 def read(path: Path) -> str:
@@ -49,10 +49,13 @@ class Machine:
     def __init__(self, bench: int) -> None:
         self.bench = bench
         self.nodes: set[str] = set()
+        self.samples = 0
         self.threads: dict[str, Counter[str]] = {}
         self.blocked: Counter[str] = Counter()
+        self.on_disk: Counter[str] = Counter()
 
     def sample_threads(self, with_totals: bool) -> None:
+        self.samples += 1
         tasks = Path(f"/proc/{self.bench}/task").glob("*/children")
         for process in [str(self.bench), *" ".join(map(read, tasks)).split()]:
             if "LabNode" in read(Path(f"/proc/{process}/cmdline")):
@@ -63,13 +66,24 @@ class Machine:
                 kind = next(kinds, "rest") if process in self.nodes else "lab"
                 if rest.startswith("D"):
                     self.blocked[f"{kind}:{read(task / 'wchan')[:16]}"] += 1
+                    self.on_disk[f"{process} {kind} disk"] += 1
                 if with_totals and rest and (io := read(task / "io").split()):
-                    ticks = sum(map(int, rest.split()[11:13]))
-                    self.threads[task.name] = Counter({kind: ticks, f"bytes {kind}": int(io[11])})
+                    user, kernel = map(int, rest.split()[11:13])
+                    queued_nanos = int((read(task / "schedstat") or "0 0").split()[1])
+                    self.threads[task.name] = Counter(
+                        {
+                            kind: user + kernel,
+                            f"bytes {kind}": int(io[11]),
+                            f"{process} {kind} user": user,
+                            f"{process} {kind} kernel": kernel,
+                            f"{process} {kind} queued": queued_nanos * TICKS // 10**9,
+                        }
+                    )
 
     def totals(self) -> Counter[str]:
         self.sample_threads(with_totals=True)
-        total = sum(self.threads.values(), Counter[str]())
+        total = sum(self.threads.values(), Counter[str]()) + self.on_disk
+        total.update(samples=self.samples)
         cpu = [int(each) for each in read(Path("/proc/stat")).split()[1:9]]
         total.update(sys=cpu[2] + cpu[5] + cpu[6], idle=cpu[3] + cpu[4], steal=cpu[7])
         for device in Path("/sys/block").glob("*/device"):
@@ -92,6 +106,40 @@ def longest_pauses(folder: Path, nodes: set[str], began: float) -> dict[tuple[in
             key = (int((int(at) / 1000 - began) // ROW_SECONDS), log.stem in nodes)
             longest[key] = max(longest.get(key, 0), float(millis))
     return longest
+
+
+def collector_millis(folder: Path, nodes: set[str], began: float) -> Counter[tuple[int, bool]]:
+    """The time in the collectors' phases, by second and by whether they were a node's."""
+    millis: Counter[tuple[int, bool]] = Counter()
+    for log in folder.glob("*.gc"):
+        for at, length in re.findall(r"^\[(\d+)ms\].*GC\(\d+\).* ([\d.]+)ms$", log.read_text(), re.M):
+            millis[int(int(at) / 1000 - began), log.stem in nodes] += round(float(length))
+    return millis
+
+
+def print_nodes(nodes: set[str], used: Counter[str], seconds: int) -> None:
+    print("Cores of each node, as computing/in the kernel/waiting for a processor/on disk")
+    for node in sorted(nodes, key=int):
+        for kind in ("loop", "log", "store"):
+            cores = [used[f"{node} {kind} {state}"] / TICKS / seconds for state in ("user", "kernel", "queued")]
+            cores.append(used[f"{node} {kind} disk"] / used["samples"])
+            print(" ", kind, "/".join(f"{each:.2f}" for each in cores), end="")
+        print()
+
+
+def print_tail(timeline: list[dict[str, float]], measured: range, collecting: Counter[tuple[int, bool]]) -> None:
+    print("Seconds by their p99, with means: p50 p99 | slow syncs, steal ms, ms collecting in nodes/lab")
+    ranked = sorted(measured, key=lambda second: timeline[second]["wait_p99_ms"])
+    half, most = len(ranked) // 2, len(ranked) * 9 // 10
+    for name, part in (("best half", ranked[:half]), ("to 90%", ranked[half:most]), ("last 10%", ranked[most:])):
+        fields = ("wait_p50_ms", "wait_p99_ms", "slow_syncs", "steal_ms")
+        sums = [sum(timeline[second][field] or 0 for second in part) for field in fields]
+        sums += [sum(collecting[second, of_node] for second in part) for of_node in (True, False)]
+        print(
+            "  {}: {:.1f} {:.1f} | {:.1f} {:.0f} {:.0f}/{:.0f}".format(
+                name, *(each / max(1, len(part)) for each in sums)
+            )
+        )
 
 
 def main(options: list[str], folder: Path) -> int:
@@ -157,6 +205,9 @@ def main(options: list[str], folder: Path) -> int:
     writers = [(name[6:], count // orders) for name, count in used.items() if name.startswith("bytes ")]
     print(f"Bytes      {used['wr'] // orders} an order:", *(f"{k} {n}" for k, n in writers if n))
     print("Blocked   ", *(f"{where} {count}" for where, count in machine.blocked.most_common(6)))
+    print_nodes(machine.nodes, used, (end - first) * ROW_SECONDS)
+    collecting = collector_millis(folder, machine.nodes, began)
+    print_tail(report["timeline"], range(first * ROW_SECONDS, end * ROW_SECONDS), collecting)
     print("".join(filter(SUMMARY.match, output)), end="")
     return bench.wait()
 

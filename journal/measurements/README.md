@@ -68,6 +68,7 @@
 | [What the nine rules cost](speed/the-price-of-level-12.md) | latest |
 | [What the peak costs at level 7, and what limits the held rate](speed/the-peak-at-level-7.md) | latest |
 | [Where an order's wait goes](speed/where-a-wait-goes.md) | latest |
+| [Where the time goes at the peak](speed/where-the-time-goes.md) | latest |
 | [From 10,000 orders a second to 50,000, and why not 80,000](speed/speed.md) | superseded |
 | [From settling the peak to holding it](speed/holding-the-peak.md) | superseded |
 | [Looking for slack at the peak](speed/slack-at-peak.md) | superseded |
