@@ -22,6 +22,30 @@ public interface Registry {
     command(name, input, Set.of(), handler);
   }
 
+  /**
+   * As {@code command}, for one that only timers, messages and webhooks can run. A client gets 404,
+   * whatever its token.
+   */
+  default <I> void internal(
+      String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+    String why = name + " is an internal command, which only timers, messages and webhooks run";
+    command(
+        name,
+        input,
+        destinations,
+        (tx, given) -> {
+          if (tx.cause() == Cause.CLIENT) {
+            throw Refusal.notFound(why);
+          }
+          return handler.handle(tx, given);
+        });
+  }
+
+  /** As the other {@code internal}, for one that leads to no destination. */
+  default <I> void internal(String name, Class<I> input, CommandHandler<I> handler) {
+    internal(name, input, Set.of(), handler);
+  }
+
   /** Serves {@code GET /v1/apps/{app}/{key}/{name}}. */
   void query(String name, QueryHandler handler);
 

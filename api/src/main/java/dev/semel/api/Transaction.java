@@ -90,6 +90,19 @@ public interface Transaction extends Records {
   Instant now();
 
   /**
+   * {@link #now}, or the primary's own time while the group's clocks disagree, when {@code now}
+   * would hold the run back. It is for notes, and not for decisions.
+   */
+  default Instant roughNow() {
+    return now();
+  }
+
+  /** What has made this handler run. */
+  default Cause cause() {
+    throw new UnsupportedOperationException("this class has no cause; test with Sandbox");
+  }
+
+  /**
    * The command's body as it was submitted (UTF-8, less any byte-order mark), for keeping it
    * without writing it out again. Empty in an outcome handler. It is this run's own copy, and the
    * same array at each call.

@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import dev.semel.api.Cause;
 import dev.semel.api.Application;
 import dev.semel.api.Outcome;
 import dev.semel.api.Registry;
@@ -42,7 +43,8 @@ public interface Worker extends Application {
       Map<String, byte[]> records,
       List<String> emitted,
       long nowMillis,
-      Optional<String> eventId) {}
+      Optional<String> eventId,
+      Cause cause) {}
 
   sealed interface Reply {}
 

@@ -1,5 +1,6 @@
 package dev.semel.app;
 
+import dev.semel.api.Cause;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Effect;
@@ -52,7 +53,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   private @Nullable Instant now;
   private @Nullable String eventId;
 
-  private boolean isInputCarried;
+  private Cause cause = Cause.CLIENT;
 
   /** Whether a jar's outcome handler will read the reply. */
   private boolean isReplyCarried;
@@ -101,6 +102,11 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   protected abstract @Nullable Class<?> inputOf(String app, String command);
 
   protected abstract long wallMillis();
+
+  /** Whether {@link #wallMillis} would answer just now. */
+  protected boolean hasTime() {
+    return true;
+  }
 
   /** As {@link Handlers#isJar}, of any application. One that is yet to be deployed is a jar's. */
   protected boolean isJar(String app) {
@@ -361,24 +367,40 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     return now;
   }
 
+  @Override
+  public final Instant roughNow() {
+    return now != null || askOwner(this::hasTime) ? now() : Instant.now();
+  }
+
   /** Makes this the run of a timer's command. */
   public final void handlesTimer() {
-    isInputCarried = true;
+    cause = Cause.TIMER;
+  }
+
+  /** Makes this the run of an outcome handler. */
+  public final void handlesOutcome() {
+    cause = Cause.OUTCOME;
   }
 
   /** Makes this the run of a message's command. */
   public final void handlesMessage(boolean jarReadsReply) {
-    isInputCarried = true;
+    cause = Cause.MESSAGE;
     isReplyCarried = jarReadsReply;
   }
 
   @Override
   public final boolean isInputCarried() {
-    return isInputCarried;
+    return cause == Cause.TIMER || cause == Cause.MESSAGE;
+  }
+
+  @Override
+  public final Cause cause() {
+    return cause;
   }
 
   /** Makes this the run of a webhook's event. */
   public final void handlesEvent(String id) {
+    cause = Cause.EVENT;
     eventId = id;
   }
 

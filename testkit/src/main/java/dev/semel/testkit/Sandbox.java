@@ -234,6 +234,7 @@ public final class Sandbox {
     Intent intent = call.effect.intent();
     if (call.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
+      run.handlesOutcome();
       apply(
           call.key(),
           call.chain,

@@ -330,6 +330,7 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
 
   /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
   void follows(EffectRow effect, @Nullable LiveChain chain) {
+    handlesOutcome();
     parent = effect;
     trace = effect.fields().text(EffectField.TRACE);
     live = chain;
@@ -532,6 +533,11 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   @Override
   protected boolean isJar(String app) {
     return primary.isJar(app);
+  }
+
+  @Override
+  protected boolean hasTime() {
+    return timers.presentMillis() != AgreedTime.UNKNOWN;
   }
 
   @Override

@@ -209,7 +209,7 @@ final class WorkerRuns {
             ? List.of()
             : visit.onceNames.stream().filter(tx::hasEmitted).toList();
     Worker.Question question =
-        new Worker.Question(task, tx.key(), shown, emitted, nowMillis(), tx.eventId());
+        new Worker.Question(task, tx.key(), shown, emitted, nowMillis(), tx.eventId(), tx.cause());
     worker.ask(question, reply -> ports.execute(() -> onReply(visit, question, reply)));
     visit.question = question;
     visit.questions++;

@@ -1,5 +1,6 @@
 package dev.semel.server.apps.remote;
 
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -31,6 +32,7 @@ public final class RemoteApplication implements Worker {
       Object input,
       @Nullable String context,
       @Nullable String eventId,
+      @Nullable String cause,
       @Nullable Long now,
       Map<String, Verbatim> records,
       @Nullable List<String> emitted) {}
@@ -109,6 +111,7 @@ public final class RemoteApplication implements Worker {
         input,
         context,
         question.eventId().orElse(null),
+        kind.equals("command") ? question.cause().name().toLowerCase(Locale.ROOT) : null,
         now,
         records,
         question.emitted().isEmpty() ? null : question.emitted());

@@ -1,5 +1,6 @@
 package dev.semel.server.apps.remote;
 
+import dev.semel.api.Cause;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -189,7 +190,7 @@ class WorkerClientTest {
     CompletableFuture<Worker.Reply> reply = new CompletableFuture<>();
     var task = new Worker.OfCommand("take", ('"' + input + '"').getBytes(UTF_8), false);
     shop.ask(
-        new Worker.Question(task, "tea", Map.of(), List.of(), 0, Optional.empty()),
+        new Worker.Question(task, "tea", Map.of(), List.of(), 0, Optional.empty(), Cause.CLIENT),
         reply::complete);
     return reply.join();
   }
