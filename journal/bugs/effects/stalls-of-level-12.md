@@ -17,5 +17,4 @@ Status: open.
 | With under 32 MiB free, a new view cannot log its comparison with the archive, so its calls wait | By reading |
 | Beside a fork, `semel status` can advise `attach` or `--incomplete` where a new archive or a plain restore is right | Shown |
 | A primary with a full disk can hand over to a node whose disk is full too | In the simulator |
-| Just after `semel init`, commands get 429 until the nodes have agreed on their first jars. The tests' clusters wait for that, and `init` does not. | Shown |
 | While every node refuses its jars, a deployment that lacks a handler needs no `--drop` | By reading |

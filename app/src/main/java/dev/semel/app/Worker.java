@@ -1,7 +1,7 @@
 package dev.semel.app;
 
-import dev.semel.api.Cause;
 import dev.semel.api.Application;
+import dev.semel.api.Cause;
 import dev.semel.api.Outcome;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;

@@ -1,8 +1,8 @@
 package dev.semel.app;
 
-import dev.semel.api.Cause;
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.api.Cause;
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;

@@ -2,12 +2,16 @@ package dev.semel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Application;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
 import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.data.DataFolder;
+import dev.semel.server.fixtures.Jars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.Folders;
@@ -56,6 +60,43 @@ class FoundingTest extends ProcessTest {
     cluster.start(1);
     assertThat(cluster.await(ClusterStatus::healthy).answers().get(1).disk())
         .isNotEqualTo(disks.get(1));
+  }
+
+  public static final class Greeter implements Application {
+    @Override
+    public String name() {
+      return "greeter";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      String greeting = settings.text("greeting", "hello");
+      registry.command("greet", byte[].class, (_, _) -> greeting);
+    }
+  }
+
+  @Test
+  void initSucceedsOnlyOnceEveryGroupTakesCommands() throws Exception {
+    Jars.of(folder, Greeter.class);
+    cluster.configure(
+        SMALL + "\napplications = ['Greeter.jar']\nsettings.greeter.greeting = 'a'", 3);
+    String agreed = Files.readString(cluster.config());
+    for (int node = 1; node <= 3; node++) {
+      Files.writeString(cluster.config(), agreed.replace("= 'a'", "= 'a" + node + "'"));
+      cluster.start(node);
+      awaitLog(node, "is blank");
+    }
+    Run.on(cluster, "init", "--timeout=1s").exitedWith(1);
+    cluster.await(ClusterStatus::healthy);
+    assertThat(Run.on(cluster, "init", "--timeout=3s").exitedWith(1).err())
+        .contains("take no commands yet", "most nodes have not started with its jars");
+
+    cluster.start(1);
+    cluster.start(2);
+    Run.on(cluster, "init").succeeded();
+    try (ClusterAdmin admin = new ClusterAdmin(cluster.file())) {
+      assertThat(admin.clusterStatus().deployment().number()).isOne();
+    }
   }
 
   @Test

@@ -204,6 +204,11 @@ public record ClusterStatus(
         .reduce(Deployment.NONE, (one, other) -> other.comesAfter(one) ? other : one);
   }
 
+  /** Whether every group runs the latest jars. A new cluster first has to agree on some. */
+  public boolean runsJars() {
+    return deployment().number() > 0 && groupsBefore(deployment()).isEmpty();
+  }
+
   /** The groups that have no primary which runs this deployment, or a later one. */
   public List<Integer> groupsBefore(Deployment deployment) {
     BitSet running = new BitSet();

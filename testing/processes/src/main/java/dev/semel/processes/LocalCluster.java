@@ -90,7 +90,7 @@ public final class LocalCluster implements AutoCloseable {
           admin.found(Duration.ofSeconds(1));
           ClusterStatus whole = admin.await(ClusterStatus::healthy, Duration.ofSeconds(1));
           jarsDeadline = Math.min(jarsDeadline, System.nanoTime() + JARS_PATIENCE.toNanos());
-          if (!isNew || runsJars(whole) || System.nanoTime() > jarsDeadline) {
+          if (!isNew || whole.runsJars() || System.nanoTime() > jarsDeadline) {
             return whole;
           }
           Thread.sleep(20);
@@ -102,10 +102,6 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
     }
-  }
-
-  private static boolean runsJars(ClusterStatus status) {
-    return status.deployment().number() > 0 && status.groupsBefore(status.deployment()).isEmpty();
   }
 
   /** Has a node run another build from its next start on, or this one again if that is null. */

@@ -1,12 +1,12 @@
 package dev.semel.server.apps.remote;
 
-import dev.semel.api.Cause;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.semel.api.Cause;
 import dev.semel.api.Transaction;
 import dev.semel.app.OverLimit;
 import dev.semel.app.Worker;
