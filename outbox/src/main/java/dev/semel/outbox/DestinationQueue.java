@@ -13,7 +13,9 @@ import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
+import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.limit.DestinationLimits;
@@ -29,6 +31,7 @@ import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.state.DecisionLog;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,6 +183,24 @@ public final class DestinationQueue {
   }
 
   /**
+   * Decides an effect that a handler has emitted, and returns its sequence.
+   *
+   * @param rowHashes with {@code chain}, what its outcome handler will need, if it has one
+   */
+  public long emit(EffectRow row, int[] rowHashes, @Nullable LiveChain chain) {
+    OpenEffect effect = emit(row);
+    if (effect.hasHandler) {
+      effect.prepareHandler(rowHashes, chain);
+    }
+    return effect.sequence;
+  }
+
+  /** The effect in memory of an outcome that has been taken, and not closed. */
+  OpenEffect effectOf(Outcome outcome) {
+    return Objects.requireNonNull(table.get(outcome.sequence()));
+  }
+
+  /**
    * Decides an effect. It is sent once the open entry has committed. A row that comes with
    * progress, as after a restore, goes on from that.
    */
@@ -227,7 +248,7 @@ public final class DestinationQueue {
     return effect;
   }
 
-  EffectId effectId(long sequence) {
+  public EffectId effectId(long sequence) {
     return destinationState.channel().effectId(sequence);
   }
 

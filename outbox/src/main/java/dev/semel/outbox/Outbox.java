@@ -9,6 +9,7 @@ import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.RateBroker;
 import dev.semel.outbox.send.EndedCalls;
@@ -211,6 +212,15 @@ public final class Outbox {
     return destinations.numbered(effect.destination());
   }
 
+  public DestinationQueue queueOf(Outcome outcome) {
+    return destinations.numbered(outcome.destination());
+  }
+
+  /** The whole effect of an outcome that has been taken, and cannot simply be closed. */
+  public OpenEffect effectOf(Outcome outcome) {
+    return queueOf(outcome).effectOf(outcome);
+  }
+
   /** The longest {@link Destination#keyMemory} of the declared destinations. */
   public Duration keyMemory() {
     return keyMemory;
@@ -258,8 +268,8 @@ public final class Outbox {
   }
 
   /** Some of the effects with handlers that {@link #takeOutcome} is about to return. */
-  public List<OpenEffect> nextOutcomes(int most) {
-    List<OpenEffect> effects = new ArrayList<>();
+  public List<Outcome> nextOutcomes(int most) {
+    List<Outcome> effects = new ArrayList<>();
     for (DestinationQueue queue : busy.list()) {
       queue.acknowledgements().addFreshTo(effects, most);
     }
@@ -270,9 +280,10 @@ public final class Outbox {
    * An effect that has its answer, or null. The caller must close it, postpone it or queue it
    * again. Handlers that have not run yet go before retries.
    */
-  public @Nullable OpenEffect takeOutcome() {
+  public @Nullable Outcome takeOutcome() {
     OpenEffect effect = takeInTurn(Acknowledgements::take);
-    return effect != null ? effect : takeInTurn(Acknowledgements::takeRetry);
+    effect = effect != null ? effect : takeInTurn(Acknowledgements::takeRetry);
+    return effect == null ? null : Outcome.of(effect);
   }
 
   private @Nullable OpenEffect takeInTurn(Function<Acknowledgements, @Nullable OpenEffect> take) {
@@ -320,6 +331,11 @@ public final class Outbox {
    * Decides an effect's acknowledgement, in the same entry as what its handler has just decided.
    * Returns whether a client may be waiting for just this effect.
    */
+  public boolean close(Outcome outcome) {
+    return close(effectOf(outcome));
+  }
+
+  /** The same for an effect that an operator closes. */
   public boolean close(OpenEffect effect) {
     return queueOf(effect).driver().close(effect);
   }

@@ -6,13 +6,13 @@ import dev.semel.app.Decision.Touched;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
+import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.expiry.ExpiryWatermark;
 import dev.semel.primary.expiry.Waiting;
 import dev.semel.primary.state.DecisionLog;
@@ -36,11 +36,17 @@ record DecisionWriter(
   /** Outcome handlers mostly read the records that the run before them used: its first few. */
   private static final int MOST_EXPECTED_ROWS = 4;
 
+  record EmittedCall(DestinationQueue queue, long sequence, EffectRow row) {
+    EffectId id() {
+      return queue.effectId(sequence);
+    }
+  }
+
   /**
    * Adds the writes and effects to the open entry, and returns the effects that are calls. It may
    * seal that entry first, so nothing that must commit with them may have been added yet.
    */
-  List<OpenEffect> write(
+  List<EmittedCall> write(
       HandlerRun run,
       Decision<RowRef> decision,
       long commandId,
@@ -87,7 +93,7 @@ record DecisionWriter(
     List<Fields<EffectField>> fields =
         Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention());
     run.writeTimers(decision, keys, followOns);
-    List<OpenEffect> effects = new ArrayList<>(decision.effects().size());
+    List<EmittedCall> effects = new ArrayList<>(decision.effects().size());
     for (int i = 0; i < fields.size(); i++) {
       Emitted effect = decision.effects().get(i);
       Fields<EffectField> own = run.withOrigin(fields.get(i));
@@ -104,24 +110,26 @@ record DecisionWriter(
         continue;
       }
 
-      effects.add(emitCall(run, effect, row, followOns));
-      if (effect.intent().hasHandler()) {
-        effects.getLast().prepareHandler(rowHashes, keys.chain());
-      }
+      DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
+      EffectRow call = rowOfCall(run, effect, queue, row, followOns);
+      effects.add(new EmittedCall(queue, queue.emit(call, rowHashes, keys.chain()), call));
     }
     return effects;
   }
 
-  private OpenEffect emitCall(
-      HandlerRun run, Emitted call, EffectRow plain, @Nullable FollowOns followOns) {
-    DestinationQueue queue = Objects.requireNonNull(outbox.queue(call.destination()));
+  private EffectRow rowOfCall(
+      HandlerRun run,
+      Emitted call,
+      DestinationQueue queue,
+      EffectRow plain,
+      @Nullable FollowOns followOns) {
     String name = call.onceName();
     EffectRow row =
         name == null
             ? plain
             : plain.withFields(run.onceNames().take(name, plain.fields(), queue, log.secret()));
     row = followOns == null ? row : followOns.begin(call.destination(), row);
-    return queue.emit(name == null ? row : run.onceNames().holdIfDropped(name, row));
+    return name == null ? row : run.onceNames().holdIfDropped(name, row);
   }
 
   /**

@@ -16,7 +16,6 @@ import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.LiveChain;
-import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
@@ -199,7 +198,7 @@ record MessageRuns(
           }
 
           @Override
-          public void onDecided(List<OpenEffect> calls) {
+          public void onDecided(List<DecisionWriter.EmittedCall> calls) {
             close(message, isOrphan);
           }
         });

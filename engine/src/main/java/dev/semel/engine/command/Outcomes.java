@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.WriteSet;
+import dev.semel.engine.command.DecisionWriter.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectRow;
@@ -14,6 +15,7 @@ import dev.semel.outbox.Outbox;
 import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.Stage;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
@@ -42,7 +44,7 @@ final class Outcomes {
     void onFailed(String why);
 
     /** The entry with the decision is still open. */
-    void onDecided(List<OpenEffect> calls);
+    void onDecided(List<EmittedCall> calls);
   }
 
   private final DecisionLog log;
@@ -91,11 +93,11 @@ final class Outcomes {
   }
 
   private void runEach(BooleanSupplier hasTime) {
-    for (OpenEffect effect; log.hasRoom() && (effect = outbox.takeOutcome()) != null; ) {
-      if (effect.hasHandler) {
-        run(effect, new Restarts());
+    for (Outcome outcome; log.hasRoom() && (outcome = outbox.takeOutcome()) != null; ) {
+      if (outcome.hasHandler()) {
+        run(outcome, new Restarts());
       } else {
-        close(effect);
+        close(outcome);
       }
       if (!hasTime.getAsBoolean()) {
         break;
@@ -113,21 +115,21 @@ final class Outcomes {
    * about eight misses. A short loop here follows one link of every chain, so its misses overlap.
    */
   private void readAhead() {
-    List<OpenEffect> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
+    List<Outcome> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
     long sum = 0;
-    for (OpenEffect effect : effects) {
+    for (Outcome effect : effects) {
       LiveChain chain = effect.chain();
       sum += effect.row().commandId() + effect.rowHashes().length;
       sum += chain == null ? 0 : chain.waitingHandlers();
     }
-    for (OpenEffect effect : effects) {
+    for (Outcome effect : effects) {
       sum += effect.row().appKey().prefix().length + effect.row().intent().context().length();
       sum += effect.row().fields().encodedBytes();
     }
-    for (OpenEffect effect : effects) {
+    for (Outcome effect : effects) {
       sum += effect.row().appKey().key().length() + pending.touch(effect.rowHashes(), false);
     }
-    for (OpenEffect effect : effects) {
+    for (Outcome effect : effects) {
       sum += pending.touch(effect.rowHashes(), true);
     }
     readAheadSum = sum;
@@ -149,39 +151,39 @@ final class Outcomes {
                     : ""));
   }
 
-  private void run(OpenEffect effect, Restarts restarts) {
-    if (runs.isOrphan(effect.row()) && !effect.answer().isWithdrawn()) {
-      keepUnheard(effect);
+  private void run(Outcome outcome, Restarts restarts) {
+    if (runs.isOrphan(outcome.row()) && !outcome.answer().isWithdrawn()) {
+      keepUnheard(outbox.effectOf(outcome));
     }
     runHandler(
-        effect.row(),
-        effect.answer(),
+        outcome.row(),
+        outcome.answer(),
         false,
-        effect.chain(),
+        outcome.chain(),
         restarts,
         new Ending() {
           @Override
           public void onMissing(RowRef row, List<RowRef> keep) {
-            await(row, keep, effect, restarts);
+            await(row, keep, outbox.effectOf(outcome), restarts);
           }
 
           @Override
           public void onFailed(String why) {
-            outbox.queueOf(effect).postpone(effect, why);
+            outbox.queueOf(outcome).postpone(outbox.effectOf(outcome), why);
             log.sealIfFull();
           }
 
           @Override
-          public void onDecided(List<OpenEffect> calls) {
-            DestinationQueue queue = outbox.queueOf(effect);
-            OnceName freed = HeldNames.freedBy(effect.row());
+          public void onDecided(List<EmittedCall> calls) {
+            DestinationQueue queue = outbox.queueOf(outcome);
+            OnceName freed = HeldNames.freedBy(outcome.row());
             if (freed != null && calls.stream().anyMatch(it -> freed.equals(it.row().onceName()))) {
-              queue.handOnName(effect);
+              queue.handOnName(outbox.effectOf(outcome));
             }
             if (queue.isDraining()) {
-              calls.forEach(each -> queue.feeds(outbox.queueOf(each)));
+              calls.forEach(each -> queue.feeds(each.queue()));
             }
-            close(effect);
+            close(outcome);
           }
         });
   }
@@ -226,7 +228,7 @@ final class Outcomes {
       case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
       case HandlerRun.Refused(var refusal, _) -> fail.accept(refusal);
       case HandlerRun.Returned(var decision) -> {
-        List<OpenEffect> next =
+        List<EmittedCall> next =
             writer.write(run, decision, row.commandId(), run.keys(), run.followOns());
         if (chain != null) {
           chain.onHandled();
@@ -246,15 +248,15 @@ final class Outcomes {
     if (effect.stage() == Stage.CLOSED) {
       return; // An operator has discarded it.
     } else if (log.hasRoom() && turn.isUnderWay()) {
-      run(effect, restarts);
+      run(Outcome.of(effect), restarts);
     } else {
       outbox.putBack(effect);
     }
   }
 
-  private void close(OpenEffect effect) {
-    if (outbox.close(effect)) {
-      settlements.check(effect.commandId);
+  private void close(Outcome outcome) {
+    if (outbox.close(outcome)) {
+      settlements.check(outcome.commandId());
     }
     log.sealIfFull();
   }

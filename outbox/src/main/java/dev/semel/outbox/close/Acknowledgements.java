@@ -4,6 +4,7 @@ import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Urgency;
@@ -174,13 +175,13 @@ public final class Acknowledgements {
   }
 
   /** Adds the new answers that have handlers to a list, until it is this long. */
-  public void addFreshTo(List<OpenEffect> effects, int most) {
+  public void addFreshTo(List<Outcome> effects, int most) {
     if (logged.isEmpty()) {
       Iterator<OpenEffect> all = fresh.iterator();
       for (int left = most - effects.size(); left > 0 && all.hasNext(); left--) {
         OpenEffect effect = all.next();
         if (effect.hasHandler) {
-          effects.add(effect);
+          effects.add(Outcome.of(effect));
         }
       }
     }
