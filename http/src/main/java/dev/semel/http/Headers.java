@@ -13,9 +13,20 @@ import org.jspecify.annotations.Nullable;
  * connection. Other values are sent in full each time they change, which suits IDs.
  */
 public final class Headers {
-  private CharSequence[] fields = new CharSequence[12];
+  private CharSequence[] fields;
   private int size;
   private boolean shared;
+
+  /** Has the bit of each name's hash, so that most searches for an absent name end at once. */
+  private long nameBits;
+
+  public Headers() {
+    this(6);
+  }
+
+  private Headers(int capacity) {
+    fields = new CharSequence[2 * capacity];
+  }
 
   /** Makes a list from alternating names and values. */
   public static Headers of(CharSequence... namesAndValues) {
@@ -27,13 +38,13 @@ public final class Headers {
   }
 
   public Headers add(CharSequence name, CharSequence value) {
-    if (shared) {
-      throw new IllegalStateException("a shared list of headers cannot change");
-    }
+    checkUnshared();
     if (2 * size == fields.length) {
       fields = Arrays.copyOf(fields, 2 * fields.length);
     }
-    fields[2 * size] = name.toString();
+    String text = name.toString();
+    nameBits |= 1L << text.hashCode();
+    fields[2 * size] = text;
     fields[2 * size + 1] = value;
     size++;
     return this;
@@ -44,6 +55,30 @@ public final class Headers {
       add(other.name(i), other.value(i));
     }
     return this;
+  }
+
+  /** A list that is not shared, and that owns the values which this one has as {@link LentText}. */
+  public Headers copy() {
+    Headers copy = new Headers(Math.max(1, size));
+    for (int i = 0; i < 2 * size; i++) {
+      copy.fields[i] = fields[i] instanceof LentText lent ? lent.toString() : fields[i];
+    }
+    copy.size = size;
+    copy.nameBits = nameBits;
+    return copy;
+  }
+
+  /** Empties a list that is not shared. */
+  public void clear() {
+    checkUnshared();
+    size = 0;
+    nameBits = 0;
+  }
+
+  private void checkUnshared() {
+    if (shared) {
+      throw new IllegalStateException("a shared list of headers cannot change");
+    }
   }
 
   /**
@@ -61,8 +96,40 @@ public final class Headers {
 
   /** The first value under a lower-case name. */
   public @Nullable String get(CharSequence name) {
+    CharSequence value = find(name);
+    return value == null ? null : value.toString();
+  }
+
+  /** As {@link #get}, but with no copy of a value that is {@link LentText}. */
+  public @Nullable CharSequence find(CharSequence name) {
     int index = indexOf(name);
-    return index < 0 ? null : value(index).toString();
+    return index < 0 ? null : value(index);
+  }
+
+  /** Whether the first value under a name is exactly this text. */
+  public boolean is(CharSequence name, String text) {
+    CharSequence value = find(name);
+    return value != null && text.contentEquals(value);
+  }
+
+  /** Whether the first value under a name is what {@link FieldWriter#number} would write. */
+  public boolean isNumbered(CharSequence name, AsciiString prefix, long number) {
+    CharSequence value = find(name);
+    if (value == null) {
+      return false;
+    }
+    int end = value.length();
+    long rest = number;
+    do {
+      if (end == 0 || value.charAt(--end) != '0' + rest % 10) {
+        return false;
+      }
+      rest /= 10;
+    } while (rest > 0);
+    return end == prefix.length()
+        && (value instanceof LentText lent
+            ? lent.startsWith(prefix)
+            : value.toString().startsWith(prefix.toString()));
   }
 
   /** All the values under a lower-case name, as one list with commas. */
@@ -78,9 +145,9 @@ public final class Headers {
 
   /** The first value under a name as a decimal number, or {@code otherwise} if it is not one. */
   public long getLong(CharSequence name, long otherwise) {
-    String value = get(name);
+    CharSequence value = find(name);
     try {
-      return value == null ? otherwise : Long.parseLong(value);
+      return value == null ? otherwise : Long.parseLong(value, 0, value.length(), 10);
     } catch (NumberFormatException e) {
       return otherwise;
     }
@@ -106,6 +173,9 @@ public final class Headers {
   private int indexOf(CharSequence name) {
     String wanted = name.toString();
     int hash = wanted.hashCode();
+    if ((nameBits & (1L << hash)) == 0) {
+      return -1;
+    }
     for (int i = 0; i < size; i++) {
       if (name(i).hashCode() == hash && name(i).equals(wanted)) {
         return i;

@@ -1,13 +1,16 @@
 package dev.semel.http.client;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.h2.FrameWriter;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,8 @@ import org.slf4j.LoggerFactory;
  *   <li><i>Answered:</i> a final response has ended with the length that it announced.
  *   <li><i>In doubt:</i> everything else.
  * </ul>
+ *
+ * <p>An object may {@link #begin} another request from the moment that it is told how one ended.
  */
 public abstract class Exchange implements ResponseHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -34,14 +39,22 @@ public abstract class Exchange implements ResponseHandler {
   /** The processor fetches the rest of a longer body by itself. */
   private static final int TOUCHED_BYTES = 512;
 
-  final String method;
-  final String target;
-  final byte[] requestBody;
-  final int timeoutMillis;
+  String method = "GET";
+  int timeoutMillis;
+  private boolean hasDeadline;
   private final @Nullable BooleanSupplier deadlinePassed;
 
+  // The target is a string and then a part of an array. The body is a part of another.
+  private String target = "/";
+  private byte[] tail = Body.EMPTY;
+  private int tailOffset;
+  private int tailLength;
+  byte[] requestBytes = Body.EMPTY;
+  int requestOffset;
+  int requestLength;
+
   /** When its timeout began to run. */
-  private long sinceNanos = System.nanoTime();
+  private long sinceNanos;
 
   /** The monotonic clock stands still while a machine is suspended, and the wall clock may not. */
   private long sinceWallMillis;
@@ -59,7 +72,7 @@ public abstract class Exchange implements ResponseHandler {
   private boolean truncated;
 
   /**
-   * Starts the timeout.
+   * The timeout starts when the client first looks at the request, which is after any linger.
    *
    * @param target the path and query as they travel, already percent-encoded
    * @param deadlinePassed null unless the request must not arrive late. It is asked just before the
@@ -75,11 +88,60 @@ public abstract class Exchange implements ResponseHandler {
       byte[] body,
       long timeoutMillis,
       @Nullable BooleanSupplier deadlinePassed) {
+    this.deadlinePassed = deadlinePassed;
+    begin(method, target, timeoutMillis, deadlinePassed != null);
+    body(body, 0, body.length);
+  }
+
+  /** For an object that must {@link #begin} each of its requests. */
+  protected Exchange() {
+    deadlinePassed = null;
+  }
+
+  /**
+   * Makes this a new request with no body. The arguments mean what the constructor's do, and {@link
+   * #isPastDeadline} is asked about a deadline.
+   */
+  protected final void begin(
+      String method, String target, long timeoutMillis, boolean hasDeadline) {
     this.method = method;
     this.target = target;
-    this.requestBody = body;
     this.timeoutMillis = (int) Math.min(Math.max(0, timeoutMillis), Integer.MAX_VALUE);
-    this.deadlinePassed = deadlinePassed;
+    this.hasDeadline = hasDeadline;
+    tailLength = 0;
+    requestLength = 0;
+    status = 0;
+    heard = false;
+    truncated = false;
+    headers = null;
+    body = null;
+  }
+
+  /** Gives the request a body, which must not change until the request has ended. */
+  protected final void body(byte[] bytes, int offset, int length) {
+    requestBytes = bytes;
+    requestOffset = offset;
+    requestLength = length;
+  }
+
+  /** Adds bytes to the target, which must not change until the request has ended. */
+  protected final void targetTail(byte[] bytes, int offset, int length) {
+    tail = bytes;
+    tailOffset = offset;
+    tailLength = length;
+  }
+
+  protected boolean isPastDeadline() {
+    return deadlinePassed != null && deadlinePassed.getAsBoolean();
+  }
+
+  /**
+   * Offers an HTTP/2 response that has come whole, where it lies. If this returns true, the request
+   * has ended; if not, {@link #onResponse} follows with a copy. The arguments are valid only during
+   * the call.
+   */
+  protected boolean onWhole(int status, Headers fields, byte[] bytes, int offset, int length) {
+    return false;
   }
 
   /** Writes the request's header fields. It is called at most once, on the client's loop. */
@@ -118,16 +180,38 @@ public abstract class Exchange implements ResponseHandler {
   /** As {@link #touch}, for all that its writing needs. */
   final int touchRequest() {
     int sum = touch() + target.length();
-    for (int at = Math.min(requestBody.length, TOUCHED_BYTES) - 1;
-        at >= 0;
-        at -= CACHE_LINE_BYTES) {
-      sum += requestBody[at];
+    for (int at = Math.min(requestLength, TOUCHED_BYTES) - 1; at >= 0; at -= CACHE_LINE_BYTES) {
+      sum += requestBytes[requestOffset + at];
     }
     return sum;
   }
 
+  final String target() {
+    return tailLength == 0 ? target : target + new String(tail, tailOffset, tailLength, ISO_8859_1);
+  }
+
+  /** The body as an array of its own, or the whole of the caller's. */
+  final byte[] requestBody() {
+    return requestLength == requestBytes.length
+        ? requestBytes
+        : Arrays.copyOfRange(requestBytes, requestOffset, requestOffset + requestLength);
+  }
+
+  /** Begins a header block with all of the request's fields. */
+  final void writeHead(FrameWriter writer, Headers pseudoHeaders) {
+    writer.request(pseudoHeaders, target, tail, tailOffset, tailLength);
+    if (announcesLength()) {
+      writer.contentLength(requestLength);
+    }
+    writeFields(writer.fields());
+  }
+
   final boolean hasDeadline() {
-    return deadlinePassed != null;
+    return hasDeadline;
+  }
+
+  final void startTimeout(long nowNanos) {
+    sinceNanos = nowNanos;
   }
 
   final long sinceNanos() {
@@ -135,12 +219,12 @@ public abstract class Exchange implements ResponseHandler {
   }
 
   final long timeoutAtNanos() {
-    return sinceNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    return sinceNanos + 1_000_000L * timeoutMillis;
   }
 
   /** Some servers answer 411 to a POST that does not say that it is empty. */
   final boolean announcesLength() {
-    return requestBody.length > 0 || !(method.equals("HEAD") || method.equals("GET"));
+    return requestLength > 0 || !(method.equals("HEAD") || method.equals("GET"));
   }
 
   /**
@@ -148,20 +232,35 @@ public abstract class Exchange implements ResponseHandler {
    * again, so that a wait for a connection costs it no time for its response.
    */
   final boolean isLate() {
-    if (deadlinePassed == null) {
+    if (!hasDeadline) {
       return false;
     }
     // The clocks are read first, so that a pause in between cannot lengthen the request's life.
     sinceNanos = System.nanoTime();
     sinceWallMillis = System.currentTimeMillis();
-    return deadlinePassed.getAsBoolean();
+    return isPastDeadline();
   }
 
-  /** The time since its deadline was asked about, by whichever clock has advanced more. */
+  /** As {@link #isLate}, with the clocks as they were read for an earlier request of its write. */
+  final boolean isLateBeside(Exchange first) {
+    if (isPastDeadline()) {
+      return true;
+    }
+    sinceNanos = first.sinceNanos;
+    sinceWallMillis = first.sinceWallMillis;
+    return false;
+  }
+
+  /** The time since its deadline was asked about. */
   final long millisSinceAsked() {
+    return millisSince(sinceNanos, sinceWallMillis);
+  }
+
+  /** By whichever clock has advanced more. */
+  private static long millisSince(long nanos, long wallMillis) {
     return Math.max(
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos),
-        System.currentTimeMillis() - sinceWallMillis);
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos),
+        System.currentTimeMillis() - wallMillis);
   }
 
   /**
@@ -169,7 +268,15 @@ public abstract class Exchange implements ResponseHandler {
    * sockets before its timers, so each write asks.
    */
   final boolean mayContinue() {
-    return deadlinePassed == null || millisSinceAsked() < timeoutMillis;
+    return !hasDeadline || millisSinceAsked() < timeoutMillis;
+  }
+
+  /** {@link #mayContinue} for a request with a deadline, even once this object is another. */
+  final BooleanSupplier timeRemains() {
+    long nanos = sinceNanos;
+    long wallMillis = sinceWallMillis;
+    int limitMillis = timeoutMillis;
+    return () -> millisSince(nanos, wallMillis) < limitMillis;
   }
 
   /** The final response's status, or 0 before it has come. */
@@ -182,7 +289,7 @@ public abstract class Exchange implements ResponseHandler {
     heard = true;
     if (this.headers == null && status >= 200) {
       this.status = status;
-      this.headers = headers;
+      this.headers = headers.copy();
       this.body = newBody();
     }
   }
@@ -226,6 +333,23 @@ public abstract class Exchange implements ResponseHandler {
     fail(kind, true, why);
   }
 
+  /** A final response has come in one piece, which is within the limit on bodies. */
+  final void endWhole(int status, Headers fields, ByteBuf content, ClientOptions options) {
+    int length = content.readableBytes();
+    try {
+      if (isAsAnnounced(status, fields, length)
+          && onWhole(status, fields, content.array(), content.readerIndex(), length)) {
+        return;
+      }
+    } catch (RuntimeException e) {
+      LOG.error("A response's handler failed", e);
+      return;
+    }
+    onHead(status, fields);
+    var unused = onContent(content, options.maxBodyBytes);
+    endResponse(options);
+  }
+
   /** The server has ended the response, or {@link #onContent} has refused more of it. */
   final void endResponse(ClientOptions options) {
     if (headers == null || body == null) {
@@ -234,7 +358,7 @@ public abstract class Exchange implements ResponseHandler {
       endInterrupted(
           Kind.INVALID,
           "the response was cut short, or is over the limit of " + options.maxBodyBytes + " bytes");
-    } else if (!truncated && !isAsAnnounced(headers, body.length())) {
+    } else if (!truncated && !isAsAnnounced(status, headers, body.length())) {
       endInterrupted(
           Kind.BROKEN,
           "the response ended after " + body.length() + " bytes, which is not its content-length");
@@ -248,7 +372,7 @@ public abstract class Exchange implements ResponseHandler {
   }
 
   /** Some responses have no body by rule, whatever they announce (RFC 9110, section 6.4.1). */
-  private boolean isAsAnnounced(Headers fields, int length) {
+  private boolean isAsAnnounced(int status, Headers fields, int length) {
     return !fields.contains(CONTENT_LENGTH)
         || fields.getLong(CONTENT_LENGTH, -1) == length
         || method.equals("HEAD")

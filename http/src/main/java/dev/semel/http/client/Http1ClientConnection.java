@@ -208,7 +208,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     alarm.cover(exchange.timeoutAtNanos());
     writing = true;
     channel.write(start); // If this fails, so does the write that follows it.
-    byte[] bytes = exchange.requestBody;
+    byte[] bytes = exchange.requestBody();
     if (!exchange.hasDeadline() || bytes.length <= SURE_TO_FIT_BYTES) {
       finishWriting(bytes, 0);
       return;
@@ -235,12 +235,13 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   private DefaultHttpRequest encode(Exchange exchange) {
     HttpMethod method = HttpMethod.valueOf(exchange.method);
-    DefaultHttpRequest out = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, exchange.target);
+    DefaultHttpRequest out =
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, exchange.target());
     out.headers().add(HttpHeaderNames.HOST, origin.authority());
     // Some servers take a head that was cut short for a whole one. If the length has come, they
     // then miss the body, and do not act on an empty one.
     if (exchange.announcesLength()) {
-      HttpUtil.setContentLength(out, exchange.requestBody.length);
+      HttpUtil.setContentLength(out, exchange.requestLength);
     }
     exchange.writeFields(out.headers()::add);
     return out;

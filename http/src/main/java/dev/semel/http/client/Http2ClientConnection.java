@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,9 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
 
   /** For each method, the pseudo-headers other than the path. */
   private final Map<String, Headers> pseudoHeaders = new HashMap<>();
+
+  private String lastMethod = "";
+  private Headers lastPseudoHeaders = new Headers();
 
   private boolean hasSettings;
   private boolean opened;
@@ -203,7 +207,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
       return;
     }
     List<Exchange> written = writeWithOthers(first, queue);
-    while (first.millisSinceAsked() >= PAUSE_MILLIS) {
+    while (!closed && first.millisSinceAsked() >= PAUSE_MILLIS) {
       if (written.stream().anyMatch(Exchange::isLate)) {
         close(Kind.BROKEN, "this process was paused while it wrote another request", written);
         return;
@@ -214,25 +218,25 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
 
   /** Encodes a request with a deadline, and those of the next that may share its write. */
   private List<Exchange> writeWithOthers(Exchange first, Queue<Exchange> queue) {
-    List<Exchange> written = new ArrayList<>();
+    List<Exchange> written = new ArrayList<>(Math.min(1 + queue.size(), MOST_IN_A_WRITE));
     int bytes = 0;
     for (Exchange next = first; ; next = queue.remove()) {
       write(next);
       written.add(next);
-      bytes += next.requestBody.length;
+      bytes += next.requestLength;
       boolean isFull = written.size() == MOST_IN_A_WRITE || bytes >= FULL_WRITE_BYTES || !hasRoom();
-      if (!options.sharesWrites || isFull || !isInTime(queue.peek())) {
+      if (!options.sharesWrites || isFull || !isInTime(queue.peek(), first)) {
         return written;
       }
     }
   }
 
-  private boolean isInTime(@Nullable Exchange exchange) {
+  private boolean isInTime(@Nullable Exchange exchange, Exchange first) {
     return exchange != null
         && exchange.hasDeadline()
         && pool.mayUse(exchange, this)
         && !exchange.isCalledOff()
-        && !exchange.isLate();
+        && !exchange.isLateBeside(first);
   }
 
   private void write(Exchange exchange) {
@@ -240,13 +244,12 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     draining = !slots.hasIdsLeft();
     exchange.provingPing = liveness.onWritten();
     alarm.cover(exchange.timeoutAtNanos());
-    byte[] body = exchange.requestBody;
-    writer.request(
-        pseudoHeaders.computeIfAbsent(exchange.method, this::pseudoHeaders),
-        exchange.target,
-        exchange.announcesLength() ? body.length : -1);
-    exchange.writeFields(writer.fields());
-    send(exchange.streamId, body, 0, body.length);
+    if (!exchange.method.equals(lastMethod)) {
+      lastMethod = exchange.method;
+      lastPseudoHeaders = pseudoHeaders.computeIfAbsent(lastMethod, this::pseudoHeaders);
+    }
+    exchange.writeHead(writer, lastPseudoHeaders);
+    send(exchange.streamId, exchange.requestBytes, exchange.requestOffset, exchange.requestLength);
   }
 
   private Headers pseudoHeaders(String method) {
@@ -281,16 +284,16 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     if (!written.isDone()) {
       unfinishedWrite = written;
       written.addListener(done -> onWritten(written));
-      watch(written, exchange);
+      watch(written, exchange.timeRemains());
     }
   }
 
   /** Netty would finish a write whenever the socket has room, even on waking from a long pause. */
-  private void watch(ChannelFuture written, Exchange exchange) {
+  private void watch(ChannelFuture written, BooleanSupplier timeRemains) {
     if (written.isDone()) {
       return;
-    } else if (exchange.mayContinue()) {
-      ((PacedLoop) channel.eventLoop()).beforeSockets(() -> watch(written, exchange));
+    } else if (timeRemains.getAsBoolean()) {
+      ((PacedLoop) channel.eventLoop()).beforeSockets(() -> watch(written, timeRemains));
     } else {
       close(Kind.TIMEOUT, "the server did not read a request before its timeout");
     }
@@ -309,6 +312,22 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   public void prefetch(int id) {
     Exchange exchange = slots.get(id);
     prefetched = exchange == null ? 0 : exchange.status() + exchange.touch();
+  }
+
+  @Override
+  public boolean onWhole(int id, ReceivedHeaders headers, ByteBuf body) {
+    Exchange exchange = slots.get(id);
+    if (exchange == null
+        || exchange.status() != 0
+        || headers.status < 200
+        || headers.tooLarge
+        || body.readableBytes() > options.maxBodyBytes) {
+      return false;
+    }
+    lastHeardId = Math.max(lastHeardId, id);
+    endStream(exchange, headers.status, false);
+    exchange.endWhole(headers.status, headers.fields, body, options);
+    return true;
   }
 
   @Override
@@ -337,24 +356,25 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   private void finish(Exchange exchange, boolean early) {
+    endStream(exchange, exchange.status(), early);
+    exchange.endResponse(options);
+  }
+
+  private void endStream(Exchange exchange, int status, boolean early) {
     if (early || isSending(exchange.streamId)) {
       writer.reset(exchange.streamId, Http2Error.CANCEL);
     }
     end(exchange);
-    if (exchange.status() != 0) {
+    if (status != 0) {
       liveness.onAnswered();
-      pool.onStatus(this, exchange.status());
+      pool.onStatus(this, status);
     }
-    exchange.endResponse(options);
   }
 
   private void expire(long nowNanos) {
-    for (Exchange exchange : slots.select(each -> true)) {
+    for (Exchange exchange : slots.expired(nowNanos, alarm::cover)) {
       if (closed) {
         return; // It has failed all the others.
-      } else if (nowNanos - exchange.timeoutAtNanos() < 0) {
-        alarm.cover(exchange.timeoutAtNanos());
-        continue;
       }
       if (exchange.hasDeadline()) {
         liveness.demandProofOfDelivery(exchange.provingPing);

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,6 +59,10 @@ public final class HttpClient implements AutoCloseable {
   private final TimeoutAlarm queueAlarm;
   private final HeldRequests held;
   private final ClientConnection.Pool pool = new Events();
+  private final Runnable dispatch = this::dispatch;
+
+  /** Requests since the last dispatch. They join the queue together, with one look at the clock. */
+  private final ArrayDeque<Exchange> arrivals = new ArrayDeque<>();
 
   /** Requests that are not written yet, oldest first. */
   private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
@@ -113,9 +116,7 @@ public final class HttpClient implements AutoCloseable {
       loop.execute(() -> send(exchange));
       return;
     }
-    longestTimeoutMillis = Math.max(longestTimeoutMillis, exchange.timeoutMillis);
-    queue.add(exchange);
-    queueAlarm.cover(exchange.timeoutAtNanos());
+    arrivals.add(exchange);
     requestDispatch();
   }
 
@@ -208,6 +209,7 @@ public final class HttpClient implements AutoCloseable {
 
   private void shutDown() {
     closed = true;
+    admitArrivals();
     queueAlarm.cancel();
     String why = "the client was closed";
     held.failAll(Kind.CLOSED, why);
@@ -220,15 +222,15 @@ public final class HttpClient implements AutoCloseable {
    * of send, and a request lingers here, before its deadline is asked about.
    */
   private void requestDispatch() {
-    if (dispatchComing || queue.isEmpty()) {
+    if (dispatchComing || (queue.isEmpty() && arrivals.isEmpty())) {
       return;
     }
     dispatchComing = true;
     long waitNanos = options.http2 && !closed ? lingerNanos() : 0;
     if (waitNanos > 0) {
-      loop.schedule(this::dispatch, waitNanos, TimeUnit.NANOSECONDS);
+      loop.schedule(dispatch, waitNanos, TimeUnit.NANOSECONDS);
     } else {
-      loop.execute(this::dispatch);
+      loop.execute(dispatch);
     }
   }
 
@@ -243,7 +245,7 @@ public final class HttpClient implements AutoCloseable {
       shutDown();
       return;
     }
-    touchQueued();
+    admitArrivals();
     while (!queue.isEmpty() && !candidates.isEmpty()) {
       ClientConnection connection = candidates.getLast();
       if (connection.hasRoom() && queue.getFirst().hasDeadline() && connection.isStale()) {
@@ -273,11 +275,21 @@ public final class HttpClient implements AutoCloseable {
         it -> it.endUnwritten(Kind.QUEUE_FULL, "too many requests wait for a connection"));
   }
 
-  private void touchQueued() {
-    Iterator<Exchange> queued = queue.iterator();
-    for (int left = options.followsBeat ? MOST_TOUCHED : 0; left > 0 && queued.hasNext(); left--) {
-      touched += queued.next().touchRequest();
+  private void admitArrivals() {
+    if (arrivals.isEmpty()) {
+      return;
     }
+    long nowNanos = System.nanoTime();
+    int shortestMillis = Integer.MAX_VALUE;
+    int untouched = options.followsBeat ? MOST_TOUCHED : 0;
+    for (Exchange next = arrivals.poll(); next != null; next = arrivals.poll()) {
+      next.startTimeout(nowNanos);
+      shortestMillis = Math.min(shortestMillis, next.timeoutMillis);
+      longestTimeoutMillis = Math.max(longestTimeoutMillis, next.timeoutMillis);
+      touched += untouched-- > 0 ? next.touchRequest() : 0;
+      queue.add(next);
+    }
+    queueAlarm.cover(nowNanos + TimeUnit.MILLISECONDS.toNanos(shortestMillis));
   }
 
   /** While attempts are slow, further ones are made one at a time. */
@@ -377,6 +389,7 @@ public final class HttpClient implements AutoCloseable {
   }
 
   private void failUnreachable(Predicate<Exchange> which, String why) {
+    admitArrivals();
     failQueued(which, Kind.UNREACHABLE, "cannot connect to " + origin.authority() + ": " + why);
   }
 

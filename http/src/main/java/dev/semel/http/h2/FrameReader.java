@@ -30,9 +30,17 @@ final class FrameReader {
      */
     default void prefetch(int id) {}
 
+    /**
+     * Offers a message whose head and whole body have come together, as nearly all do. If it
+     * returns false, the frames follow one by one. The body's array begins with the buffer.
+     */
+    default boolean onWhole(int id, ReceivedHeaders headers, ByteBuf body) {
+      return false;
+    }
+
     void onHeaders(int id, ReceivedHeaders headers, boolean endStream) throws Http2Exception;
 
-    /** Comes before {@link #onData}, and includes the padding, which counts for flow control. */
+    /** Comes with each piece of a body, and includes the padding, which counts for flow control. */
     void onWindowUsed(int bytes);
 
     void onData(int id, ByteBuf data, boolean endStream);
@@ -135,7 +143,7 @@ final class FrameReader {
         break;
       }
       try {
-        readFrame(at, next, work);
+        next = readFrame(at, next, end, work);
       } catch (Http2Exception.StreamException e) {
         listener.onStreamError(e);
       }
@@ -144,7 +152,8 @@ final class FrameReader {
     return at;
   }
 
-  private void readFrame(int start, int end, Workspace work) throws Http2Exception {
+  /** Returns where the next frame begins, since it may also take the one after {@code end}. */
+  private int readFrame(int start, int end, int limit, Workspace work) throws Http2Exception {
     byte[] bytes = work.bytes;
     byte type = bytes[start + 3];
     int flags = bytes[start + 4];
@@ -155,6 +164,11 @@ final class FrameReader {
         throw broken("a header block and its continuation do not match");
       }
       continueBlock(bytes, payload, end, flags, work.headers);
+    } else if (type == Http2FrameTypes.HEADERS
+        && (flags & ~Http2Flags.END_STREAM) == Http2Flags.END_HEADERS
+        && id != 0) {
+      decode(id, bytes, payload, end, work.headers);
+      return readMessage(id, (flags & Http2Flags.END_STREAM) != 0, end, limit, work);
     } else if (type == Http2FrameTypes.DATA || type == Http2FrameTypes.HEADERS) {
       readMessageFrame(payload, end, type == Http2FrameTypes.DATA, flags, id, work);
     } else if (type == Http2FrameTypes.PUSH_PROMISE) {
@@ -162,6 +176,37 @@ final class FrameReader {
     } else {
       listener.onControlFrame(work.view.setIndex(start, end));
     }
+    return end;
+  }
+
+  /** Passes on the head that ends at {@code at}, with its body if all of that comes next. */
+  private int readMessage(int id, boolean endStream, int at, int limit, Workspace work)
+      throws Http2Exception {
+    int length = endStream ? 0 : wholeBodyLength(work.bytes, id, at, limit);
+    int from = endStream ? at : at + FRAME_HEADER_LENGTH;
+    if (length >= 0
+        && listener.onWhole(id, work.headers, work.view.setIndex(from, from + length))) {
+      listener.onWindowUsed(length);
+      return from + length;
+    }
+    listener.onHeaders(id, work.headers, endStream);
+    return at;
+  }
+
+  /**
+   * The length of the frame here, or -1 unless it is whole, unpadded, and ends the stream's data.
+   */
+  private static int wholeBodyLength(byte[] bytes, int id, int at, int limit) {
+    if (limit - at < FRAME_HEADER_LENGTH) {
+      return -1;
+    }
+    int length = (int) INT.get(bytes, at) >>> 8;
+    boolean whole =
+        bytes[at + 3] == Http2FrameTypes.DATA
+            && bytes[at + 4] == Http2Flags.END_STREAM
+            && (int) INT.get(bytes, at + 5) == id
+            && length <= Math.min(DEFAULT_MAX_FRAME_SIZE, limit - at - FRAME_HEADER_LENGTH);
+    return whole ? length : -1;
   }
 
   private void readMessageFrame(
@@ -214,11 +259,16 @@ final class FrameReader {
   private void readBlock(
       int id, byte[] bytes, int from, int to, boolean endStream, ReceivedHeaders headers)
       throws Http2Exception {
+    decode(id, bytes, from, to, headers);
+    listener.onHeaders(id, headers, endStream);
+  }
+
+  private void decode(int id, byte[] bytes, int from, int to, ReceivedHeaders headers)
+      throws Http2Exception {
     decoder.decode(bytes, from, to, headers);
     if (headers.fault != null) {
       throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "%s", headers.fault);
     }
-    listener.onHeaders(id, headers, endStream);
   }
 
   private static Http2Exception broken(String what) {

@@ -1,12 +1,18 @@
 package dev.semel.http.h2;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
@@ -14,6 +20,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -27,13 +34,8 @@ public final class FrameWriter {
   /** The size that every peer must accept. */
   private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
-  /**
-   * The largest size that Netty takes from a free list, which hands out the warmest buffer first.
-   */
-  private static final int BUFFER_BYTES = 16 * 1024;
-
   /** Two frames of this size fill a buffer. With the largest size, half of each would be wasted. */
-  private static final int MAX_DATA_BYTES = BUFFER_BYTES / 2 - Http2CodecUtil.FRAME_HEADER_LENGTH;
+  private static final int MAX_DATA_BYTES = FrameBuffers.BYTES / 2 - FRAME_HEADER_LENGTH;
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -44,7 +46,11 @@ public final class FrameWriter {
 
   private final HeaderEncoder hpack = new HeaderEncoder();
 
+  // The frames so far are the first bytes of the buffer's array. Without a buffer, both are empty.
   private @Nullable ByteBuf buffer;
+  private byte[] bytes = Body.EMPTY;
+  private int filled;
+
   private boolean flushScheduled;
   private long nextFlushNanos = System.nanoTime();
 
@@ -54,13 +60,16 @@ public final class FrameWriter {
   }
 
   public void clientPreface() {
-    ByteBuf preface = Http2CodecUtil.connectionPrefaceBuf();
-    room(preface.readableBytes()).writeBytes(preface);
+    byte[] preface = ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf());
+    makeRoom(preface.length);
+    put(preface, 0, preface.length);
   }
 
   void settings(Http2Settings settings) {
-    ByteBuf out = frame(6 * settings.size(), Http2FrameTypes.SETTINGS, 0, 0);
-    settings.forEach((key, value) -> out.writeChar(key).writeInt(value.intValue()));
+    ByteBuffer entries = ByteBuffer.allocate(6 * settings.size());
+    settings.forEach((key, value) -> entries.putChar(key).putInt(value.intValue()));
+    frame(entries.capacity(), Http2FrameTypes.SETTINGS, 0, 0)
+        .put(entries.array(), 0, entries.capacity());
   }
 
   void acknowledgeSettings(Http2Settings theirs) {
@@ -76,10 +85,14 @@ public final class FrameWriter {
     hpack.status(status);
   }
 
-  /** Begins the block of a request. A negative length is left out. */
-  public void request(Headers pseudoHeaders, String path, int contentLength) {
+  /** Begins the block of a request, whose path is {@code start} and then some bytes. */
+  public void request(Headers pseudoHeaders, String start, byte[] rest, int offset, int length) {
     hpack.fields(pseudoHeaders);
-    hpack.pathAndLength(path, contentLength);
+    hpack.path(start, rest, offset, length);
+  }
+
+  public void contentLength(int length) {
+    hpack.contentLength(length);
   }
 
   /** Takes the fields of the next message. */
@@ -89,24 +102,10 @@ public final class FrameWriter {
 
   /** Ends the header block, and writes it with a whole body. */
   void message(int stream, byte[] body, int offset, int length) {
-    int blockBytes = hpack.length();
-    int headBytes = blockBytes + (length == 0 ? 1 : 2) * Http2CodecUtil.FRAME_HEADER_LENGTH;
-    if (headBytes + length > MAX_DATA_BYTES) {
-      headers(stream, length == 0);
-      data(stream, body, offset, offset + length, true);
-      return;
-    }
-    // The frames' headers are put around the block, since each write to a buffer has a fixed cost.
-    byte[] head = hpack.block();
-    int flags = Http2Flags.END_HEADERS | (length == 0 ? Http2Flags.END_STREAM : 0);
-    putFrameHeader(head, 0, blockBytes, Http2FrameTypes.HEADERS, flags, stream);
-    int dataAt = HeaderEncoder.MARGIN + blockBytes;
-    putFrameHeader(head, dataAt, length, Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream);
-    ByteBuf out = room(headBytes + length).writeBytes(head, 0, headBytes);
-    if (length > 0) {
-      out.writeBytes(body, offset, length);
-    }
-    hpack.startNextBlock();
+    // A short message stays in one TLS record, so that its reader finds it whole.
+    makeRoom(Math.min(hpack.length() + length + 2 * FRAME_HEADER_LENGTH, MAX_DATA_BYTES));
+    headers(stream, length == 0);
+    data(stream, body, offset, offset + length, true);
   }
 
   /** Ends the header block, and writes it. */
@@ -116,8 +115,7 @@ public final class FrameWriter {
     for (int at = 0; at < hpack.length(); at += MAX_FRAME_BYTES) {
       int length = Math.min(hpack.length() - at, MAX_FRAME_BYTES);
       flags |= at + length == hpack.length() ? Http2Flags.END_HEADERS : 0;
-      frame(length, type, flags, stream)
-          .writeBytes(hpack.block(), HeaderEncoder.MARGIN + at, length);
+      frame(length, type, flags, stream).put(hpack.block(), at, length);
       type = Http2FrameTypes.CONTINUATION;
       flags = 0;
     }
@@ -128,31 +126,38 @@ public final class FrameWriter {
     for (int at = from; at < to; at += MAX_DATA_BYTES) {
       int length = Math.min(to - at, MAX_DATA_BYTES);
       int flags = endStream && at + length == to ? Http2Flags.END_STREAM : 0;
-      frame(length, Http2FrameTypes.DATA, flags, stream).writeBytes(body, at, length);
+      frame(length, Http2FrameTypes.DATA, flags, stream).put(body, at, length);
     }
   }
 
   public void reset(int stream, Http2Error error) {
-    frame(4, Http2FrameTypes.RST_STREAM, 0, stream).writeInt((int) error.code());
+    frame(4, Http2FrameTypes.RST_STREAM, 0, stream).putInt((int) error.code());
   }
 
   public void ping(boolean ack, long payload) {
-    frame(8, Http2FrameTypes.PING, ack ? Http2Flags.ACK : 0, 0).writeLong(payload);
+    frame(8, Http2FrameTypes.PING, ack ? Http2Flags.ACK : 0, 0)
+        .putInt((int) (payload >>> 32))
+        .putInt((int) payload);
   }
 
   void growConnectionWindow(int bytes) {
-    frame(4, Http2FrameTypes.WINDOW_UPDATE, 0, 0).writeInt(bytes);
+    frame(4, Http2FrameTypes.WINDOW_UPDATE, 0, 0).putInt(bytes);
   }
 
   public void goAway(int lastStream, Http2Error error) {
-    frame(8, Http2FrameTypes.GO_AWAY, 0, 0).writeInt(lastStream).writeInt((int) error.code());
+    frame(8, Http2FrameTypes.GO_AWAY, 0, 0).putInt(lastStream).putInt((int) error.code());
   }
 
   /** Writes everything so far without lingering. The future is done once the socket has it all. */
   public ChannelFuture flushNow() {
-    ByteBuf last = buffer == null ? Unpooled.EMPTY_BUFFER : buffer;
-    buffer = null;
-    return context.writeAndFlush(last);
+    ChannelPromise written = context.newPromise();
+    if (buffer == null) {
+      context.write(Unpooled.EMPTY_BUFFER, written);
+    } else {
+      writeBuffer(written);
+    }
+    context.flush();
+    return written;
   }
 
   /** Closes the connection once everything written so far has left. */
@@ -160,27 +165,38 @@ public final class FrameWriter {
     flushNow().addListener(ChannelFutureListener.CLOSE);
   }
 
-  private static void putFrameHeader(
-      byte[] bytes, int at, int length, byte type, int flags, int stream) {
-    INT.set(bytes, at, length << 8 | type);
-    bytes[at + 4] = (byte) flags;
-    INT.set(bytes, at + 5, stream);
+  /** Writes a frame's header, and makes room for its payload. */
+  private FrameWriter frame(int length, byte type, int flags, int stream) {
+    makeRoom(FRAME_HEADER_LENGTH + length);
+    putInt(length << 8 | type);
+    bytes[filled++] = (byte) flags;
+    return putInt(stream);
   }
 
-  private ByteBuf frame(int length, byte type, int flags, int stream) {
-    return room(Http2CodecUtil.FRAME_HEADER_LENGTH + length)
-        .writeInt(length << 8 | type)
-        .writeByte(flags)
-        .writeInt(stream);
+  private FrameWriter putInt(int value) {
+    INT.set(bytes, filled, value);
+    filled += Integer.BYTES;
+    return this;
   }
 
-  private ByteBuf room(int bytes) {
-    if (buffer == null || buffer.writableBytes() < bytes) {
-      writeBuffer();
-      buffer = context.alloc().ioBuffer(Math.max(bytes, BUFFER_BYTES));
-      scheduleFlush();
+  private void put(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, bytes, filled, length);
+    filled += length;
+  }
+
+  private void makeRoom(int length) {
+    if (length > bytes.length - filled) {
+      changeBuffer(length);
     }
-    return buffer;
+  }
+
+  private void changeBuffer(int length) {
+    while (buffer != null) {
+      writeBuffer(context.voidPromise());
+    }
+    buffer = FrameBuffers.take(length);
+    bytes = buffer.array();
+    scheduleFlush();
   }
 
   private void scheduleFlush() {
@@ -202,15 +218,16 @@ public final class FrameWriter {
       return; // All has been flushed, and TLS would go through the motions of another record.
     }
     nextFlushNanos = System.nanoTime() + lingerNanos;
-    writeBuffer();
+    writeBuffer(context.voidPromise());
     context.flush();
   }
 
-  private void writeBuffer() {
-    ByteBuf full = buffer;
-    if (full != null) {
-      buffer = null;
-      context.write(full, context.voidPromise());
-    }
+  private void writeBuffer(ChannelPromise promise) {
+    ByteBuf full = requireNonNull(buffer).setIndex(0, filled);
+    buffer = null;
+    bytes = Body.EMPTY;
+    filled = 0;
+    context.write(full.retain(), promise);
+    FrameBuffers.giveBack(full);
   }
 }

@@ -65,9 +65,31 @@ final class HeaderDecoder {
       } else if (first >= 0x20) {
         throw malformed("the table's size changes in the middle of a block");
       } else {
-        out.add(literal(block, to, integer(block, to, 4), false));
+        passing(block, to, integer(block, to, 4), out);
       }
     }
+  }
+
+  /** Reads a field that no table keeps. Its value stays in the block, unless it is in code. */
+  private void passing(byte[] block, int to, int nameIndex, ReceivedHeaders out)
+      throws Http2Exception {
+    if (nameIndex == 0 || at == to || block[at] < 0) {
+      out.add(literal(block, to, nameIndex, false));
+      return;
+    }
+    HeaderField named = entry(nameIndex);
+    int length = skipString(block, to);
+    out.add(named, block, at - length, length);
+  }
+
+  /** Returns the length of the string, which then ends at {@link #at}. */
+  private int skipString(byte[] block, int to) throws Http2Exception {
+    int length = integer(block, to, 7);
+    if (length > to - at) {
+      throw malformed("a string passes the end of its block");
+    }
+    at += length;
+    return length;
   }
 
   /** A name that is kept is interned, so that a search finds the very constant that it asks for. */
@@ -87,11 +109,7 @@ final class HeaderDecoder {
   @SuppressWarnings("deprecation")
   private String string(byte[] block, int to) throws Http2Exception {
     int start = at;
-    int length = integer(block, to, 7);
-    if (length > to - at) {
-      throw malformed("a string passes the end of its block");
-    }
-    at += length;
+    int length = skipString(block, to);
     if (block[start] >= 0) {
       return new String(block, 0, at - length, length);
     }

@@ -7,21 +7,23 @@ import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Writes HPACK (RFC 7541) for a connection whose messages all look alike. Its table is filled once
  * and never evicts, which needs no hashing, and IDs cannot push out what is worth keeping.
  */
 final class HeaderEncoder implements FieldWriter {
-  /** The room for a frame's header that the array has before the block, and again after it. */
-  static final int MARGIN = Http2CodecUtil.FRAME_HEADER_LENGTH;
-
   // Entries of the static table.
   private static final int PATH_INDEX = 4;
   private static final int STATUS_200_INDEX = 8;
   private static final int CONTENT_LENGTH_INDEX = 28;
 
   private static final int FIRST_DYNAMIC_INDEX = 62;
+
+  private static final int LOG10_OF_2_IN_4096THS = 1233;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
   /** The table is searched from end to end for a field that is not shared, so it stays short. */
   private static final int MAX_ENTRIES = 40;
@@ -43,7 +45,7 @@ final class HeaderEncoder implements FieldWriter {
   private byte[] block = new byte[256];
 
   /** Where the block so far ends in its array. */
-  private int end = MARGIN;
+  private int end;
 
   /**
    * Call this between two blocks. The peer's settings may have named a smaller size before this
@@ -54,7 +56,7 @@ final class HeaderEncoder implements FieldWriter {
     entries = 0;
     encoded.clear();
     freeTableBytes = 0;
-    end = MARGIN;
+    end = 0;
     integer(0x20, 5, 0);
     if (bytes >= Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE) {
       freeTableBytes = Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
@@ -71,14 +73,31 @@ final class HeaderEncoder implements FieldWriter {
     }
   }
 
-  /** Adds the fields that differ from one request to the next. A negative length is left out. */
-  void pathAndLength(String path, int contentLength) {
-    reserve(HeaderField.bytes("", path));
+  void path(String start, byte[] rest, int offset, int length) {
+    reserve(HeaderField.bytes("", start) + length);
     integer(0x00, 4, PATH_INDEX);
-    string(path);
-    if (contentLength >= 0) {
-      number(CONTENT_LENGTH_INDEX, AsciiString.EMPTY_STRING, contentLength);
+    integer(0x00, 7, start.length() + length);
+    characters(start);
+    System.arraycopy(rest, offset, block, end, length);
+    end += length;
+  }
+
+  void contentLength(int bytes) {
+    number(CONTENT_LENGTH_INDEX, AsciiString.EMPTY_STRING, bytes);
+  }
+
+  @Override
+  public void field(CharSequence name, byte[] bytes, int offset, int length) {
+    int entry = find(name.toString(), 0);
+    if (entry == entries) {
+      FieldWriter.super.field(name, bytes, offset, length);
+      return;
     }
+    reserve(HeaderField.OVERHEAD_BYTES + length);
+    integer(0x00, 4, indexOf(entry));
+    integer(0x00, 7, length);
+    System.arraycopy(bytes, offset, block, end, length);
+    end += length;
   }
 
   @Override
@@ -125,18 +144,20 @@ final class HeaderEncoder implements FieldWriter {
   }
 
   private void number(int nameIndex, AsciiString prefix, long number) {
-    int digits = 1;
-    for (long rest = number / 10; rest > 0; rest /= 10) {
-      digits++;
-    }
-    reserve(HeaderField.OVERHEAD_BYTES + prefix.length() + digits);
+    int guess =
+        ((Long.SIZE - Long.numberOfLeadingZeros(number | 1)) * LOG10_OF_2_IN_4096THS) >>> 12;
+    int digits = (number | 1) < POWERS_OF_TEN[guess] ? guess : guess + 1;
+    int prefixBytes = prefix.length();
+    reserve(HeaderField.OVERHEAD_BYTES + prefixBytes + digits);
     integer(0x00, 4, nameIndex);
-    integer(0x00, 7, prefix.length() + digits);
-    prefix.copy(0, block, end, prefix.length());
-    end += prefix.length() + digits;
+    integer(0x00, 7, prefixBytes + digits);
+    byte[] bytes = block;
+    System.arraycopy(prefix.array(), prefix.arrayOffset(), bytes, end, prefixBytes);
+    int first = end + prefixBytes;
+    end = first + digits;
     long rest = number;
-    for (int i = 1; i <= digits; i++, rest /= 10) {
-      block[end - i] = (byte) ('0' + rest % 10);
+    for (int at = first + digits - 1; at >= first; at--, rest /= 10) {
+      bytes[at] = (byte) ('0' + rest % 10);
     }
   }
 
@@ -165,17 +186,17 @@ final class HeaderEncoder implements FieldWriter {
     }
   }
 
-  /** The block so far is {@link #length} of these bytes, after the {@link #MARGIN}. */
+  /** The block so far is {@link #length} of these bytes. */
   byte[] block() {
     return block;
   }
 
   int length() {
-    return end - MARGIN;
+    return end;
   }
 
   void startNextBlock() {
-    end = MARGIN;
+    end = 0;
   }
 
   /** The next entry with this name, or else {@link #entries}. */
@@ -194,10 +215,16 @@ final class HeaderEncoder implements FieldWriter {
 
   private void string(String text) {
     integer(0x00, 7, text.length());
+    characters(text);
+  }
+
+  private void characters(String text) {
+    byte[] bytes = block;
+    int at = end;
     for (int i = 0; i < text.length(); i++) {
-      block[end + i] = AsciiString.c2b(text.charAt(i));
+      bytes[at + i] = AsciiString.c2b(text.charAt(i));
     }
-    end += text.length();
+    end = at + text.length();
   }
 
   private void integer(int pattern, int prefixBits, int value) {
@@ -213,8 +240,8 @@ final class HeaderEncoder implements FieldWriter {
   }
 
   private void reserve(int bytes) {
-    if (end + bytes + MARGIN > block.length) {
-      block = Arrays.copyOf(block, 2 * (end + bytes + MARGIN));
+    if (end + bytes > block.length) {
+      block = Arrays.copyOf(block, 2 * (end + bytes));
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.semel.http.h2;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * One decoded field. It is classified and checked once, however often a peer refers to it.
  *
@@ -8,6 +12,10 @@ package dev.semel.http.h2;
  */
 record HeaderField(String name, Kind kind, String value, boolean valid, int bytes) {
   static final int OVERHEAD_BYTES = 32;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** What a field's name means to HTTP/2 itself. */
   enum Kind {
@@ -42,10 +50,32 @@ record HeaderField(String name, Kind kind, String value, boolean valid, int byte
     return name.length() + value.length() + OVERHEAD_BYTES;
   }
 
+  /** Goes eight bytes at a time while none is a control character, as nearly none is. */
+  static boolean isValid(byte[] bytes, int from, int to) {
+    int at = from;
+    for (; at < to && at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      long controls = (word - ('\r' + 1) * EACH_BYTE) & ~word & (EACH_BYTE << 7);
+      if (controls != 0) {
+        at += Long.numberOfTrailingZeros(controls) / Byte.SIZE;
+        break;
+      }
+    }
+    for (; at < to; at++) {
+      if (isForbidden(bytes[at])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isForbidden(int character) {
+    return character == 0 || character == '\r' || character == '\n';
+  }
+
   private static boolean isValid(String text) {
     for (int i = 0; i < text.length(); i++) {
-      char each = text.charAt(i);
-      if (each <= '\r' && (each == 0 || each == '\r' || each == '\n')) {
+      if (isForbidden(text.charAt(i))) {
         return false;
       }
     }

@@ -2,15 +2,17 @@ package dev.semel.http.h2;
 
 import dev.semel.http.Body;
 import dev.semel.http.Headers;
+import dev.semel.http.LentText;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The header block that a thread read last. It is reused, but what it refers to may be kept. */
+/** The header block that a thread read last. It is reused, and only its strings may be kept. */
 public final class ReceivedHeaders {
   /** As over HTTP/1.1, the path and the other fields each have a limit of their own. */
   static final int MAX_BYTES = 2 * Body.MAX_HEAD_BYTES + HeaderField.bytes(":path", "");
 
-  /** Without the pseudo-headers. */
-  public Headers fields = new Headers();
+  /** Without the pseudo-headers. Values that no table holds still lie in the block. */
+  public final Headers fields = new Headers();
 
   public @Nullable String method;
   public @Nullable String path;
@@ -30,8 +32,15 @@ public final class ReceivedHeaders {
   /** Why the block is unacceptable, or null if it is not. */
   @Nullable String fault;
 
+  private final LentText[] texts =
+      Stream.generate(LentText::new).limit(16).toArray(LentText[]::new);
+  private int lentTexts;
+  private int pathBytes;
+
   void start() {
-    fields = new Headers();
+    fields.clear();
+    lentTexts = 0;
+    pathBytes = 0;
     method = null;
     path = null;
     status = 0;
@@ -42,39 +51,57 @@ public final class ReceivedHeaders {
   }
 
   void add(HeaderField field) {
-    if (!field.valid()) {
+    add(field, field.value(), field.valid(), field.bytes());
+  }
+
+  /** Adds a field that has the name of {@code named}, and whose value lies in the block. */
+  void add(HeaderField named, byte[] block, int offset, int length) {
+    LentText value = lentTexts < texts.length ? texts[lentTexts++] : new LentText();
+    add(
+        named,
+        value.pointAt(block, offset, length),
+        HeaderField.isValid(block, offset, offset + length),
+        named.name().length() + length + HeaderField.OVERHEAD_BYTES);
+  }
+
+  private void add(HeaderField named, CharSequence value, boolean valid, int size) {
+    HeaderField.Kind kind = named.kind();
+    if (!valid) {
       fault = "a header has a line break or a NUL";
-    } else if (!fits(field)) {
+    } else if (kind == HeaderField.Kind.PATH && path == null
+        ? value.length() > Body.MAX_HEAD_BYTES
+        : bytes - pathBytes + size > Body.MAX_HEAD_BYTES) {
       tooLarge = true;
+    } else if (kind == HeaderField.Kind.ORDINARY) {
+      bytes += size;
+      fields.add(named.name(), value);
     } else {
-      bytes += field.bytes();
-      switch (field.kind()) {
-        case ORDINARY -> fields.add(field.name(), field.value());
-        case METHOD -> method = field.value();
-        case PATH -> path = field.value();
-        case STATUS -> status = parseStatus(field.value());
-        case OTHER_PSEUDO -> {}
-        case BAD_NAME -> {
-          hasBadName = true;
-          fields.add(field.name(), field.value());
-        }
+      bytes += size;
+      addSpecial(named, value, size);
+    }
+  }
+
+  private void addSpecial(HeaderField named, CharSequence value, int size) {
+    switch (named.kind()) {
+      case METHOD -> method = value.toString();
+      case PATH -> {
+        path = value.toString();
+        pathBytes = size;
       }
+      case STATUS -> status = parseStatus(value);
+      case BAD_NAME -> {
+        hasBadName = true;
+        fields.add(named.name(), value);
+      }
+      case ORDINARY, OTHER_PSEUDO -> {}
     }
   }
 
-  private boolean fits(HeaderField field) {
-    if (path == null && field.kind() == HeaderField.Kind.PATH) {
-      return field.value().length() <= Body.MAX_HEAD_BYTES;
-    }
-    int pathBytes = path == null ? 0 : HeaderField.bytes(":path", path);
-    return bytes - pathBytes + field.bytes() <= Body.MAX_HEAD_BYTES;
-  }
-
-  private static int parseStatus(String text) {
+  private static int parseStatus(CharSequence text) {
     int number = text.length() == 3 ? 0 : -1;
     for (int i = 0; i < 3 && number >= 0; i++) {
-      int digit = Character.digit(text.charAt(i), 10);
-      number = digit < 0 ? -1 : 10 * number + digit;
+      int digit = text.charAt(i) - '0';
+      number = digit < 0 || digit > 9 ? -1 : 10 * number + digit;
     }
     return number;
   }

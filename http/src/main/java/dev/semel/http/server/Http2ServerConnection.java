@@ -1,7 +1,9 @@
 package dev.semel.http.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.semel.http.FieldWriter;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.h2.Http2Connection;
 import dev.semel.http.h2.ReceivedHeaders;
@@ -10,8 +12,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.collection.IntObjectHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The server's end of an HTTP/2 connection, from just after the client's preface. */
@@ -23,7 +23,7 @@ final class Http2ServerConnection extends Http2Connection {
   private final HttpHandler handler;
   private final ConnectionBudget budget;
 
-  private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
+  private final StreamTable<Stream> streams = new StreamTable<>();
 
   private int lastAcceptedId;
   private int resets;
@@ -44,6 +44,34 @@ final class Http2ServerConnection extends Http2Connection {
     open(new Http2Settings().maxConcurrentStreams(options.maxStreams));
   }
 
+  /** Whatever is to be refused for its form goes the longer way. */
+  @Override
+  public boolean onWhole(int id, ReceivedHeaders headers, ByteBuf body) {
+    int length = body.readableBytes();
+    if (id % 2 == 0
+        || id <= lastAcceptedId
+        || takesNoStream()
+        || headers.tooLarge
+        || headers.method == null
+        || headers.path == null
+        || headers.hasBadName
+        || length > options.maxBodyBytes) {
+      return false;
+    }
+    lastAcceptedId = id;
+    Stream stream = new Stream(id, headers.method, headers.bytes);
+    streams.add(stream);
+    stream.serve(
+        new LentRequest(
+            headers.method, headers.path, headers.fields, body.array(), body.readerIndex(), length),
+        options);
+    return true;
+  }
+
+  private boolean takesNoStream() {
+    return draining || streams.size() >= options.maxStreams;
+  }
+
   @Override
   public void onHeaders(int id, ReceivedHeaders headers, boolean endStream) throws Http2Exception {
     if (id % 2 == 0) {
@@ -56,14 +84,14 @@ final class Http2ServerConnection extends Http2Connection {
       }
       return;
     }
-    if (draining || streams.size() >= options.maxStreams) {
+    if (takesNoStream()) {
       writer.reset(id, Http2Error.REFUSED_STREAM);
       return;
     }
     lastAcceptedId = id;
     if (headers.tooLarge) {
       Stream stream = new Stream(id, requireNonNullElse(headers.method, "GET"), "/", headers);
-      streams.put(id, stream);
+      streams.add(stream);
       refuse(stream, budget.refusals().headTooLarge(), endStream);
       return;
     }
@@ -72,7 +100,7 @@ final class Http2ServerConnection extends Http2Connection {
           id, Http2Error.PROTOCOL_ERROR, "no method or path, or a forbidden header name");
     }
     Stream stream = new Stream(id, headers.method, headers.path, headers);
-    streams.put(id, stream);
+    streams.add(stream);
     onArrived(stream, stream.admit(options), endStream);
     if (stream.receiving && stream.asksFirst()) {
       writer.status(100);
@@ -105,12 +133,12 @@ final class Http2ServerConnection extends Http2Connection {
 
   @Override
   public boolean isOpen(int id) {
-    return streams.containsKey(id);
+    return streams.get(id) != null;
   }
 
   @Override
   public void onSent(int id) {
-    onSent(streams.get(id));
+    onSent(requireNonNull(streams.get(id)));
   }
 
   private void onSent(Stream stream) {
@@ -139,17 +167,13 @@ final class Http2ServerConnection extends Http2Connection {
     budget.onUnfinishedHead(unfinishedBlockBytes());
   }
 
-  private List<Stream> openStreams() {
-    return List.copyOf(streams.values());
-  }
-
   private void end(Stream stream) {
     stream.end();
     budget.releaseUnsent(stream.unsentBytes);
     stream.unsentBytes = 0;
-    streams.remove(stream.id);
+    streams.remove(stream);
     forget(stream.id);
-    if (draining && streams.isEmpty()) {
+    if (draining && streams.size() == 0) {
       writer.close();
     }
   }
@@ -167,7 +191,7 @@ final class Http2ServerConnection extends Http2Connection {
       dropStalled();
     } else if (event == ConnectionEvent.EVICT) {
       // No request is in hand. Those that are still arriving have not been acted on.
-      for (Stream stream : openStreams()) {
+      for (Stream stream : streams.all()) {
         if (stream.receiving) {
           refuse(stream, budget.refusals().tooManyConnections(), false);
         }
@@ -185,14 +209,14 @@ final class Http2ServerConnection extends Http2Connection {
     if (!draining) {
       draining = true;
       writer.goAway(lastAcceptedId, Http2Error.NO_ERROR);
-      if (streams.isEmpty()) {
+      if (streams.size() == 0) {
         writer.close();
       }
     }
   }
 
   private void dropStalled() {
-    for (Stream stream : openStreams()) {
+    for (Stream stream : streams.all()) {
       if (!stream.hasStalled()) {
         continue;
       }
@@ -215,12 +239,12 @@ final class Http2ServerConnection extends Http2Connection {
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
     draining = false;
-    openStreams().forEach(this::end);
+    streams.all().forEach(this::end);
   }
 
-  private final class Stream extends ServerExchange {
+  private final class Stream extends ServerExchange implements StreamTable.Numbered {
     final int id;
-    boolean receiving = true;
+    boolean receiving;
 
     /** What the budget holds for a response that flow control holds back. */
     int unsentBytes;
@@ -229,14 +253,46 @@ final class Http2ServerConnection extends Http2Connection {
     boolean cutShort;
 
     Stream(int id, String method, String target, ReceivedHeaders headers) {
-      super(handler, budget, method, target, headers.fields, headers.bytes);
+      super(handler, budget, method, target, headers.fields.copy(), headers.bytes);
+      this.id = id;
+      receiving = true;
+    }
+
+    Stream(int id, String method, int fieldBytes) {
+      super(handler, budget, method, fieldBytes);
       this.id = id;
     }
 
     @Override
+    public int id() {
+      return id;
+    }
+
+    @Override
+    public void respond(
+        HttpResponse response, CharSequence name, byte[] bytes, int offset, int length) {
+      if (!loop().inEventLoop()) {
+        super.respond(response, name, bytes, offset, length);
+      } else if (beginResponse(response)) {
+        writeHead(response).field(name, bytes, offset, length);
+        writeBody(response);
+        end();
+      }
+    }
+
+    @Override
     void write(HttpResponse response) {
+      writeHead(response);
+      writeBody(response);
+    }
+
+    private FieldWriter writeHead(HttpResponse response) {
       writer.status(response.status());
       writer.fields().fields(response.headers());
+      return writer.fields();
+    }
+
+    private void writeBody(HttpResponse response) {
       if (send(id, response.body(), 0, isHead() ? 0 : response.body().length)) {
         onSent(this);
       } else {

@@ -10,6 +10,14 @@ public interface HttpHandler {
   void handle(HttpRequest request, Responder responder);
 
   /**
+   * Gets in place of {@link #handle} the HTTP/2 requests that come whole. A handler that keeps
+   * little of a request saves its copy by reading it here.
+   */
+  default void handleLent(LentRequest request, Responder responder) {
+    handle(request.keep(), responder);
+  }
+
+  /**
    * Builds the response to an error that the server raises by itself, such as 413 for a body over
    * the limit. After 500 or 503 the handler may have acted on the request, and otherwise it has
    * not. The server may send one such response many times.

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 abstract class ServerExchange implements Responder {
   private static final Logger LOG = LoggerFactory.getLogger(ServerExchange.class);
 
-  /** A request that the handler does not have yet. */
-  private record Arrival(String target, Headers headers, Body body) {}
+  /** A request that the handler does not have yet. Its length is negative if it gave none. */
+  private record Arrival(String target, Headers headers, long contentLength, Body body) {}
 
   final int headBytes;
   private final HttpHandler handler;
@@ -32,9 +32,6 @@ abstract class ServerExchange implements Responder {
 
   /** Null once it has been passed on or dropped, so a request that waits is one small object. */
   private @Nullable Arrival arrival;
-
-  /** Negative if the request gave none. */
-  private final long contentLength;
 
   private boolean waitsLong;
   private int heldBytes;
@@ -55,13 +52,21 @@ abstract class ServerExchange implements Responder {
       String target,
       Headers headers,
       int fieldBytes) {
+    this(handler, budget, method, fieldBytes);
+    arrival = new Arrival(target, headers, contentLength(headers), new Body());
+  }
+
+  /** For a request that has come whole, and goes to {@link #serve}. */
+  ServerExchange(HttpHandler handler, ConnectionBudget budget, String method, int fieldBytes) {
     this.handler = handler;
     this.budget = budget;
     this.method = method;
-    this.arrival = new Arrival(target, headers, new Body());
     this.headBytes = ConnectionBudget.REQUEST_BYTES + fieldBytes;
-    this.contentLength = headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
     this.sinceTick = budget.tick();
+  }
+
+  private static long contentLength(Headers headers) {
+    return headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
   }
 
   abstract void write(HttpResponse response);
@@ -82,7 +87,10 @@ abstract class ServerExchange implements Responder {
 
   /** Holds the memory for the head and returns null, or returns the request's refusal. */
   final @Nullable HttpResponse admit(ServerOptions options) {
-    String target = requireNonNull(arrival).target;
+    return admit(requireNonNull(arrival).target, arrival.contentLength, options);
+  }
+
+  private @Nullable HttpResponse admit(String target, long contentLength, ServerOptions options) {
     waitsLong = options.waitsLong.test(method, target);
     HttpResponse refusal =
         contentLength > options.maxBodyBytes
@@ -98,7 +106,11 @@ abstract class ServerExchange implements Responder {
     if (!body.fill(piece, options.maxBodyBytes)) {
       return budget.refusals().tooLarge();
     }
-    int bytes = headBytes + body.capacity();
+    return holdBody(body.capacity());
+  }
+
+  private @Nullable HttpResponse holdBody(int bodyBytes) {
+    int bytes = headBytes + bodyBytes;
     HttpResponse refusal =
         bytes == heldBytes ? null : budget.admitMore(bytes - heldBytes, bytes, waitsLong);
     heldBytes = refusal == null ? bytes : heldBytes;
@@ -108,18 +120,46 @@ abstract class ServerExchange implements Responder {
   final void dispatch() {
     Arrival whole = requireNonNull(arrival);
     arrival = null;
-    if (contentLength >= 0 && contentLength != whole.body.length()) {
+    if (takeInHand(whole.contentLength, whole.body.length())) {
+      try {
+        handler.handle(
+            new HttpRequest(method, whole.target, whole.headers, whole.body.take()), this);
+      } catch (RuntimeException e) {
+        onHandlerFailed(e);
+      }
+    }
+  }
+
+  /** Admits and dispatches a whole request, whose body is within the limit. */
+  final void serve(LentRequest request, ServerOptions options) {
+    long contentLength = contentLength(request.headers());
+    HttpResponse refusal = admit(request.target(), contentLength, options);
+    refusal = refusal == null ? holdBody(request.length()) : refusal;
+    if (refusal != null) {
+      refuse(refusal);
+    } else if (takeInHand(contentLength, request.length())) {
+      try {
+        handler.handleLent(request, this);
+      } catch (RuntimeException e) {
+        onHandlerFailed(e);
+      }
+    }
+  }
+
+  /** Returns false once it has refused a body that is not as long as was announced. */
+  private boolean takeInHand(long contentLength, int bodyBytes) {
+    if (contentLength >= 0 && contentLength != bodyBytes) {
       refuse(handler.error(400, "the body's length is not its content-length"));
-      return;
+      return false;
     }
     inHand = true;
     budget.onDispatched();
-    try {
-      handler.handle(new HttpRequest(method, whole.target, whole.headers, whole.body.take()), this);
-    } catch (RuntimeException e) {
-      LOG.error("A request's handler failed", e);
-      refuse(handler.error(500, "the server failed; its log says why"));
-    }
+    return true;
+  }
+
+  private void onHandlerFailed(RuntimeException failure) {
+    LOG.error("A request's handler failed", failure);
+    refuse(handler.error(500, "the server failed; its log says why"));
   }
 
   /** Answers with an error of the server's own. */
@@ -155,20 +195,27 @@ abstract class ServerExchange implements Responder {
       }
       return;
     }
+    if (beginResponse(response)) {
+      // A response that cannot be written throws, and is followed by a 500.
+      write(response);
+      ended = true;
+    }
+  }
+
+  /** On the loop: returns whether to write this response, or has written a refusal in its place. */
+  final boolean beginResponse(HttpResponse response) {
     if (inHand) {
       inHand = false;
       budget.onAnswered();
     }
     release();
-    if (!ended) {
-      HttpResponse refusal = budget.admitResponse(method, response);
-      if (refusal != null) {
-        handler.onRefused(refusal.status());
-      }
-      // A response that cannot be written throws, and is followed by a 500.
-      write(refusal == null ? response : refusal);
+    HttpResponse refusal = ended ? null : budget.admitResponse(method, response);
+    if (refusal != null) {
+      handler.onRefused(refusal.status());
+      write(refusal);
       ended = true;
     }
+    return !ended;
   }
 
   @Override

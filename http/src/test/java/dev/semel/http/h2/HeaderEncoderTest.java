@@ -1,5 +1,6 @@
 package dev.semel.http.h2;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.http.Headers;
@@ -38,6 +39,10 @@ class HeaderEncoderTest {
             encoder.number(AsciiString.of(name), AsciiString.of(value), number);
             written.add(name + "=" + value + number);
           }
+          if (random.nextInt(4) == 0) {
+            encoder.field(name, ("<" + value + ">").getBytes(US_ASCII), 1, value.length());
+            written.add(name + "=" + value);
+          }
           if (random.nextInt(20) == 0) {
             shared = Headers.of(name, AsciiString.of(value), "lease", "l" + block);
           }
@@ -51,8 +56,7 @@ class HeaderEncoderTest {
 
         List<String> read = new ArrayList<>();
         decoder
-            .decodeHeaders(
-                1, Unpooled.wrappedBuffer(encoder.block(), HeaderEncoder.MARGIN, encoder.length()))
+            .decodeHeaders(1, Unpooled.wrappedBuffer(encoder.block(), 0, encoder.length()))
             .forEach(field -> read.add(field.getKey() + "=" + field.getValue()));
         encoder.startNextBlock();
         assertThat(read).as("seed %d", seed).isEqualTo(written);
