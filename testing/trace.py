@@ -32,6 +32,8 @@ KINDS = {
     "C2 ": "jit",
 }
 CORES = ["loop", "store", "gc", "jit", "lab", "sys", "idle", "steal"]
+# The main classes of the processes whose pauses delay a request or a call. The audit's delay neither.
+ROLES = ["LabNode", "LoadCommand", "ServiceProcesses"]
 SUMMARY = re.compile(r"Orders|Wait|Send lag|Dispatch|An order|Threads|Views|Audit|At ")
 
 
@@ -48,7 +50,7 @@ class Machine:
 
     def __init__(self, bench: int) -> None:
         self.bench = bench
-        self.nodes: set[str] = set()
+        self.roles: dict[str, str] = {}
         self.samples = 0
         self.threads: dict[str, Counter[str]] = {}
         self.blocked: Counter[str] = Counter()
@@ -58,12 +60,12 @@ class Machine:
         self.samples += 1
         tasks = Path(f"/proc/{self.bench}/task").glob("*/children")
         for process in [str(self.bench), *" ".join(map(read, tasks)).split()]:
-            if "LabNode" in read(Path(f"/proc/{process}/cmdline")):
-                self.nodes.add(process)
+            command = read(Path(f"/proc/{process}/cmdline"))
+            self.roles |= {process: role for role in ROLES if role in command}
             for task in Path(f"/proc/{process}/task").glob("*"):
                 name, _, rest = read(task / "stat").partition("(")[2].rpartition(") ")
                 kinds = (kind for start, kind in KINDS.items() if name.startswith(start))
-                kind = next(kinds, "rest") if process in self.nodes else "lab"
+                kind = next(kinds, "rest") if self.roles.get(process) == ROLES[0] else "lab"
                 if rest.startswith("D"):
                     self.blocked[f"{kind}:{read(task / 'wchan')[:16]}"] += 1
                     self.on_disk[f"{process} {kind} disk"] += 1
@@ -98,12 +100,12 @@ def dirty_megabytes() -> int:
     return sum(int(line.split()[1]) for line in lines if line.startswith(("Dirty:", "Writeback:"))) >> 10
 
 
-def longest_pauses(folder: Path, nodes: set[str], began: float) -> dict[tuple[int, bool], float]:
-    """The collectors' longest pause in milliseconds, by row and by whether it was a node's."""
-    longest: dict[tuple[int, bool], float] = {}
+def longest_pauses(folder: Path, roles: dict[str, str], began: float) -> dict[tuple[int, str], float]:
+    """The collectors' longest pause in milliseconds, by row and by the process's role."""
+    longest: dict[tuple[int, str], float] = {}
     for log in folder.glob("*.gc"):
         for at, millis in re.findall(r"^\[(\d+)ms\].*Pause.* ([\d.]+)ms$", log.read_text(), re.M):
-            key = (int((int(at) / 1000 - began) // ROW_SECONDS), log.stem in nodes)
+            key = (int((int(at) / 1000 - began) // ROW_SECONDS), roles.get(log.stem, ""))
             longest[key] = max(longest.get(key, 0), float(millis))
     return longest
 
@@ -176,7 +178,7 @@ def main(options: list[str], folder: Path) -> int:
         return bench.wait()
 
     report = json.loads((folder / "report.json").read_text())
-    pauses = longest_pauses(folder, machine.nodes, began)
+    pauses = longest_pauses(folder, machine.roles, began)
     first = report["warm_up_s"] // ROW_SECONDS
     end = min(first + report["duration_s"] // ROW_SECONDS, len(totals) - 1)
     print("s p50 p99 429s slow longest | wr rd trim busy w-ms f-ms dirty |", *CORES, "| pauses")
@@ -197,7 +199,7 @@ def main(options: list[str], folder: Path) -> int:
             "|",
             *(f"{used[name] / TICKS / ROW_SECONDS:.1f}" for name in CORES),
             "|",
-            "/".join(f"{pauses.get((row, of_node), 0):.0f}" for of_node in (True, False)),
+            "/".join(f"{pauses.get((row, role), 0):.0f}" for role in ROLES),
         )
     used = totals[end] - totals[first]
     measured = report["timeline"][first * ROW_SECONDS : end * ROW_SECONDS]

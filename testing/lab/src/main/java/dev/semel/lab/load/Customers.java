@@ -21,11 +21,7 @@ import java.util.stream.IntStream;
 final class Customers {
   static final int SOMEONE_ELSES = -1;
 
-  private static final double EXPONENT = 0.9;
   private static final long PRIME = 2_654_435_761L;
-
-  /** How far each rank's strip reaches below it, at least. That of rank 2 reaches the least far. */
-  private static final double SURE_REACH = 2 - position(area(2.5) - Math.pow(2, -EXPONENT));
 
   private static final int NODES = 5;
 
@@ -39,7 +35,12 @@ final class Customers {
   /** Empty if ranks are dealt. */
   private final BitSet ownGroups = new BitSet();
 
-  private final double leastArea = area(1.5) - 1;
+  private final double skew;
+
+  /** How far each rank's strip reaches below it, at least. That of rank 2 reaches the least far. */
+  private final double sureReach;
+
+  private final double leastArea;
   private final double mostArea;
 
   /** The busiest customers of the busiest one's group, to whom a hot surge goes. */
@@ -49,6 +50,9 @@ final class Customers {
     this.workload = workload;
     this.shopper = shopper;
     this.shoppers = shoppers;
+    this.skew = workload.skew;
+    this.sureReach = 2 - position(area(2.5) - Math.pow(2, -skew));
+    this.leastArea = area(1.5) - 1;
     this.mostArea = area(workload.customers + 0.5);
     int groups = workload.groups;
     if (shoppers > 1 && !workload.oneGroup && groups >= LEAST_GROUPS_A_SHOPPER * shoppers) {
@@ -126,23 +130,27 @@ final class Customers {
       double area = random.nextDouble(leastArea, mostArea);
       double x = position(area);
       int rank = Math.clamp(Math.round(x), 1, workload.customers);
-      if (x >= rank - SURE_REACH || area >= area(rank + 0.5) - Math.pow(rank, -EXPONENT)) {
+      if (x >= rank - sureReach || area >= area(rank + 0.5) - Math.pow(rank, -skew)) {
         return rank;
       }
     }
   }
 
   /**
-   * The inverse of {@link #area}. Every shopper draws every arrival, so it avoids a general power.
+   * The inverse of {@link #area}. Every shopper draws every arrival, so the usual skew avoids a
+   * general power.
    */
-  private static double position(double area) {
-    double root = area * (1 - EXPONENT);
+  private double position(double area) {
+    double root = area * (1 - skew);
+    if (skew != 0.9) {
+      return Math.pow(root, 1 / (1 - skew));
+    }
     double squared = root * root;
     double fifth = squared * squared * root;
     return fifth * fifth;
   }
 
-  private static double area(double x) {
-    return Math.pow(x, 1 - EXPONENT) / (1 - EXPONENT);
+  private double area(double x) {
+    return Math.pow(x, 1 - skew) / (1 - skew);
   }
 }

@@ -34,8 +34,14 @@ public final class Workload {
   @Option(
       names = "--customers",
       paramLabel = "N",
-      description = "Drawn by Zipf 0.9; 1 gives one key alone (${DEFAULT-VALUE}).")
+      description = "1 gives one key alone (${DEFAULT-VALUE}).")
   public int customers = 9_000_000;
+
+  @Option(
+      names = "--skew",
+      paramLabel = "EXPONENT",
+      description = "Customers are drawn by Zipf's law with this; 0 is even (${DEFAULT-VALUE}).")
+  public double skew = 0.9;
 
   @Option(names = "--preload", description = "Register every customer beforehand.")
   public boolean preload;
@@ -114,6 +120,7 @@ public final class Workload {
     require(duration > 0, "--duration must be positive");
     require(warmUp >= 0, "--warm-up must not be negative");
     require(customers > 0, "--customers must be positive");
+    require(skew >= 0 && skew <= 0.99, "--skew must be from 0 to 0.99");
     require(groups > 0, "--groups must be positive");
     require(orderBytes >= 300 && orderBytes <= 50_000, "--order-bytes must be from 300 to 50000");
     require(readBackEvery > 0, "--read-back-every must be positive");

@@ -36,6 +36,19 @@ class WorkloadTest {
   }
 
   @Test
+  void withNoSkewAllCustomersOrderAlike() {
+    workload.skew = 0;
+    workload.customers = 5;
+    Customers customers = new Customers(workload, 0, 1);
+    int[] draws = IntStream.generate(() -> customers.draw(random)).limit(1_000_000).toArray();
+    for (int busiest = 1; busiest <= 5; busiest++) {
+      int limit = busiest;
+      double share = IntStream.of(draws).filter(customer -> customer < limit).count() / 1e6;
+      assertThat(share).isCloseTo(busiest / 5.0, within(0.002));
+    }
+  }
+
+  @Test
   void everyKeyHasOneShopper() {
     workload.customers = 1000;
     workload.oneGroup = true;
