@@ -70,6 +70,30 @@ public record Attachment(
     DETACHING
   }
 
+  /** The state that the stored mode and sighting stand for. It is not stored itself. */
+  public enum Phase {
+    /** Effects do not wait. They will once an archive that they should wait for has caught up. */
+    UNATTACHED,
+    /** A new group's effects wait, and its members have yet to agree on the archive. */
+    AGREEING,
+    /** A restored group's effects and answers wait for its first checkpoint. */
+    AWAITING_CHECKPOINT,
+    /** Effects leave once they are archived. */
+    OPEN,
+    /** The archive has failed, and nothing leaves until an entry says that it has caught up. */
+    SHUT,
+    /** See {@link Mode#LEAVING}. */
+    LEAVING,
+    /** See {@link Mode#DETACHING}. */
+    DETACHING,
+    /** See {@link Mode#DETACHED}. */
+    DETACHED,
+    /** The archive is proved to hold another log, so clients are refused too. */
+    FORKED,
+    /** An earlier release has logged a fork that it only guessed. That holds only effects. */
+    FORK_GUESSED
+  }
+
   /** That of a restored group's first entry. */
   public static Attachment ofRestore(long cluster, long archive, long origin) {
     return new Attachment(
@@ -119,12 +143,23 @@ public record Attachment(
         comparisons);
   }
 
-  /**
-   * Whether the group refuses its clients. Earlier releases also logged forks that they only
-   * guessed, but never in the entry that cleared {@code uncompared}. Those only hold effects.
-   */
-  public boolean isProvedFork() {
-    return mode == Mode.FORKED && !sighting.uncompared() && sighting.op() == op;
+  public Phase phase() {
+    return switch (mode) {
+      case NONE -> Phase.UNATTACHED;
+      case ATTACHED -> {
+        if (archive == 0) {
+          yield Phase.AGREEING;
+        } else if (sighting.archivedOp < 0) {
+          yield Phase.AWAITING_CHECKPOINT;
+        }
+        yield sighting.held ? Phase.SHUT : Phase.OPEN;
+      }
+      case LEAVING -> Phase.LEAVING;
+      case DETACHING -> Phase.DETACHING;
+      case DETACHED -> Phase.DETACHED;
+      // No release has logged a guess in the entry that cleared `uncompared`.
+      case FORKED -> !sighting.uncompared && sighting.op == op ? Phase.FORKED : Phase.FORK_GUESSED;
+    };
   }
 
   public Attachment withOrigin(long next) {

@@ -3,11 +3,6 @@ package dev.semel.primary.state;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.format.Attachment;
-import dev.semel.format.Attachment.Mode;
-import dev.semel.format.Attachment.Sighting;
-import dev.semel.format.Comparisons;
-import dev.semel.format.Comparisons.Standing;
-import dev.semel.format.Comparisons.State;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.entry.GroupMetadata;
 import dev.semel.primary.port.ArchiveProgress;
@@ -22,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces that nothing leaves before it is archived. It keeps the group's {@link Attachment},
+ * Enforces that nothing leaves before it is archived. It logs what its {@link GateState} decides,
  * tells the {@link DecisionLog} how far decisions may leave, holds back the answers that a restore
  * must not undo, and refuses clients once it has found the archive to hold another log.
  */
@@ -57,53 +52,61 @@ public final class ArchiveGate {
 
   private record Answer(long op, long sinceNanos, GroupReply reply, Consumer<GroupReply> then) {}
 
-  private final long cluster;
+  private record LogFacts(long cluster, long view, long viewStartOp, DecisionLog log)
+      implements GateState.Facts {
+    @Override
+    public long nextOp() {
+      return log.nextOp();
+    }
+
+    @Override
+    public boolean isCommitted(long op) {
+      return log.isCommitted(op);
+    }
+
+    @Override
+    public boolean keepsComparisons() {
+      return log.featureLevel() >= FeatureLevel.FEWER_CHOICES;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return log.hasRoom();
+    }
+
+    @Override
+    public boolean hasRoomForFreeing() {
+      return log.hasRoomForFreeing();
+    }
+  }
+
   private final PrimaryPorts ports;
   private final DecisionLog log;
-  private final long view;
-  private final long viewStartOp;
+  private final GateState.Facts facts;
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
   private final long viewStartNanos;
-  private Attachment attachment;
-
-  /** The entry that last ended a hold. Nothing leaves until it commits. */
-  private long resumedOp;
-
-  /** The entry that has let effects go on. They still wait until it commits. */
-  private long freedOp;
-
-  /** Whether the log has yet to say that this view has not compared the archive. */
-  private boolean owesEntry;
-
+  private GateState state;
   private boolean shut;
 
   public ArchiveGate(
       long cluster, long view, PrimaryPorts ports, DecisionLog log, GroupMetadata metadata) {
-    this.cluster = cluster;
-    this.view = view;
     this.ports = ports;
     this.log = log;
-    viewStartOp = metadata.op();
+    facts = new LogFacts(cluster, view, metadata.op(), log);
     viewStartNanos = ports.nanos();
-    attachment = Attachment.of(metadata.fields());
-    Sighting seen = attachment.sighting();
-    if (!seen.held() && seen.archivedOp() >= 0) {
-      // The last primary may have archived any entry before this view's first, and let it leave.
-      attachment = attachment.with(seen.reaching(viewStartOp - 1, false));
-    }
     boolean isNew = metadata.rowHash().equals(RowHash.UNKEYED) && metadata.destinations().isEmpty();
-    if (isNew && ports.archive().use() == Use.EFFECTS_WAIT) {
-      change(Mode.ATTACHED, 0);
-    }
-    Comparisons inherited = attachment.comparisons();
-    attachment = attachment.with(inherited.inView(view, viewStartOp));
-    owesEntry = !attachment.comparisons().equals(inherited);
+    state =
+        apply(
+            GateState.atViewStart(
+                Attachment.of(metadata.fields()),
+                isNew && ports.archive().use() == Use.EFFECTS_WAIT,
+                facts));
     review();
   }
 
   /** As of the last decision. */
   public Attachment attachment() {
-    return attachment;
+    return state.attachment();
   }
 
   /** Whether no call can leave at all, as of the last {@link #review}. */
@@ -115,203 +118,50 @@ public final class ArchiveGate {
   public void review() {
     ArchiveProgress progress = ports.archive();
     if (!log.isStopped()) {
-      compare(progress);
-      advance(progress);
+      state = apply(state.after(progress, facts));
     }
-    boolean isSeen = isNamed(progress) && !differs(progress);
-    long archivedOp = isSeen && !progress.stalled() ? progress.archivedOp() : -1;
-    boolean isCurrent =
-        archivedOp >= Math.max(viewStartOp, attachment.op()) && attachment.mode() != Mode.FORKED;
-    if (attachment.holdsEffects() && !log.isStopped()) {
-      if (isSeen && attachment.origin() == 0) {
-        write(attachment.withOrigin(progress.origins().getFirst()));
-      }
-      if (isCurrent) {
-        reach(archivedOp);
-      } else if (!isSeen || progress.stalled()) {
-        hold();
-      }
-    }
-    boolean free = !attachment.holdsEffects() && log.isCommitted(freedOp);
-    shut = !free && (!isCurrent || attachment.sighting().held() || !log.isCommitted(resumedOp));
-    log.letLeaveThrough(free ? Long.MAX_VALUE : shut ? -1 : archivedOp);
+    long leavingOp = state.leavingOp(progress, facts);
+    shut = leavingOp == GateState.NOTHING_LEAVES;
+    log.letLeaveThrough(leavingOp);
     while (!answers.isEmpty() && isDue(answers.element())) {
       answer(answers.remove());
     }
   }
 
-  /** Whether this node has the storage that the log names. */
-  private boolean isNamed(ArchiveProgress progress) {
-    return !progress.origins().isEmpty()
-        && attachment.names(progress.archive(), progress.origins());
-  }
-
-  /** It may also hold at a deposed primary, but that cannot commit the entry which says so. */
-  private boolean differs(ArchiveProgress progress) {
-    return progress.forked()
-        || progress.unmatchedOp() >= attachment.comparisons().firstUnsentOp(progress.archive());
-  }
-
   /**
-   * Logs what this view's reading of the archive has shown. On full disks it logs only a fork,
-   * since an entry that no backup takes would hold up queries and expiry.
-   */
-  private void compare(ArchiveProgress progress) {
-    if (owesEntry && log.hasRoomForFreeing()) {
-      write(attachment);
-    } else if (!attachment.comparisons().isKept()
-        && log.featureLevel() >= FeatureLevel.FEWER_CHOICES
-        && (progress.use() != Use.NONE || attachment.holdsEffects())
-        && log.hasRoomForFreeing()) {
-      log.entry();
-      write(attachment.with(Comparisons.beginningAt(log.tipOp())));
-    }
-    long archive = progress.archive();
-    if (progress.unmatchedOp() != ArchiveProgress.UNREAD
-        && (attachment.holdsEffects() ? isNamed(progress) : archive != 0)) {
-      if (differs(progress)) {
-        fork(archive);
-      } else if (attachment.mode() != Mode.FORKED && !attachment.hasAbandoned(archive)) {
-        match(archive);
-      }
-    }
-    if (attachment.mode() == Mode.FORKED) {
-      setStanding(attachment.archive(), State.ABANDONED);
-    }
-  }
-
-  /**
-   * Level 11 cannot log that a loss was accepted, so a group that goes on without waiting stays.
-   */
-  private void fork(long archive) {
-    boolean mayBeAccepted = !attachment.comparisons().isKept() || attachment.hasAbandoned(archive);
-    if (attachment.holdsEffects() ? !attachment.isProvedFork() : !mayBeAccepted) {
-      change(Mode.FORKED, archive);
-      clearUncompared();
-    }
-  }
-
-  private void match(long archive) {
-    if (attachment.sighting().uncompared()) {
-      clearUncompared();
-    }
-    if (!attachment.comparisons().is(archive, State.MATCHED) && log.hasRoomForFreeing()) {
-      setStanding(archive, State.MATCHED);
-    }
-  }
-
-  private void setStanding(long archive, State state) {
-    Comparisons comparisons = attachment.comparisons();
-    if (comparisons.isKept() && !comparisons.is(archive, state)) {
-      log.entry();
-      long op =
-          state == State.MATCHED
-              ? log.tipOp()
-              : Math.min(log.tipOp(), comparisons.firstUnsentOp(archive));
-      write(attachment.with(comparisons.with(new Standing(archive, state, op, view))));
-      log.requestFlush();
-    }
-  }
-
-  private void advance(ArchiveProgress progress) {
-    boolean same = isNamed(progress);
-    if (attachment.mode() == Mode.NONE) {
-      if (progress.use() == Use.EFFECTS_WAIT
-          && progress.agreed()
-          && !progress.stalled()
-          && progress.archivedOp() >= viewStartOp
-          && !attachment.hasAbandoned(progress.archive())) {
-        // A running cluster's effects do not wait for its first upload, which may take long.
-        change(Mode.ATTACHED, progress.archive());
-      }
-    } else if (attachment.mode() == Mode.ATTACHED) {
-      if (progress.use() == Use.EFFECTS_GO_ON && (same || attachment.archive() == 0)) {
-        change(same ? Mode.LEAVING : Mode.NONE, attachment.archive());
-      } else if (attachment.archive() == 0 && progress.agreed()) {
-        change(Mode.ATTACHED, progress.archive());
-      }
-    } else if ((attachment.mode() == Mode.LEAVING || attachment.mode() == Mode.DETACHING)
-        && same
-        && progress.archivedOp() >= attachment.op()) {
-      change(attachment.mode() == Mode.LEAVING ? Mode.NONE : Mode.DETACHED, progress.archive());
-    }
-  }
-
-  /** Raises the bound on what has left, and logs only that a hold, or the first upload, is over. */
-  private void reach(long archivedOp) {
-    Sighting seen = attachment.sighting();
-    if (seen.held() || seen.archivedOp() < 0) {
-      write(attachment.with(seen.reaching(archivedOp, false)));
-      resumedOp = log.tipOp();
-      log.requestFlush();
-    } else if (archivedOp > seen.archivedOp()) {
-      attachment = attachment.with(seen.reaching(archivedOp, false));
-    }
-  }
-
-  /** Logs that bound, so that a later primary can tell this outage from a lost end. */
-  private void hold() {
-    Sighting seen = attachment.sighting();
-    if (!seen.held() && log.hasRoom()) {
-      write(attachment.with(seen.reaching(seen.archivedOp(), true)));
-    }
-  }
-
-  private void clearUncompared() {
-    Sighting seen = attachment.sighting();
-    log.entry();
-    write(attachment.with(new Sighting(seen.archivedOp(), seen.held(), false, log.tipOp())));
-  }
-
-  /**
-   * Detached effects go on once the archive knows that it is incomplete, or at once if the cluster
-   * file says so. Once that is undone, they wait when the archive has caught up.
+   * Carries out {@link GateState#detached} or {@link GateState#attached}.
    *
    * @param name that of the cluster file's {@code detached} line, or empty
    * @return its refusal, or null if it is done
    */
   public @Nullable GroupReply setDetached(boolean detached, boolean noted, String name) {
-    Mode mode = attachment.mode();
-    if (!detached && attachment.hasAbandoned(ports.archive().archive())) {
+    if (!detached && attachment().hasAbandoned(ports.archive().archive())) {
       return ABANDONED;
-    } else if (!name.isEmpty()) {
-      if (!detached) {
-        write(attachment.withEnded(name));
-      } else if (mayHaveEnded(name)) {
-        return USED_NAME;
-      }
+    } else if (detached && !name.isEmpty() && mayHaveEnded(name)) {
+      return USED_NAME;
     }
-    if (!detached) {
-      if (mode == Mode.DETACHED) {
-        change(Mode.NONE, 0);
-      } else if (mode == Mode.DETACHING) {
-        change(Mode.ATTACHED, attachment.archive());
-      }
-    } else if (noted || !attachment.holdsEffects() || attachment.archive() == 0) {
-      change(Mode.DETACHED, 0);
-    } else if (mode == Mode.ATTACHED || mode == Mode.LEAVING) {
-      change(Mode.DETACHING, attachment.archive());
-    }
+    state = apply(detached ? state.detached(noted, facts) : state.attached(name, facts));
     return null;
   }
 
   private boolean mayHaveEnded(String name) {
-    List<String> ended = attachment.endedNames();
+    List<String> ended = attachment().endedNames();
     return ended.contains(name)
         || (ended.contains(Attachment.UNLOGGED_NAMES)
             && !name.endsWith(Attachment.LOGGED_NAME_SUFFIX));
   }
 
-  private void change(Mode mode, long archive) {
-    log.entry();
-    freedOp = attachment.holdsEffects() ? log.tipOp() : freedOp;
-    write(attachment.changed(mode, cluster, archive, log.tipOp()));
-  }
-
-  private void write(Attachment next) {
-    attachment = next;
-    owesEntry = false;
-    log.setGroupFields(attachment.addTo(log.groupFields()));
+  /** Logs what a step has decided, and returns the state to go on from. */
+  private GateState apply(GateState next) {
+    Attachment unlogged = next.unlogged();
+    if (unlogged == null) {
+      return next;
+    }
+    log.setGroupFields(unlogged.addTo(log.groupFields()));
+    if (next.isUrgent()) {
+      log.requestFlush();
+    }
+    return next.logged();
   }
 
   /**
@@ -319,7 +169,7 @@ public final class ArchiveGate {
    * needs to look at the state and to detach.
    */
   public boolean refusesAsForked(GroupRequest request) {
-    return attachment.isProvedFork()
+    return attachment().phase() == Attachment.Phase.FORKED
         && switch (request) {
           case GroupRequest.Command command -> !command.app().equals(GroupRequest.MAP_APP);
           case GroupRequest.Query query -> !query.app().equals(GroupRequest.MAP_APP);
@@ -334,6 +184,7 @@ public final class ArchiveGate {
    * success of a restored group while another restore would begin from the same source again.
    */
   public @Nullable Consumer<GroupReply> admit(boolean isEvent, Consumer<GroupReply> then) {
+    Attachment attachment = attachment();
     boolean awaitsCheckpoint = attachment.sighting().archivedOp() < 0 && attachment.holdsEffects();
     if (awaitsCheckpoint && ports.nanos() - viewStartNanos > ANSWER_WAIT_NANOS) {
       then.accept(NO_CHECKPOINT);

@@ -200,6 +200,11 @@ public final class DecisionLog {
     return primaryLog.lastOp() + (entryOpen ? 1 : 0);
   }
 
+  /** The op of the entry that takes the next decision. */
+  long nextOp() {
+    return primaryLog.lastOp() + 1;
+  }
+
   /** See {@link EntryWriter#hybridClock}. */
   public long hybridClock() {
     return writer.hybridClock();
