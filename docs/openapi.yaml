@@ -6,7 +6,8 @@ info:
     The API that every node serves, over HTTP/1.1 and HTTP/2. Any node takes any request, and
     forwards it to the primary that it concerns. Tokens are needed only in a cluster with a
     [security] table. The client token is accepted wherever the monitor token is, and the operator
-    token everywhere.
+    token everywhere. A named token needs the right that an operation lists: run or query for an
+    application's, and admin where only the operator token is listed.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7001
@@ -203,7 +204,7 @@ paths:
       tags: [Records]
       summary: A key's records, open effects, timers and open messages
       description: The parameters page through its records. Each list is a linearizable read of its own.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters: &ofKey
         - { name: app, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/Key"
@@ -233,7 +234,7 @@ paths:
       operationId: listRecords
       tags: [Records]
       summary: A page of a key's records, by name
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters: *ofKey
       responses:
         "200":
@@ -253,7 +254,7 @@ paths:
       tags: [Records]
       summary: The next page of a group's feed
       description: A cursor that is too old, or from before a restore, gets 410. Start again without one.
-      security: [{ feedToken: [] }, { operatorToken: [] }]
+      security: [{ feedToken: [] }, { operatorToken: [] }, { namedToken: [export] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: app, in: query, description: Only this application's records. Give the same one with every page., schema: { type: string } }
@@ -270,7 +271,7 @@ paths:
       operationId: listEffects
       tags: [Effects]
       summary: A group's open effects, pending outcomes and kept refusals
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: destination, in: query, schema: { type: string } }
@@ -293,7 +294,7 @@ paths:
       operationId: showEffect
       tags: [Effects]
       summary: One open effect, pending outcome or kept refusal
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters: [{ $ref: "#/components/parameters/Effect" }]
       responses: *effects
   /v1/effects/{id}/retry:
@@ -302,7 +303,7 @@ paths:
       tags: [Effects]
       summary: End a back-off, or rerun a pending outcome
       description: It never sends an unknown effect, and answers 409 for one.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters: [{ $ref: "#/components/parameters/Effect" }]
       responses: *effects
   /v1/effects/{id}/repeat:
@@ -311,7 +312,7 @@ paths:
       tags: [Effects]
       summary: Send an unknown effect again
       description: If the service did take it, it then happens twice.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Effect"
         - $ref: "#/components/parameters/Repeats"
@@ -325,7 +326,7 @@ paths:
       operationId: discardEffect
       tags: [Effects]
       summary: Drop a pending outcome without running its handler, or forget a kept refusal
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Effect"
         - name: expect
@@ -339,7 +340,7 @@ paths:
       operationId: resolveEffect
       tags: [Effects]
       summary: Close an open effect as if its service had answered
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Effect"
         - { name: outcome, in: query, required: true, schema: { type: string, enum: [succeeded, refused] } }
@@ -365,7 +366,7 @@ paths:
       operationId: pauseDestination
       tags: [Effects]
       summary: Stop one group's calls to a destination
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters: &destination
         - $ref: "#/components/parameters/Group"
         - { name: name, in: path, required: true, schema: { type: string } }
@@ -375,7 +376,7 @@ paths:
       operationId: resumeDestination
       tags: [Effects]
       summary: End a pause; an alarm stays
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters: *destination
       responses: *effects
   /v1/groups/{group}/destinations/{name}/release:
@@ -475,7 +476,7 @@ paths:
       tags: [Effects]
       summary: Accept a halted destination's receiver as it is now
       description: Actions that its store has lost stay lost or happen twice. With no alarm, nothing changes.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: name, in: path, required: true, schema: { type: string } }
@@ -603,7 +604,7 @@ paths:
       tags: [Node]
       summary: Commit the next deployment, at the primary of the map's group
       description: The last step of `semel deploy`, once the nodes have stored and checked the jars. It must have settings if the present one has, and must have none while a group is below feature level 12.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [deploy] }]
       requestBody:
         required: true
         content:
@@ -618,7 +619,7 @@ paths:
       operationId: checkJars
       tags: [Node]
       summary: Have this node load jars that it has stored
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [deploy] }]
       requestBody:
         required: true
         content:
@@ -650,7 +651,7 @@ paths:
       operationId: getJarPart
       tags: [Node]
       summary: Up to 256 KiB of a jar
-      security: [{ operatorToken: [] }, { nodeToken: [] }]
+      security: [{ operatorToken: [] }, { nodeToken: [] }, { namedToken: [deploy] }]
       responses:
         "200": { description: The bytes from that offset on., content: { application/octet-stream: {} } }
         default: { $ref: "#/components/responses/Problem" }
@@ -658,7 +659,7 @@ paths:
       operationId: putJarPart
       tags: [Node]
       summary: Give this node the next 256 KiB of a jar
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [deploy] }]
       parameters:
         - { name: bytes, in: query, required: true, description: The whole jar's size., schema: { type: integer } }
       requestBody: { content: { application/octet-stream: {} } }
@@ -774,7 +775,7 @@ paths:
       operationId: listTimers
       tags: [Node]
       summary: A group's timers that wait for their time, soonest first
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: stuck, in: query, description: Those that are stuck instead., schema: { type: boolean } }
@@ -794,7 +795,7 @@ paths:
       operationId: pauseTimers
       tags: [Node]
       summary: Let none of a group's timers fire
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Group"
       responses: *timers
@@ -803,7 +804,7 @@ paths:
       operationId: unscheduleTimer
       tags: [Node]
       summary: Remove one timer, or give 404 if it has fired or never existed
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: app, in: query, required: true, schema: { type: string } }
@@ -815,7 +816,7 @@ paths:
       operationId: resumeTimers
       tags: [Node]
       summary: Let a group's timers fire again, after a pause or a restore
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Group"
       responses: *timers
@@ -825,7 +826,7 @@ paths:
       tags: [Effects]
       summary: The open messages that a group has sent to other keys
       description: A page may be short, and only an empty one is the last.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: app, in: query, description: The application of the key., schema: { type: string } }
@@ -844,7 +845,7 @@ paths:
       operationId: cancelMessage
       tags: [Effects]
       summary: Have a stuck message refused with 410, unless it has run
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Message"
       responses: *messages
@@ -853,7 +854,7 @@ paths:
       operationId: discardMessage
       tags: [Effects]
       summary: Drop a message's pending outcome, or forget its refusal
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Message"
         - { name: expect, in: query, required: true, schema: { type: string, enum: [outcome-pending, refused] } }
@@ -863,7 +864,7 @@ paths:
       operationId: repeatMessage
       tags: [Effects]
       summary: Deliver an unknown message, at the risk that it runs twice
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Message"
       responses: *messages
@@ -872,7 +873,7 @@ paths:
       operationId: resolveMessage
       tags: [Effects]
       summary: Close an unknown message as if its command had answered
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Message"
         - { name: outcome, in: query, required: true, schema: { type: string, enum: [succeeded, refused] } }
@@ -890,7 +891,7 @@ paths:
       tags: [Node]
       summary: The oldest 200 of a group's bars on handlers that could not be stopped
       description: The object's `bars` each have an `id`, a `handler`, a `key`, a `node` and `atMillis`.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
       parameters:
         - $ref: "#/components/parameters/Group"
       responses: *object
@@ -899,7 +900,7 @@ paths:
       operationId: liftBar
       tags: [Node]
       summary: Let a barred handler run on its key again
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { namedToken: [repair] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: bar, in: path, required: true, schema: { type: string } }
@@ -922,6 +923,7 @@ components:
     monitorToken: { type: http, scheme: bearer }
     feedToken: { type: http, scheme: bearer }
     clientToken: { type: http, scheme: bearer }
+    namedToken: { type: http, scheme: bearer }
     nodeToken: { type: http, scheme: bearer }
     operatorToken: { type: http, scheme: bearer }
   parameters:

@@ -1,7 +1,7 @@
 import { inspect } from "node:util";
 import { messageOf, Refusal } from "./errors.js";
 import { parseJson, writeJson } from "./json.js";
-import { type Records, Run, type Transaction } from "./transaction.js";
+import { type Cause, type Records, Run, type Transaction } from "./transaction.js";
 
 export interface CommandOptions<I> {
   /** Checks the command's input, as a schema's `parse` does. If it throws, the command gets 400 with its message. */
@@ -41,6 +41,8 @@ interface Question {
   input: unknown;
   context: string;
   eventId?: string;
+  /** Of a command. A node of an earlier release does not say. */
+  cause?: Cause;
   now?: number;
   records: Record<string, unknown>;
   emitted?: string[];
@@ -88,6 +90,16 @@ export class Application {
     });
   }
 
+  /** Adds a command that only timers, messages and webhooks can run. A client gets 404, whatever its token. */
+  internal<I, R>(name: string, options: CommandOptions<I>, handler: (tx: Transaction, input: I) => Immediate<R>): this {
+    return this.command(name, options, (tx, input) => {
+      if (tx.cause === "client") {
+        throw new Failure("missing", `${name} is an internal command, which only timers, messages and webhooks run`);
+      }
+      return handler(tx, input);
+    });
+  }
+
   query<R>(
     name: string,
     handler: (records: Records, parameters: Readonly<Record<string, string | undefined>>) => Immediate<R>,
@@ -108,7 +120,8 @@ export class Application {
   answer(line: string): string {
     const question = parseJson(line) as Question;
     const { key, eventId, records, emitted = [], now } = question;
-    const tx = new Run(this.name, key, eventId, records, emitted, now, (kind, name) => {
+    const cause = question.kind === "outcome" ? "outcome" : (question.cause ?? (eventId ? "event" : "client"));
+    const tx = new Run(this.name, key, eventId, cause, records, emitted, now, (kind, name) => {
       if (!this.#handlers.has(`${kind} ${name}`)) throw new Error(this.#lacks(kind, name));
     });
     let ending: string;

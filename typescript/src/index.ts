@@ -3,4 +3,4 @@ export { type Answer, type CallOptions, Client, type ClientOptions, type SendOpt
 export { Refusal, SemelError } from "./errors.js";
 export { ExactNumber, parseJson, writeJson } from "./json.js";
 export { type ServeOptions, serve } from "./server.js";
-export type { Call, Duration, Message, Records, Transaction } from "./transaction.js";
+export type { Call, Cause, Duration, Message, Records, Transaction } from "./transaction.js";

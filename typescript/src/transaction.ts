@@ -50,10 +50,14 @@ export interface Records {
   get<T = unknown>(name: string): T | undefined;
 }
 
+/** What has made a handler run. An event is a webhook's. */
+export type Cause = "client" | "event" | "timer" | "message" | "outcome";
+
 /** One key's records, and the changes that a handler decides on. They all commit, or none does. */
 export interface Transaction extends Records {
   /** If a webhook's event runs this command, the webhook's name, a colon and the event's ID. */
   readonly eventId: string | undefined;
+  readonly cause: Cause;
   /** Writes plain JSON data, which stays for at least the lifetime, or else until it is deleted. */
   put(name: string, value: NonNullable<unknown>, lifetime?: Duration): void;
   delete(name: string): void;
@@ -102,6 +106,7 @@ export class Run implements Transaction {
     private readonly app: string,
     readonly key: string,
     readonly eventId: string | undefined,
+    readonly cause: Cause,
     private readonly stored: Readonly<Record<string, unknown>>,
     private readonly emitted: readonly string[],
     private readonly nowMillis: number | undefined,

@@ -17,7 +17,7 @@ const app = new Application("probe")
   .command("call", unchecked<Call>(), (tx, call) => tx.call({ ...call, handler: "heard", context: "call" }))
   .command("cancel", unchecked<string>(), (tx, name) => tx.cancel(name))
   .command("later", unchecked<string>(), (tx, key) => tx.schedule("t", new Date(+tx.now() + 50), "tell", key))
-  .command("tell", unchecked<string>(), (tx, key) =>
+  .internal("tell", unchecked<string>(), (tx, key) =>
     tx.send({ key, command: "place", input: { id: "told" }, handler: "heard", context: "message" }),
   )
   .outcome("heard", (tx, outcome) => tx.put(outcome.context, outcome))

@@ -21,5 +21,6 @@
   <root level="${SEMEL_LOG_LEVEL:-INFO}">
     <appender-ref ref="queued"/>
   </root>
+  <logger name="audit" level="INFO"/>
   <logger name="io.netty" level="WARN"/>
 </configuration>

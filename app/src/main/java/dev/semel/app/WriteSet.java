@@ -103,9 +103,9 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   protected abstract long wallMillis();
 
-  /** Whether {@link #wallMillis} would answer just now. */
-  protected boolean hasTime() {
-    return true;
+  /** As {@link #wallMillis}, but it always answers. */
+  protected long roughMillis() {
+    return wallMillis();
   }
 
   /** As {@link Handlers#isJar}, of any application. One that is yet to be deployed is a jar's. */
@@ -369,7 +369,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   @Override
   public final Instant roughNow() {
-    return now != null || askOwner(this::hasTime) ? now() : Instant.now();
+    return now != null ? now : Instant.ofEpochMilli(askOwner(this::roughMillis));
   }
 
   /** Makes this the run of a timer's command. */

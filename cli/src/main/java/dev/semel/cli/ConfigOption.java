@@ -5,6 +5,7 @@ import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -18,6 +19,14 @@ public final class ConfigOption {
       description = "The cluster file. SEMEL_CONFIG sets the default.")
   private Path path;
 
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      defaultValue = "${env:SEMEL_AS}",
+      scope = ScopeType.INHERIT,
+      description = "Show NAME.token, and not the operator's token. SEMEL_AS sets the default.")
+  private @Nullable String tokenName;
+
   Path path() {
     return path;
   }
@@ -27,6 +36,6 @@ public final class ConfigOption {
       throw new BadSetting(
           "there is no " + path + "; name the cluster file with --config or SEMEL_CONFIG");
     }
-    return ClusterFile.read(path);
+    return ClusterFile.read(path, tokenName);
   }
 }

@@ -1,5 +1,7 @@
 package dev.semel.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.cli.terminal.Output;
 import dev.semel.format.Deployment;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +51,13 @@ final class DeployCommand implements Callable<Integer> {
   private @Nullable Path settingsFile;
 
   @Option(
+      names = "--only",
+      description =
+          "Replace only the jars that have these jars' application classes, and only the"
+              + " applications' settings that --settings has. The rest stays.")
+  private boolean keepsOthers;
+
+  @Option(
       names = "--show-settings",
       description = "Only print the deployed settings, in the form that --settings takes.")
   private boolean shows;
@@ -71,6 +81,9 @@ final class DeployCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "give either the jars and settings to deploy, or --rollback, or --show-settings");
     }
+    if (keepsOthers && !hasContent) {
+      throw new IllegalArgumentException("with --only, give the jars or the settings to replace");
+    }
     JarSettings settings = settingsFile == null ? null : ClusterFile.settingsToDeploy(settingsFile);
     Set<Deployer.Waiver> waivers = mayDrop ? Set.of(Deployer.Waiver.DROP) : Set.of();
     Duration timeout = wait.orElse(Duration.ofMinutes(1));
@@ -83,11 +96,26 @@ final class DeployCommand implements Callable<Integer> {
       Deployment made =
           rollsBack
               ? deployer.rollBack(waivers)
-              : deployer.deploy(files(file, deployer.current()), settings, waivers);
+              : keepsOthers
+                  ? deployer.deployOnly(
+                      requireNonNullElse(jars, List.of()), tablesOf(settings), waivers)
+                  : deployer.deploy(files(file, deployer.current()), settings, waivers);
       deployer.await(made, timeout);
       output.result(made.withoutSettings(), "Every group runs " + made + ".");
       return 0;
     }
+  }
+
+  /** An empty table counts too, since it removes its application's settings. */
+  private Map<String, Map<String, String>> tablesOf(@Nullable JarSettings settings)
+      throws IOException {
+    Map<String, Map<String, String>> tables = new TreeMap<>();
+    if (settings != null && settingsFile != null) {
+      for (var table : ClusterFile.parse(settingsFile).path("settings").properties()) {
+        tables.put(table.getKey(), settings.of(table.getKey()));
+      }
+    }
+    return tables;
   }
 
   /** It is empty for the present jars. */
@@ -105,7 +133,7 @@ final class DeployCommand implements Callable<Integer> {
   private void show(@Nullable JarSettings logged) throws IOException {
     if (logged == null) {
       throw new IOException(
-          "no node gave logged settings: either none are logged yet, and the nodes run with their cluster files', or you lack operator.token");
+          "no node gave logged settings: either none are logged yet, and the nodes run with their cluster files', or your token may not deploy");
     }
     var tables = Map.of("settings", logged.applications());
     output.result(tables, new TomlMapper().writeValueAsString(tables).strip());

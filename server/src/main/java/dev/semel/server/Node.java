@@ -27,6 +27,7 @@ import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
+import dev.semel.server.config.AccessWatch;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.DataFolder.MapFile;
 import dev.semel.server.deploy.DeploymentCalls;
@@ -122,7 +123,13 @@ public final class Node implements AutoCloseable {
           "the restore into " + folder + " has not finished; run the same `semel restore` again");
     }
     startedBlank = folder.isBlank();
-    tokens = credentials == null ? Tokens.NONE : new Tokens(credentials, folder.tokenHistory());
+    tokens =
+        credentials == null
+            ? Tokens.NONE
+            : new Tokens(
+                credentials,
+                folder.tokenHistory(),
+                new AccessWatch(options.config(), options.file()));
     network = new PeerNetwork(self, listed, threads.channels(), peerTls, hostAccess);
     SecureRandom random = new SecureRandom();
     OperatorClient calls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
@@ -372,6 +379,7 @@ public final class Node implements AutoCloseable {
     }
     List<String> warnings = new ArrayList<>(jars.warnings());
     warnings.addAll(deployments.warnings());
+    Optional.ofNullable(tokens.warning()).ifPresent(warnings::add);
     return reporter.status(
         state, map, deployments.newest().withoutSettings(), healer.liveness(), warnings);
   }

@@ -69,14 +69,20 @@ class RemoteHandlersTest {
       groups = 4
       loops = 1
       [remote.probe]
-      url = "http://127.0.0.1:%d"
+      url = "http://127.0.0.1:%1$d"
       token = "secret"
       timeout = "10s"
+      destinations = ["shop"]
+      [destinations.bank]
+      kind = "idempotency-key"
+      provider = "http-status"
+      key-lifetime = "24h"
+      url = "http://127.0.0.1:%2$d"
       [destinations.shop]
       kind = "idempotency-key"
       provider = "http-status"
       key-lifetime = "24h"
-      url = "http://127.0.0.1:%d"
+      url = "http://127.0.0.1:%2$d"
       """
                 .formatted(port, shop.getAddress().getPort()),
             3)
@@ -110,6 +116,8 @@ class RemoteHandlersTest {
     assertThat(post("bob/place", "{'id':'1'}")).startsWith("409").contains("this order exists");
     assertThat(post("bob/place", "{}\n{}")).startsWith("400");
     assertThat(post("bob/plcae", "{}")).startsWith("404").contains("no command named plcae");
+    assertThat(post("bob/tell", "'ed'")).startsWith("404").contains("an internal command");
+    assertThat(post("bob/call", "{'destination':'bank','path':'/act'}")).startsWith("500");
     assertThat(post("bob/store", "{'name':'a'}")).startsWith("500");
     assertThat(post("bob/call", "{'destination':'shop','boddy':1}")).startsWith("500");
   }

@@ -536,8 +536,8 @@ final class HandlerRun extends WriteSet<RowRef> implements Worker.Caller {
   }
 
   @Override
-  protected boolean hasTime() {
-    return timers.presentMillis() != AgreedTime.UNKNOWN;
+  protected long roughMillis() {
+    return timers.roughMillis();
   }
 
   @Override

@@ -84,6 +84,12 @@ public final class TimerWriter {
     return ports.presentMillis();
   }
 
+  /** The same, or this node's own time while the clocks disagree. */
+  public long roughMillis() {
+    long millis = presentMillis();
+    return millis == AgreedTime.UNKNOWN ? ports.wallMillis() : millis;
+  }
+
   /** Returns a signal for when a round that begins after this call has shown the clocks. */
   public RowRef whenClocksAreRead() {
     RowRef signal = pending.newSignal();

@@ -34,7 +34,7 @@ public final class ClusterAdmin implements AutoCloseable {
   public ClusterAdmin(ClusterFile file) throws IOException {
     this.file = file;
     Credentials credentials = file.credentials();
-    String token = credentials == null ? null : credentials.tokenToShow();
+    String token = credentials == null ? null : credentials.tokenOfUser();
     this.client = new OperatorClient(loops.next(), credentials, () -> token);
   }
 

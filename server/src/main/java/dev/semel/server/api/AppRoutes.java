@@ -26,13 +26,13 @@ final class AppRoutes {
   }
 
   void addTo(Router router) {
-    router.add("POST", "/v1/apps/{app}/{key}/{name}", Access.CLIENT, this::command);
-    router.add("GET", "/v1/apps/{app}/{key}/{name}", Access.CLIENT, this::query);
+    router.add("POST", "/v1/apps/{app}/{key}/{name}", Access.RUN, this::command);
+    router.add("GET", "/v1/apps/{app}/{key}/{name}", Access.QUERY, this::query);
   }
 
   private void command(RouteRequest request, Responder responder) {
     boolean isEvent = request.http().headers().contains(ApiNames.EVENT);
-    if (isEvent && !request.granted().includes(Access.NODE)) {
+    if (isEvent && !request.caller().may(Access.NODE)) {
       throw Problem.FORBIDDEN.raise(
           "Semel-Event needs the node token, since handlers take an event for the provider's word");
     }

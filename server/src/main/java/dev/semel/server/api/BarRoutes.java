@@ -9,11 +9,11 @@ record BarRoutes(Gateway gateway) {
   private static final String PATH = "/v1/groups/{group}/bars";
 
   void addTo(Router router) {
-    router.add("GET", PATH, Access.OPERATOR, asking(_ -> new GroupRequest.ListBars()));
+    router.add("GET", PATH, Access.SHOW, asking(_ -> new GroupRequest.ListBars()));
     router.add(
         "POST",
         PATH + "/{bar}/lift",
-        Access.OPERATOR,
+        Access.REPAIR,
         asking(request -> new GroupRequest.LiftBar(request.variable(1))));
     router.add("POST", PATH + "/{bar}/run", Access.NODE, asking(BarRoutes::report));
   }

@@ -40,7 +40,7 @@ final class FeedRoutes {
   }
 
   void addTo(Router router) {
-    router.add("GET", "/v1/groups/{group}/changes", Access.FEED, this::read);
+    router.addFiltering("/v1/groups/{group}/changes", Access.FEED, this::read);
   }
 
   private void read(RouteRequest request, Responder out) {

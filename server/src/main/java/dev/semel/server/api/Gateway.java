@@ -64,7 +64,8 @@ final class Gateway {
           ApiNames.EVENT,
           ApiNames.EVENT_PARTS,
           Shape.TRACEPARENT,
-          Api.CHECKED);
+          Api.CHECKED,
+          AuditTrail.LOGGED);
   private static final List<CharSequence> RETURNED =
       List.of(
           HttpHeaderNames.CONTENT_TYPE,

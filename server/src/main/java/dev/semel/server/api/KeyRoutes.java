@@ -33,11 +33,11 @@ record KeyRoutes(Gateway gateway) {
   private record Part(String name, GroupRequest request, String target) {}
 
   void addTo(Router router) {
-    router.add("GET", PATH, Access.OPERATOR, this::show);
+    router.add("GET", PATH, Access.SHOW, this::show);
     router.add(
         "GET",
         PATH + "/records",
-        Access.OPERATOR,
+        Access.SHOW,
         (request, out) -> gateway.ask(groupOf(request), records(request), request.http(), out));
   }
 

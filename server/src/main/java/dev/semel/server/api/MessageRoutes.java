@@ -15,7 +15,7 @@ record MessageRoutes(Gateway gateway) {
   private static final int MAX_PAGE = 1000;
 
   void addTo(Router router) {
-    router.add("GET", "/v1/groups/{group}/messages", Access.OPERATOR, this::list);
+    router.addFiltering("/v1/groups/{group}/messages", Access.SHOW, this::list);
     addChange(router, "cancel", (id, request) -> plain(id, Verb.CANCEL, request));
     addChange(router, "repeat", (id, request) -> plain(id, Verb.REPEAT, request));
     addChange(router, "discard", MessageRoutes::discard);
@@ -41,7 +41,7 @@ record MessageRoutes(Gateway gateway) {
     router.add(
         "POST",
         "/v1/messages/{id}/" + verb,
-        Access.OPERATOR,
+        Access.REPAIR,
         (request, responder) -> {
           MessageId id = RouteRequest.parsed(() -> MessageId.parse(request.variable(0)));
           if (id.group() >= gateway.groups()) {

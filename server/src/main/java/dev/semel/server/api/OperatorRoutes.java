@@ -28,11 +28,11 @@ final class OperatorRoutes {
   }
 
   void addTo(Router router) {
-    router.add("GET", "/v1/groups/{group}/effects", Access.OPERATOR, this::list);
+    router.addFiltering("/v1/groups/{group}/effects", Access.SHOW, this::list);
     router.add(
         "GET",
         "/v1/effects/{id}",
-        Access.OPERATOR,
+        Access.SHOW,
         onEffect((id, _) -> new GroupRequest.ShowEffect(id)));
     addEffectChange(router, "retry", OperatorRoutes::retry);
     addEffectChange(router, "repeat", OperatorRoutes::repeat);
@@ -41,9 +41,15 @@ final class OperatorRoutes {
     addDestinationChange(router, "pause", request -> setPaused(request, true));
     addDestinationChange(router, "resume", request -> setPaused(request, false));
     addDestinationChange(router, "clear-alarm", OperatorRoutes::clearAlarm);
-    addGroupChange(router, "archive/detach", request -> setDetached(request, true, false));
-    addGroupChange(router, "archive/detach-noted", request -> setDetached(request, true, true));
-    addGroupChange(router, "archive/attach", request -> setDetached(request, false, false));
+    addGroupChange(
+        router, "archive/detach", Access.OPERATOR, request -> setDetached(request, true, false));
+    addGroupChange(
+        router,
+        "archive/detach-noted",
+        Access.OPERATOR,
+        request -> setDetached(request, true, true));
+    addGroupChange(
+        router, "archive/attach", Access.OPERATOR, request -> setDetached(request, false, false));
   }
 
   private static GroupRequest setDetached(RouteRequest request, boolean detached, boolean noted) {
@@ -57,20 +63,20 @@ final class OperatorRoutes {
 
   private void addEffectChange(
       Router router, String verb, BiFunction<EffectId, RouteRequest, GroupRequest> change) {
-    router.add("POST", "/v1/effects/{id}/" + verb, Access.OPERATOR, onEffect(change));
+    router.add("POST", "/v1/effects/{id}/" + verb, Access.REPAIR, onEffect(change));
   }
 
   private void addDestinationChange(
       Router router, String verb, Function<RouteRequest, GroupRequest> change) {
-    addGroupChange(router, "destinations/{name}/" + verb, change);
+    addGroupChange(router, "destinations/{name}/" + verb, Access.REPAIR, change);
   }
 
   private void addGroupChange(
-      Router router, String path, Function<RouteRequest, GroupRequest> change) {
+      Router router, String path, Access access, Function<RouteRequest, GroupRequest> change) {
     router.add(
         "POST",
         "/v1/groups/{group}/" + path,
-        Access.OPERATOR,
+        access,
         (request, responder) ->
             gateway.ask(
                 gateway.group(request.variable(0)),

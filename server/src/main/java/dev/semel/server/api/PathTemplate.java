@@ -1,5 +1,6 @@
 package dev.semel.server.api;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,14 @@ final class PathTemplate {
   PathTemplate(String text) {
     this.text = text;
     this.literals = text.split("\\{[^/]*}", -1);
+  }
+
+  /** The place of a variable among those of {@link #match}, or -1. */
+  int placeOf(String variable) {
+    return Stream.of(text.split("/", -1))
+        .filter(it -> it.startsWith("{"))
+        .toList()
+        .indexOf("{" + variable + "}");
   }
 
   /** The variables, still percent-encoded, or null if the path is another. None may be empty. */

@@ -16,9 +16,8 @@ import java.util.function.Supplier;
  * A request that matched a route.
  *
  * @param variables the decoded segments that stand where the route's path has braces, in order
- * @param granted the most that its token allows
  */
-public record RouteRequest(HttpRequest http, List<String> variables, Access granted) {
+public record RouteRequest(HttpRequest http, List<String> variables, Caller caller) {
   public String variable(int index) {
     return variables.get(index);
   }

@@ -7,12 +7,13 @@ import dev.semel.http.server.Responder;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** Finds a request's route, checks the caller's token, and turns errors into problem documents. */
+/** Finds a request's route, checks the caller's rights, and turns errors into problem documents. */
 public final class Router implements HttpHandler {
   /** Runs on an event loop, so it must not block. It may throw {@link Problem.Raised}. */
   @FunctionalInterface
@@ -20,9 +21,35 @@ public final class Router implements HttpHandler {
     void handle(RouteRequest request, Responder responder);
   }
 
-  private record Route(String method, PathTemplate path, Access access, Handler handler) {}
+  /**
+   * @param appAt the place of the variable {@code app}, or -1
+   * @param filters whether it shows only what the parameters {@code app} and {@code key} name
+   */
+  private record Route(
+      String method,
+      PathTemplate path,
+      Access access,
+      int appAt,
+      boolean filters,
+      Handler handler) {
+    /** The only application that the request can concern, if there is one. */
+    @Nullable String appOf(RouteRequest request) {
+      return appAt >= 0 ? request.variable(appAt) : filter(request, "app");
+    }
+
+    @Nullable String keyOf(RouteRequest request) {
+      int keyAt = path.placeOf("key");
+      return keyAt >= 0 ? request.variable(keyAt) : filter(request, "key");
+    }
+
+    private @Nullable String filter(RouteRequest request, String parameter) {
+      String value = filters ? request.parameters().get(parameter) : null;
+      return value == null || value.isEmpty() ? null : value;
+    }
+  }
 
   private final Tokens tokens;
+  private final AuditTrail audit;
   private final HostNames hostNames;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
 
@@ -34,13 +61,26 @@ public final class Router implements HttpHandler {
   public Router(Tokens tokens, List<String> hostNames) {
     this.hostNames = new HostNames(hostNames);
     this.tokens = tokens;
+    this.audit = new AuditTrail(tokens);
   }
 
   /**
-   * Adds a route. A segment of its path in braces, as in {@code /v1/effects/{id}}, is a variable.
+   * Adds a route. A segment of its path in braces, as in {@code /v1/effects/{id}}, is a variable. A
+   * token whose right is limited to some applications may use it only if it has {@code {app}}.
    */
   public void add(String method, String path, Access access, Handler handler) {
-    routes.add(new Route(method, new PathTemplate(path), access, handler));
+    add(method, path, access, false, handler);
+  }
+
+  /** Adds a read that shows only the application which its parameter {@code app} names, if any. */
+  void addFiltering(String path, Access access, Handler handler) {
+    add("GET", path, access, true, handler);
+  }
+
+  private void add(String method, String path, Access access, boolean filters, Handler handler) {
+    PathTemplate template = new PathTemplate(path);
+    Objects.requireNonNull(access, () -> method + " " + path + " declares no right");
+    routes.add(new Route(method, template, access, template.placeOf("app"), filters, handler));
   }
 
   /** Each route's method and path, and who may use it. */
@@ -58,12 +98,16 @@ public final class Router implements HttpHandler {
       for (Route route : routes) {
         String[] variables = route.method.equals(method) ? route.path.match(path) : null;
         if (variables != null) {
-          Access granted = admit(route, request);
+          Caller caller = identify(route, request);
           for (int i = 0; i < variables.length; i++) {
             variables[i] = RouteRequest.decode(variables[i]);
           }
-          route.handler.handle(
-              new RouteRequest(request, Arrays.asList(variables), granted), responder);
+          RouteRequest routed = new RouteRequest(request, Arrays.asList(variables), caller);
+          if (audit.covers(route.access, caller, request)) {
+            serveAudited(route, routed, responder);
+          } else {
+            serve(route, routed, responder);
+          }
           return;
         }
       }
@@ -84,7 +128,7 @@ public final class Router implements HttpHandler {
     };
   }
 
-  private Access admit(Route route, HttpRequest request) {
+  private Caller identify(Route route, HttpRequest request) {
     // Browsers add Origin. Without this, any page could post to a tokenless node on loopback.
     if (!route.method.equals("GET")
         && route.access != Access.OPEN
@@ -99,22 +143,44 @@ public final class Router implements HttpHandler {
               + host
               + "; add that name to host-names in the cluster file");
     }
-    Access granted = tokens.grant(request.headers().get(HttpHeaderNames.AUTHORIZATION));
-    if (!granted.includes(route.access)) {
-      throw granted == Access.OPEN
-          ? Problem.UNAUTHORIZED.raise("send a valid token as 'Authorization: Bearer TOKEN'")
-          : Problem.FORBIDDEN.raise(
-              "this needs the "
-                  + name(route.access)
-                  + " token, not the "
-                  + name(granted)
-                  + " token");
+    Caller caller = tokens.callerOf(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if (!caller.may(Access.MONITOR) && route.access != Access.OPEN) {
+      throw Problem.UNAUTHORIZED.raise("send a valid token as 'Authorization: Bearer TOKEN'");
     }
-    return granted;
+    return caller;
   }
 
-  private static String name(Access access) {
-    return access.name().toLowerCase(Locale.ROOT);
+  private void serveAudited(Route route, RouteRequest request, Responder responder) {
+    Responder out =
+        audit.open(route.access, request, route.appOf(request), route.keyOf(request), responder);
+    try {
+      serve(
+          route,
+          new RouteRequest(audit.marked(request.http()), request.variables(), request.caller()),
+          out);
+    } catch (Problem.Raised problem) {
+      out.respond(problem.response());
+    } catch (RuntimeException bug) {
+      out.respond(Problem.INTERNAL.response("see the node's log", true));
+      throw bug;
+    }
+  }
+
+  private static void serve(Route route, RouteRequest request, Responder responder) {
+    Caller caller = request.caller();
+    if (!caller.may(route.access)) {
+      String app = route.appOf(request);
+      String handler = route.access.isByHandler() ? request.variables().getLast() : null;
+      if (!caller.may(route.access, app, handler)) {
+        boolean isRight = route.access != Access.CLIENT && route.access != Access.NODE;
+        throw Problem.FORBIDDEN.raise(
+            isRight
+                ? "the %s token lacks the right \"%s\""
+                    .formatted(caller, new Caller.Right(route.access, app, handler))
+                : "this needs %s, not the %s token".formatted(route.access.word, caller));
+      }
+    }
+    route.handler.handle(request, responder);
   }
 
   private HttpResponse noRoute(String path) {

@@ -15,12 +15,11 @@ record TimerRoutes(Gateway gateway) {
   private static final int MAX_PAGE = 1000;
 
   void addTo(Router router) {
-    router.add("GET", PATH, Access.OPERATOR, asking(this::list));
+    router.addFiltering(PATH, Access.SHOW, asking(this::list));
+    router.add("POST", PATH + "/pause", Access.REPAIR, asking(request -> setPaused(request, true)));
     router.add(
-        "POST", PATH + "/pause", Access.OPERATOR, asking(request -> setPaused(request, true)));
-    router.add(
-        "POST", PATH + "/resume", Access.OPERATOR, asking(request -> setPaused(request, false)));
-    router.add("POST", PATH + "/unschedule", Access.OPERATOR, asking(this::unschedule));
+        "POST", PATH + "/resume", Access.REPAIR, asking(request -> setPaused(request, false)));
+    router.add("POST", PATH + "/unschedule", Access.REPAIR, asking(this::unschedule));
   }
 
   private Router.Handler asking(Function<RouteRequest, GroupRequest> what) {

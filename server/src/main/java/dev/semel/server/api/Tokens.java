@@ -1,6 +1,7 @@
 package dev.semel.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.LogLimiter;
 import dev.semel.server.security.Credentials;
@@ -8,7 +9,11 @@ import dev.semel.server.security.Credentials.BadTokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +39,12 @@ public final class Tokens {
     private int badReadings;
 
     Kind(Source source) throws IOException {
+      this(source, source.read());
+    }
+
+    Kind(Source source, List<String> tokens) {
       this.source = source;
-      this.tokens = source.read();
+      this.tokens = tokens;
       this.lastGood = tokens;
     }
 
@@ -79,16 +88,33 @@ public final class Tokens {
     }
   }
 
-  private record Kinds(Kind client, Kind monitor, Kind feed, Kind node, Kind forPeers) {}
+  /** Gives the named tokens' holders, as the cluster file has them just now. */
+  public interface Names {
+    List<Caller> read() throws IOException;
+  }
+
+  private record Kinds(
+      Kind client, Kind monitor, Kind feed, Kind node, Kind forPeers, Credentials files) {}
 
   private final @Nullable Kinds kinds;
+  private final Names names;
+  private final LogLimiter badNames = LogLimiter.onChange();
+
+  /** By name, the tokens of each of {@link #holders}. */
+  private final Map<String, Kind> named = new HashMap<>();
+
+  private List<Caller> holders = List.of();
+  private volatile TokenTable table = new TokenTable(List.of());
+  private volatile @Nullable String warning;
 
   private Tokens() {
     kinds = null;
+    names = List::of;
   }
 
   /** {@code history} is the file in which the node remembers the withdrawn operator tokens. */
-  public Tokens(Credentials files, Path history) throws IOException {
+  public Tokens(Credentials files, Path history, Names names) throws IOException {
+    this.names = names;
     TokenHistory digests = new TokenHistory(files, history);
     kinds =
         new Kinds(
@@ -96,7 +122,10 @@ public final class Tokens {
             new Kind(files::monitorTokens),
             new Kind(files::feedTokens),
             new Kind(digests::read),
-            new Kind(() -> digests.unlessWithdrawn(List.of(files.tokenToShow()))));
+            new Kind(() -> digests.unlessWithdrawn(List.of(files.tokenToShow()))),
+            files);
+    var _ = reloadNamed(kinds);
+    table = tableOf(kinds);
   }
 
   /** Reads the files again. It waits for the disk, and only one thread may call it. */
@@ -104,13 +133,61 @@ public final class Tokens {
     if (kinds == null) {
       return;
     }
-    boolean changed = false;
+    boolean changed = reloadNamed(kinds);
     for (Kind kind : List.of(kinds.client, kinds.monitor, kinds.feed, kinds.node, kinds.forPeers)) {
       changed |= kind.reload();
     }
     if (changed) {
+      table = tableOf(kinds);
       LOG.warn("an operator has changed the tokens");
     }
+  }
+
+  /** Why the rights in force are not those of the cluster file, if they are not. */
+  public @Nullable String warning() {
+    return warning;
+  }
+
+  private boolean reloadNamed(Kinds kinds) {
+    List<Caller> before = holders;
+    try {
+      holders = names.read();
+      warning = null;
+      badNames.reset();
+    } catch (IOException | IllegalArgumentException e) {
+      String why = "it keeps its earlier [access] tables, because " + e.getMessage();
+      warning = why;
+      if (badNames.allows(why, System.nanoTime())) {
+        LOG.warn("{}", why);
+      }
+    }
+    boolean changed = !holders.equals(before);
+    named.keySet().retainAll(holders.stream().map(Caller::name).toList());
+    for (Caller holder : holders) {
+      Source file = () -> kinds.files.namedTokens(holder.name());
+      changed |= named.computeIfAbsent(holder.name(), _ -> new Kind(file, List.of())).reload();
+    }
+    return changed;
+  }
+
+  /** A token that lies in a built-in file too keeps that file's rights. */
+  private TokenTable tableOf(Kinds kinds) {
+    List<Map.Entry<String, Caller>> all = new ArrayList<>();
+    BiConsumer<Kind, Caller> add =
+        (kind, holder) ->
+            kind.tokens.stream()
+                .filter(it -> kind == kinds.client || !isOperators(kinds, it))
+                .forEach(it -> all.add(Map.entry(it, holder)));
+    add.accept(kinds.client, Caller.OF_CLIENT);
+    add.accept(kinds.node, Caller.OF_NODE);
+    add.accept(kinds.feed, Caller.OF_FEED);
+    add.accept(kinds.monitor, Caller.OF_MONITOR);
+    holders.forEach(it -> add.accept(requireNonNull(named.get(it.name())), it));
+    return new TokenTable(all);
+  }
+
+  private static boolean isOperators(Kinds kinds, String token) {
+    return kinds.node.has(Credentials.nodeTokenOf(token));
   }
 
   /** What this node shows when it calls another, or null if nodes ask for no token. */
@@ -118,25 +195,24 @@ public final class Tokens {
     return kinds == null ? null : kinds.forPeers.lastGood.getFirst();
   }
 
-  /** The most that a caller with this Authorization header may do. */
-  Access grant(@Nullable String authorization) {
-    if (kinds == null) {
-      return Access.OPERATOR;
-    }
+  /** Who has sent this Authorization header. */
+  Caller callerOf(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      return Access.OPEN;
+      return holderOf("");
     }
-    String shown = authorization.substring(SCHEME.length()).strip();
-    if (kinds.client.has(shown)) {
-      return Access.CLIENT;
-    } else if (kinds.node.has(shown)) {
-      return Access.NODE;
-    } else if (kinds.node.has(Credentials.nodeTokenOf(shown))) {
-      return Access.OPERATOR;
-    } else if (kinds.feed.has(shown)) {
-      return Access.FEED;
+    Caller known = table.find(authorization, SCHEME.length(), authorization.length());
+    return known != null ? known : holderOf(authorization.substring(SCHEME.length()).strip());
+  }
+
+  Caller holderOf(String token) {
+    if (kinds == null) {
+      return Caller.ANYONE;
     }
-    return kinds.monitor.has(shown) ? Access.MONITOR : Access.OPEN;
+    Caller known = table.find(token, 0, token.length());
+    if (known != null) {
+      return known;
+    }
+    return isOperators(kinds, token) ? Caller.OF_OPERATOR : Caller.STRANGER;
   }
 }

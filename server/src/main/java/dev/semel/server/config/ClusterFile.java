@@ -8,6 +8,8 @@ import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
 import dev.semel.format.JarSettings;
 import dev.semel.primary.port.Limits;
+import dev.semel.server.api.Caller;
+import dev.semel.server.api.NamedTokens;
 import dev.semel.server.apps.remote.RemoteSettings;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.map.Address;
@@ -45,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostNames other names under which a node without tokens answers
  * @param writtenSettings each application's own, with its references to secrets
  * @param credentials null for a cluster without TLS and tokens
+ * @param access the holders of the named tokens
  * @param backup null for a cluster without an archive
  * @param detached names the last detachment that the archive could not record, if there was one
  */
@@ -65,6 +68,7 @@ public record ClusterFile(
     Webhooks webhooks,
     @Nullable TracingSettings tracing,
     @Nullable Credentials credentials,
+    List<Caller> access,
     @Nullable BackupSettings backup,
     @Nullable String detached) {
   public static final int DEFAULT_GROUPS = 64;
@@ -80,12 +84,17 @@ public record ClusterFile(
 
   /** Throws a {@link BadSetting} that names the file and the setting at fault. */
   public static ClusterFile read(Path file) throws IOException {
+    return read(file, null);
+  }
+
+  /** The same, for a command that shows the named token. */
+  public static ClusterFile read(Path file, @Nullable String tokenName) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     JsonNode tree = parse(file);
     SettingsTable top = new SettingsTable(tree, folder);
     try {
       refuseMisplacedDetachment(tree);
-      ClusterFile read = of(top, folder);
+      ClusterFile read = of(top, folder, tokenName);
       top.refuseUnknown();
       return read;
     } catch (IllegalArgumentException e) {
@@ -165,12 +174,13 @@ public record ClusterFile(
     }
   }
 
-  private static ClusterFile of(SettingsTable top, Path folder) {
+  private static ClusterFile of(SettingsTable top, Path folder, @Nullable String tokenName) {
     int defaultLoops = Math.clamp(3L * Runtime.getRuntime().availableProcessors() / 4, 1, 8);
     Map<Integer, Address> webhookAddresses = new TreeMap<>();
     Integer groups = top.has("groups") ? top.number("groups", 1, ClusterMap.MAX_GROUPS) : null;
     BackupSettings backup =
         top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null;
+    SettingsTable destinations = top.table("destinations");
     return new ClusterFile(
         folder,
         groups,
@@ -185,13 +195,28 @@ public record ClusterFile(
         top.texts("host-names"),
         top.paths("applications"),
         settings(top.table("settings")),
-        DestinationSettings.readAll(top.table("destinations")),
-        RemoteSettings.readAll(top.table("remote")),
+        DestinationSettings.readAll(destinations),
+        RemoteSettings.readAll(top.table("remote"), destinations.names()),
         Webhooks.read(top, webhookAddresses),
         top.has("tracing") ? TracingSettings.read(top.table("tracing")) : null,
-        top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
+        top.has("security")
+            ? new Credentials(top.table("security").path("directory"), tokenName)
+            : null,
+        access(top),
         backup,
         top.has(DETACHED) ? detached(top) : null);
+  }
+
+  /** Reads only the named tokens' holders, whatever else the file has. */
+  static List<Caller> accessIn(Path file) throws IOException {
+    return access(new SettingsTable(parse(file), file.toAbsolutePath().resolveSibling("")));
+  }
+
+  private static List<Caller> access(SettingsTable top) {
+    if (top.has("access") && !top.has("security")) {
+      throw top.bad("access", "needs [security], without which anyone may do anything");
+    }
+    return NamedTokens.readAll(top.table("access"));
   }
 
   /** A line that is appended belongs to the last table, and some tables take any name. */

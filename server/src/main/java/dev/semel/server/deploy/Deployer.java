@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -94,7 +95,46 @@ public final class Deployer {
   public Deployment deploy(List<Path> files, @Nullable JarSettings settings, Set<Waiver> waivers)
       throws IOException, InterruptedException {
     boolean logsSettings = mayLogSettings(settings != null || current.hasSettings());
-    List<Jar> jars = files.isEmpty() ? resend(current.jars()) : send(files);
+    return commit(
+        files.isEmpty() ? resend(current.jars()) : send(files), settings, logsSettings, waivers);
+  }
+
+  /**
+   * The same, but it keeps each present jar that has none of these files' applications, and the
+   * settings of each application that has no table in {@code tables}.
+   */
+  public Deployment deployOnly(
+      List<Path> files, Map<String, Map<String, String>> tables, Set<Waiver> waivers)
+      throws IOException, InterruptedException {
+    boolean logsSettings = mayLogSettings(!tables.isEmpty() || current.hasSettings());
+    JarSettings logged = current.settings();
+    if (current.number() == 0 || (logged == null && !tables.isEmpty())) {
+      throw new IOException(
+          "nothing was deployed, because the cluster has not logged the jars and settings that --only would keep; first deploy them all");
+    }
+    List<Jar> jars = new ArrayList<>(send(files));
+    List<JarIdentity> replacing = new ArrayList<>();
+    for (Path file : files) {
+      replacing.add(JarIdentity.of(Files.readAllBytes(file)));
+    }
+    for (Jar jar : current.jars()) {
+      byte[] content = download(jar);
+      if (replacing.stream().anyMatch(JarIdentity.of(content)::overlaps)) {
+        progress.accept("Replacing " + jar + ".");
+      } else {
+        upload(jar, content);
+        jars.add(jar);
+      }
+    }
+    Map<String, Map<String, String>> all =
+        new TreeMap<>(logged == null ? Map.of() : logged.applications());
+    all.putAll(tables);
+    return commit(jars, tables.isEmpty() ? null : new JarSettings(all), logsSettings, waivers);
+  }
+
+  private Deployment commit(
+      List<Jar> jars, @Nullable JarSettings settings, boolean logsSettings, Set<Waiver> waivers)
+      throws IOException, InterruptedException {
     List<DeploymentCalls.Checked> checks =
         check(jars, settings == null ? current.settings() : settings, waivers);
     SettingsChoice choice = new SettingsChoice(current, checks, progress);
@@ -218,7 +258,7 @@ public final class Deployer {
       }
     }
     throw new IOException(
-        "no node gave " + jar + "; check that you have operator.token, or deploy its file");
+        "no node gave " + jar + "; check that your token may deploy, or deploy its file");
   }
 
   private List<DeploymentCalls.Checked> check(

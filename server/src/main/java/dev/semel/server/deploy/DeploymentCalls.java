@@ -6,7 +6,6 @@ import dev.semel.format.Deployment.Jar;
 import dev.semel.format.JarSettings;
 import dev.semel.http.HttpResponse;
 import dev.semel.server.admin.OperatorClient;
-import dev.semel.server.api.Access;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.Arrays;
@@ -31,10 +30,8 @@ public final class DeploymentCalls {
   public record Known(
       String cluster, Deployment deployment, List<Jar> loaded, @Nullable JarSettings given) {
     /** Settings are only for nodes and operators, since an earlier file may have held a secret. */
-    Known shownTo(Access granted) {
-      return granted == Access.NODE || granted == Access.OPERATOR
-          ? this
-          : new Known(cluster, deployment.withoutSettings(), loaded, null);
+    Known shown(boolean withSettings) {
+      return withSettings ? this : new Known(cluster, deployment.withoutSettings(), loaded, null);
     }
   }
 

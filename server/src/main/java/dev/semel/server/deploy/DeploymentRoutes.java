@@ -8,6 +8,7 @@ import dev.semel.http.server.Responder;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.api.Access;
+import dev.semel.server.api.AuditTrail;
 import dev.semel.server.api.Problem;
 import dev.semel.server.api.RouteRequest;
 import dev.semel.server.api.Router;
@@ -44,23 +45,25 @@ public final class DeploymentRoutes {
 
   public void addTo(Router router) {
     router.add("GET", DeploymentCalls.DEPLOYMENT, Access.MONITOR, this::newest);
-    router.add("POST", DeploymentCalls.DEPLOYMENT, Access.OPERATOR, onLoop(this::propose));
-    router.add("POST", DeploymentCalls.CHECK, Access.OPERATOR, onLoop(this::check));
-    router.add("GET", DeploymentCalls.JARS + "{sha256}", Access.NODE, onLoop(this::download));
-    router.add("PUT", DeploymentCalls.JARS + "{sha256}", Access.OPERATOR, onLoop(this::upload));
+    router.add("POST", DeploymentCalls.DEPLOYMENT, Access.DEPLOY, onLoop(this::propose));
+    router.add("POST", DeploymentCalls.CHECK, Access.DEPLOY, onLoop(this::check));
+    router.add("GET", DeploymentCalls.JARS + "{sha256}", Access.DOWNLOAD, onLoop(this::download));
+    router.add("PUT", DeploymentCalls.JARS + "{sha256}", Access.UPLOAD, onLoop(this::upload));
   }
 
   private void newest(RouteRequest request, Responder out) {
-    out.respond(ok(keeper.known().shownTo(request.granted())));
+    out.respond(ok(keeper.known().shown(request.caller().may(Access.DOWNLOAD))));
   }
 
   private void propose(RouteRequest request, Responder out) throws IOException {
     Deployment next = StatusJson.read(request.body(), Deployment.class);
+    AuditTrail.note(out, next.toString());
     keeper.propose(next, map(), reply -> out.respond(AdminRoutes.verdict(reply, "the deployment")));
   }
 
   private void check(RouteRequest request, Responder out) throws IOException {
     var candidate = StatusJson.read(request.body(), DeploymentCalls.Candidate.class);
+    AuditTrail.note(out, candidate.jars().toString());
     out.respond(ok(keeper.check(candidate.jars(), candidate.settings())));
   }
 

@@ -97,6 +97,16 @@ public final class Authority {
     return List.copyOf(authority.made);
   }
 
+  /** Makes the named tokens that are missing, and lists the new files. */
+  public static List<Path> completeTokens(Credentials files, List<String> names)
+      throws IOException {
+    Authority authority = new Authority(files);
+    for (String name : names) {
+      authority.makeTokenIfMissing(files.tokenFile(name));
+    }
+    return List.copyOf(authority.made);
+  }
+
   private void makeTokenIfMissing(Path file) throws IOException {
     if (!Files.exists(file)) {
       write(file, randomHex(32) + "\n", true);

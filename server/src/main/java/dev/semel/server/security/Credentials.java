@@ -17,6 +17,7 @@ import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The folder that {@code semel certs} fills. Each machine needs only some of its files. */
 public final class Credentials {
@@ -44,8 +45,16 @@ public final class Credentials {
   private final Path folder;
   private final LiveTls trust;
 
+  /** The named token that the command line shows, if it shows one. */
+  private final @Nullable String shownName;
+
   public Credentials(Path folder) {
+    this(folder, null);
+  }
+
+  public Credentials(Path folder, @Nullable String shownName) {
     this.folder = folder;
+    this.shownName = shownName;
     trust = new LiveTls(Tls.trusting(authority()));
   }
 
@@ -101,7 +110,17 @@ public final class Credentials {
         : operatorTokens().stream().map(Credentials::nodeTokenOf).toList();
   }
 
-  /** What a node or {@code semel} shows. */
+  /** Empty if the folder has no file of this name. */
+  public List<String> namedTokens(String name) throws IOException {
+    return Files.notExists(tokenFile(name)) ? List.of() : tokens(tokenFile(name));
+  }
+
+  /** What {@code semel} shows. */
+  public String tokenOfUser() throws IOException {
+    return shownName == null ? tokenToShow() : tokens(tokenFile(shownName)).getFirst();
+  }
+
+  /** What a node shows, and {@code semel} unless it is given a name. */
   public String tokenToShow() throws IOException {
     return hasOnlyNodeTokens() ? nodeTokens().getFirst() : operatorToken();
   }
@@ -131,7 +150,9 @@ public final class Credentials {
 
   /** The operator's token if it is here, since nodes may not have been given the feed's. */
   public String tokenForFeeds() throws IOException {
-    return tokens(hasOperatorTokens() ? operatorTokenFile() : feedTokenFile()).getFirst();
+    return shownName != null || hasOperatorTokens()
+        ? tokenOfUser()
+        : tokens(feedTokenFile()).getFirst();
   }
 
   Path authority() {
@@ -148,6 +169,10 @@ public final class Credentials {
 
   Path key(int node) {
     return folder.resolve("node-" + node + "-key.pem");
+  }
+
+  Path tokenFile(String name) {
+    return folder.resolve(name + ".token");
   }
 
   Path clientTokenFile() {

@@ -76,7 +76,7 @@ class OpenApiTest {
           continue;
         }
         String method = operation.getKey().toUpperCase(Locale.ROOT);
-        Access access = access(operation.getValue().path("security"));
+        Access access = access(method, path.getKey(), operation.getValue().path("security"));
         if (path.getKey().matches("/v1/apps/outbox/\\{key}/[^/]+")) {
           // The built-in outbox is served by the routes of any application.
           assertThat(served)
@@ -106,9 +106,23 @@ class OpenApiTest {
     }
   }
 
-  private static Access access(JsonNode security) {
+  private static Access access(String method, String path, JsonNode security) {
     if (security.isMissingNode()) {
-      return Access.CLIENT;
+      Access ofApp = method.equals("GET") ? Access.QUERY : Access.RUN;
+      return path.startsWith("/v1/apps/") ? ofApp : Access.CLIENT;
+    }
+    switch (security.findPath("namedToken").path(0).asText()) {
+      case "show" -> {
+        return Access.SHOW;
+      }
+      case "repair" -> {
+        return Access.REPAIR;
+      }
+      case "deploy" -> {
+        Access ofJar = security.path(1).has("nodeToken") ? Access.DOWNLOAD : Access.UPLOAD;
+        return path.startsWith("/v1/jars/") ? ofJar : Access.DEPLOY;
+      }
+      default -> {}
     }
     if (security.path(0).has("monitorToken")) {
       return Access.MONITOR;

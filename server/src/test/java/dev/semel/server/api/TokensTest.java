@@ -36,23 +36,23 @@ class TokensTest {
   void makeCredentials(@TempDir Path folder) throws IOException, GeneralSecurityException {
     files = new Credentials(folder);
     Authority.complete(files, List.of(nodeAt(1)));
-    tokens = new Tokens(files, file("history"));
+    tokens = new Tokens(files, file("history"), List::of);
   }
 
   @Test
   void whatANodeShowsItsPeersIsNotAnOperatorsRight() throws IOException {
     String operators = files.operatorToken();
     Files.delete(file("operator.token"));
-    tokens = new Tokens(files, file("history"));
+    tokens = new Tokens(files, file("history"), List::of);
     EventLoopGroup loops = Transport.loops("test", 1);
-    CompletableFuture<Access> shown = new CompletableFuture<>();
+    CompletableFuture<Caller> shown = new CompletableFuture<>();
     try (HttpServer peer =
         HttpServer.start(
             loops,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new ServerOptions().tls(files.serverTls(1)),
             (request, out) -> {
-              shown.complete(tokens.grant(request.headers().get("authorization")));
+              shown.complete(tokens.callerOf(request.headers().get("authorization")));
               out.respond(HttpResponse.text(204, ""));
             })) {
       new OperatorClient(loops.next(), files, tokens::forPeers)
@@ -62,8 +62,8 @@ class TokensTest {
       loops.shutdownGracefully();
     }
 
-    assertThat(shown.join()).isEqualTo(Access.NODE);
-    assertThat(grant(operators)).isEqualTo(Access.OPERATOR);
+    assertThat(shown.join()).isEqualTo(Caller.OF_NODE);
+    assertThat(grant(operators)).isEqualTo(Caller.OF_OPERATOR);
     assertThat(file("node.token")).content().doesNotContain(operators);
   }
 
@@ -71,7 +71,8 @@ class TokensTest {
   void aNodeThatStillHasTheOperatorsTokenShowsItForEarlierReleases() throws IOException {
     Files.delete(file("node.token"));
 
-    assertThat(new Tokens(files, file("history")).forPeers()).isEqualTo(files.operatorToken());
+    assertThat(new Tokens(files, file("history"), List::of).forPeers())
+        .isEqualTo(files.operatorToken());
   }
 
   @Test
@@ -79,13 +80,13 @@ class TokensTest {
     String leaked = files.operatorToken();
     Files.writeString(file("operator.token"), NEXT);
     tokens.reload();
-    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
+    assertThat(grant(leaked)).isEqualTo(Caller.STRANGER);
 
     Authority.complete(files, List.of());
     Files.delete(file("operator.token"));
     tokens.reload();
-    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
-    assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
+    assertThat(grant(leaked)).isEqualTo(Caller.STRANGER);
+    assertThat(grant(NEXT)).isEqualTo(Caller.OF_OPERATOR);
   }
 
   @Test
@@ -96,19 +97,19 @@ class TokensTest {
     Files.delete(file("operator.token"));
     tokens.reload();
 
-    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
-    assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
-    assertThat(grant(tokens.forPeers())).isEqualTo(Access.OPERATOR);
+    assertThat(grant(leaked)).isEqualTo(Caller.STRANGER);
+    assertThat(grant(NEXT)).isEqualTo(Caller.OF_OPERATOR);
+    assertThat(grant(tokens.forPeers())).isEqualTo(Caller.OF_OPERATOR);
   }
 
   @Test
   void norAfterARestartEvenIfTheTokenWasReplacedWhileTheNodeWasDown() throws Exception {
     String digest = files.nodeTokens().getFirst();
     Files.writeString(file("operator.token"), NEXT);
-    tokens = new Tokens(files, file("history"));
+    tokens = new Tokens(files, file("history"), List::of);
     Files.delete(file("operator.token"));
 
-    assertThatThrownBy(() -> new Tokens(files, file("history")))
+    assertThatThrownBy(() -> new Tokens(files, file("history"), List::of))
         .hasMessageContaining("was taken out");
     assertThat(file("history")).content(ISO_8859_1).doesNotContain(digest);
   }
@@ -127,8 +128,8 @@ class TokensTest {
     Files.writeString(file("client.token"), NEXT);
     tokens.reload();
 
-    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
-    assertThat(grant(NEXT)).isEqualTo(Access.CLIENT);
+    assertThat(grant(leaked)).isEqualTo(Caller.STRANGER);
+    assertThat(grant(NEXT)).isEqualTo(Caller.OF_CLIENT);
   }
 
   @Test
@@ -139,9 +140,9 @@ class TokensTest {
       Files.write(file("client.token"), bad);
       tokens.reload();
 
-      assertThat(grant(clients)).isEqualTo(Access.CLIENT);
-      assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
-      assertThat(grant("")).isEqualTo(Access.OPEN);
+      assertThat(grant(clients)).isEqualTo(Caller.OF_CLIENT);
+      assertThat(grant(NEXT)).isEqualTo(Caller.OF_OPERATOR);
+      assertThat(grant("")).isEqualTo(Caller.STRANGER);
     }
   }
 
@@ -152,19 +153,20 @@ class TokensTest {
     for (String kept : List.of(client + "\nslip", "# " + client)) {
       Files.writeString(file("client.token"), kept);
       reloadUntilFinal();
-      assertThat(grant(client)).isEqualTo(kept.startsWith("#") ? Access.OPEN : Access.CLIENT);
+      assertThat(grant(client))
+          .isEqualTo(kept.startsWith("#") ? Caller.STRANGER : Caller.OF_CLIENT);
     }
     Files.writeString(file("operator.token"), operator + "\nslip");
     reloadUntilFinal();
-    assertThat(grant(operator)).isEqualTo(Access.OPERATOR);
+    assertThat(grant(operator)).isEqualTo(Caller.OF_OPERATOR);
 
     Files.writeString(file("client.token"), client);
     tokens.reload();
-    assertThat(grant(client)).isEqualTo(Access.CLIENT);
+    assertThat(grant(client)).isEqualTo(Caller.OF_CLIENT);
     Files.delete(file("client.token"));
     Files.writeString(file("operator.token"), "");
     reloadUntilFinal();
-    assertThat(List.of(grant(client), grant(operator))).containsOnly(Access.OPEN);
+    assertThat(List.of(grant(client), grant(operator))).containsOnly(Caller.STRANGER);
     assertThat(tokens.forPeers()).isNotNull();
   }
 
@@ -175,9 +177,9 @@ class TokensTest {
     reloadUntilFinal();
     Files.delete(file("operator.token"));
     tokens.reload();
-    assertThat(grant(operator)).isEqualTo(Access.OPERATOR);
-    assertThat(new Tokens(files, file("history")).grant("Bearer " + operator))
-        .isEqualTo(Access.OPERATOR);
+    assertThat(grant(operator)).isEqualTo(Caller.OF_OPERATOR);
+    assertThat(new Tokens(files, file("history"), List::of).callerOf("Bearer " + operator))
+        .isEqualTo(Caller.OF_OPERATOR);
   }
 
   @Test
@@ -187,10 +189,10 @@ class TokensTest {
     Files.delete(file("feed.token"));
     Files.delete(file("monitor.token"));
     tokens.reload();
-    assertThat(optional).map(this::grant).containsExactly(Access.FEED, Access.MONITOR);
+    assertThat(optional).map(this::grant).containsExactly(Caller.OF_FEED, Caller.OF_MONITOR);
 
     reloadUntilFinal();
-    assertThat(optional).map(this::grant).containsOnly(Access.OPEN);
+    assertThat(optional).map(this::grant).containsOnly(Caller.STRANGER);
   }
 
   private void reloadUntilFinal() {
@@ -199,8 +201,8 @@ class TokensTest {
     }
   }
 
-  private Access grant(String token) {
-    return tokens.grant("Bearer " + token);
+  private Caller grant(String token) {
+    return tokens.callerOf("Bearer " + token);
   }
 
   private Path file(String name) {

@@ -18,7 +18,6 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.OperatorClient;
-import dev.semel.server.api.Access;
 import dev.semel.server.apps.Applications;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.fixtures.Jars;
@@ -198,10 +197,10 @@ class DeploymentKeeperTest {
   void onlyNodesAndOperatorsAreShownSettings() throws IOException {
     keep(fee("31415926535"));
     DeploymentCalls.Known known = start("").known();
-    assertThat(Access.values())
+    assertThat(List.of(true, false))
         .filteredOn(
-            it -> new String(StatusJson.write(known.shownTo(it)), UTF_8).contains("31415926535"))
-        .containsExactly(Access.NODE, Access.OPERATOR);
+            it -> new String(StatusJson.write(known.shown(it)), UTF_8).contains("31415926535"))
+        .containsExactly(true);
   }
 
   private void assertRunsNoJar(DeploymentKeeper keeper, String why) {

@@ -38,12 +38,14 @@ public final class RemoteApplication implements Worker {
       @Nullable List<String> emitted) {}
 
   private final String name;
+  private final RemoteSettings.@Nullable Reach reach;
   private final WorkerClient client;
   private final Unavailable unavailable;
 
   public RemoteApplication(
       RemoteSettings settings, Secrets secrets, List<? extends EventLoop> loops) {
     name = settings.name();
+    reach = settings.reach();
     client = new WorkerClient(settings, secrets, loops);
     unavailable = new Unavailable("the worker of " + name + " is down or too slow");
   }
@@ -75,9 +77,9 @@ public final class RemoteApplication implements Worker {
         line -> then.accept(line == null ? unavailable : replyIn(line)));
   }
 
-  private static Ran replyIn(byte[] line) {
+  private Ran replyIn(byte[] line) {
     return !Arrays.equals(line, WorkerClient.TOO_LARGE)
-        ? WorkerAnswer.parse(line).asRun()
+        ? WorkerAnswer.parse(line).within(reach).asRun()
         : new Ran(
             List.of(),
             List.of(),

@@ -7,24 +7,30 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code [remote.NAME]} table of the cluster file.
  *
  * @param token as written, with its reference to a secret
+ * @param reach null if the worker may call and send to anything
  */
-public record RemoteSettings(String name, URI url, String token, Duration timeout, LiveTls tls) {
+public record RemoteSettings(
+    String name, URI url, String token, Duration timeout, LiveTls tls, @Nullable Reach reach) {
+  /** The destinations that a worker may call, and the applications that it may send messages to. */
+  public record Reach(List<String> destinations, List<String> applications) {}
+
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(2);
 
   /** A forwarding node gives a request 30 s in all. */
   private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(10);
 
   /** Reads the table {@code remote}. */
-  public static List<RemoteSettings> readAll(SettingsTable remote) {
-    return remote.names().stream().map(name -> read(remote, name)).toList();
+  public static List<RemoteSettings> readAll(SettingsTable remote, List<String> destinations) {
+    return remote.names().stream().map(name -> read(remote, name, destinations)).toList();
   }
 
-  private static RemoteSettings read(SettingsTable remote, String name) {
+  private static RemoteSettings read(SettingsTable remote, String name, List<String> destinations) {
     DestinationSettings.checkName(remote, name);
     SettingsTable table = remote.table(name);
     URI url = table.parsed("url", DestinationSettings::url);
@@ -36,7 +42,28 @@ public record RemoteSettings(String name, URI url, String token, Duration timeou
       throw table.bad("timeout", "must be at most 10s, since a handler does not wait for anything");
     }
     LiveTls tls = DestinationSettings.tls(table, List.of(url));
-    return new RemoteSettings(name, url, table.text("token"), timeout, tls);
+    return new RemoteSettings(
+        name, url, table.text("token"), timeout, tls, reach(table, name, destinations));
+  }
+
+  /** Another application could call anything for it, so one limit brings the other. */
+  private static @Nullable Reach reach(SettingsTable table, String name, List<String> declared) {
+    List<String> destinations = table.texts("destinations");
+    List<String> applications = table.texts("sends-to");
+    for (String destination : destinations) {
+      if (!declared.contains(destination)) {
+        throw table.bad(
+            "destinations",
+            "has %s, which is no destination; there are %s".formatted(destination, declared));
+      }
+    }
+    if (table.has("destinations")) {
+      return new Reach(
+          destinations, Stream.concat(Stream.of(name), applications.stream()).toList());
+    } else if (table.has("sends-to")) {
+      throw table.bad("destinations", "is missing; with sends-to, list what the worker may call");
+    }
+    return null;
   }
 
   /** A sentence, if records could be read or decisions forged on their way. */

@@ -64,6 +64,14 @@ record WorkerAnswer(
     }
   }
 
+  /** This answer, or a failure if it goes beyond what its worker may do. */
+  WorkerAnswer within(RemoteSettings.@Nullable Reach reach) {
+    String why = reach == null || transact == null ? null : transact.trespass(reach);
+    return why == null
+        ? this
+        : new WorkerAnswer(read, asked, null, null, null, null, new Failed("error", why));
+  }
+
   Worker.Ran asRun() {
     List<String> leadsTo = new ArrayList<>(requireNonNullElse(destinations, List.of()));
     if (transact != null) {

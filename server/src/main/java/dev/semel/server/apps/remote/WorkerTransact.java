@@ -83,6 +83,20 @@ record WorkerTransact(
     }
   }
 
+  /** Why its worker may not emit these effects, or null if it may. */
+  @Nullable String trespass(RemoteSettings.Reach reach) {
+    for (Emitted it : orNone(effects)) {
+      if (it.call != null && !reach.destinations().contains(it.call.destination())) {
+        return "it calls %s, which is not among its destinations in the cluster file"
+            .formatted(it.call.destination());
+      } else if (it.send != null && !reach.applications().contains(it.send.app)) {
+        return "it sends to %s, which is not in its sends-to in the cluster file"
+            .formatted(it.send.app);
+      }
+    }
+    return null;
+  }
+
   /** It cancels before it emits, so that a run can replace a call by another of the same name. */
   void applyTo(Transaction tx) {
     if (Boolean.TRUE.equals(purge)) {

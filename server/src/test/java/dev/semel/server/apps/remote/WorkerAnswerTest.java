@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.server.apps.remote.RemoteSettings.Reach;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkerAnswerTest {
@@ -21,6 +23,24 @@ class WorkerAnswerTest {
 
     assertThatThrownBy(answer::result).hasMessageContaining("name its action with once");
     assertThat(answer.asRun().asked()).containsExactly("refund");
+  }
+
+  @Test
+  void aWorkerReachesOnlyItsDestinationsAndApplications() {
+    Reach reach = new Reach(List.of("mail"), List.of("shop"));
+    String sends =
+        """
+        {"read": [], "transact": {"effects": [{"send": {"app": "%s", "key": "k", "command": "c", "input": 1}}]}}""";
+
+    assertThatThrownBy(calling("'path': '/'").within(reach)::result)
+        .hasMessageContaining("calls bank, which is not among its destinations");
+    assertThatThrownBy(
+            WorkerAnswer.parse(sends.formatted("outbox").getBytes(UTF_8)).within(reach)::result)
+        .hasMessageContaining("sends to outbox");
+    assertThat(WorkerAnswer.parse(sends.formatted("shop").getBytes(UTF_8)).within(reach).failure())
+        .isNull();
+    assertThat(calling("'path': '/'").within(new Reach(List.of("bank"), List.of())).failure())
+        .isNull();
   }
 
   private static WorkerAnswer calling(String field) {

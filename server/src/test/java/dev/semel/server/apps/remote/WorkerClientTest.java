@@ -81,7 +81,8 @@ class WorkerClientTest {
 
   private void connect(URI url, Duration timeout) {
     settings =
-        new RemoteSettings("shop", url, "token", timeout, new LiveTls(new Tls(null, null, null)));
+        new RemoteSettings(
+            "shop", url, "token", timeout, new LiveTls(new Tls(null, null, null)), null);
     client = new WorkerClient(settings, secrets, List.of(loops.next()));
   }
 
