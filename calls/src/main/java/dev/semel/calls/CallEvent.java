@@ -1,5 +1,6 @@
 package dev.semel.calls;
 
+import dev.semel.format.effect.EffectProgress.Marked;
 import dev.semel.format.effect.ServiceAnswer;
 
 /** Something that has happened to a call. An event reports a fact, and the rules judge it. */
@@ -30,14 +31,21 @@ public sealed interface CallEvent {
     RECEIVER_LOST,
     /** The call has been loaded by a later view than the one that last had it in memory. */
     INHERITED,
+    /** Another call may have used its key: its handler chose that, or a restore dropped its name. */
+    KEY_SHARED,
     /** An operator says that no history was lost when every member restarted. */
     RELEASED,
     WITHDRAWN,
     BELIEVED
   }
 
-  /** A third party is about to be called, at this wall time and this time of the group's clock. */
-  record Marking(Protection protection, CallTime time, long clockMillis) implements CallEvent {}
+  /**
+   * A third party is about to be called.
+   *
+   * @param first the mark of a call that nothing has happened to: the earliest wall time that it
+   *     can be now, and the present address and lifetime of keys
+   */
+  record Marking(Marked first) implements CallEvent {}
 
   /** A third party's success, or a fenced receiver's final answer. */
   record Verdict(ServiceAnswer answer) implements CallEvent {}

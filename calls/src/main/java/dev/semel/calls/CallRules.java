@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Action} but {@code UNMARK} and {@code HANDLE} while a hold says that the log may be behind.
  */
 public final class CallRules {
+  /** A time that never comes. */
+  public static final long NEVER = Long.MAX_VALUE;
+
   /** This part of a key's lifetime is left for the call's journey, and for the clocks' error. */
   private static final int KEY_MARGIN_PARTS = 10;
 
@@ -43,6 +46,8 @@ public final class CallRules {
   public enum Objection {
     ANSWERED,
     NOT_UNKNOWN,
+    /** A repeat could get another call's answer, and read as a success though it did nothing. */
+    KEY_SHARED,
     UNDER_WAY,
     /** The service's records, by which the operator decides, may still change. */
     MAY_BE_RUNNING
@@ -67,7 +72,7 @@ public final class CallRules {
   public static CallStep next(
       CallState state, @Nullable CallTerms terms, Protection protection, CallTime time) {
     if (state == CallState.UNSENT & terms == null) {
-      return protection.kind().attempt;
+      return protection.attempt();
     }
     return switch (state.phase()) {
       case Answered _ -> Action.HANDLE;
@@ -89,8 +94,8 @@ public final class CallRules {
   private static CallStep atItsTurn(
       CallState state, @Nullable CallTerms terms, Protection protection, CallTime time) {
     Restarted restart = state.restart();
-    if (state.doubt() != Doubt.NONE) {
-      return inDoubt(state, protection, time); // It goes on to its verdict, whatever its terms say.
+    if (state.isInDoubt()) {
+      return inDoubt(state, protection, time);
     } else if (state.heldRefusal() != null && restart == null) {
       return Action.BELIEVE;
     } else if (terms != null && terms.haveEnded(time)) {
@@ -102,7 +107,7 @@ public final class CallRules {
       return Wait.CLOCKS;
     }
     return restart == null
-        ? protection.kind().attempt
+        ? protection.attempt()
         : afterRestart(state, restart, protection, time);
   }
 
@@ -113,7 +118,7 @@ public final class CallRules {
       case KEY ->
           switch (keyOf(requireNonNull(state.mark()), protection, time)) {
             case KEPT -> Action.MARK;
-            case UNSURE -> Wait.CLOCKS;
+            case UNSURE -> Wait.KEY_CLOCKS;
             case LAPSED -> Park.KEY_LAPSED;
             case MOVED -> Park.KEY_MOVED;
           };
@@ -134,7 +139,7 @@ public final class CallRules {
     Key key = mark != null ? keyOf(mark, protection, time) : keyOf(restart, protection, time);
     return switch (key) {
       case KEPT -> Action.MARK;
-      case UNSURE -> Wait.CLOCKS;
+      case UNSURE -> Wait.KEY_CLOCKS;
       case LAPSED, MOVED -> Wait.RELEASE;
     };
   }
@@ -145,17 +150,52 @@ public final class CallRules {
     } else if (protection.kind() != Protection.Kind.KEY) {
       return Key.KEPT;
     }
-    // A lifetime that was raised later says nothing of the keys from before.
-    long lifetimeMillis =
-        mark.keyLifetimeMillis() == 0
-            ? protection.keyLifetimeMillis()
-            : Math.min(mark.keyLifetimeMillis(), protection.keyLifetimeMillis());
-    long marginMillis = lifetimeMillis / KEY_MARGIN_PARTS;
+    return keyMillisLeft(mark, protection, time) <= 0
+        ? Key.LAPSED
+        : keyUntil(mark.wallMillis() + usableMillis(mark, protection), time);
+  }
+
+  /**
+   * For how much longer a marked call may be written at most. Its key's age is the greater of the
+   * wall clocks' and the group clock's. If most wall clocks have fallen behind the group clock by
+   * the margin, the key counts as lapsed.
+   */
+  public static long keyMillisLeft(Marked mark, Protection protection, CallTime time) {
+    if (!protection.isAt(mark.address())) {
+      return 0;
+    } else if (protection.kind() != Protection.Kind.KEY) {
+      return NEVER;
+    }
+    long marginMillis = lifetimeMillis(mark, protection) / KEY_MARGIN_PARTS;
     boolean wereClocksSetBack =
         time.latestMillis() - mark.wallMillis() <= time.markAgeMillis() - marginMillis;
-    return wereClocksSetBack || time.markAgeMillis() >= lifetimeMillis - marginMillis
-        ? Key.LAPSED
-        : keyUntil(mark.wallMillis() + lifetimeMillis - marginMillis, time);
+    long ageMillis = Math.max(time.earliestMillis() - mark.wallMillis(), time.markAgeMillis());
+    return wereClocksSetBack ? 0 : usableMillis(mark, protection) - ageMillis;
+  }
+
+  /**
+   * The wall time that must surely not have passed when a call is written, or {@link #NEVER} if no
+   * earlier attempt can have used its key.
+   */
+  public static long keyEndMillis(CallState state, Protection protection) {
+    Marked mark = state.mark();
+    return mark != null
+            && protection.kind() == Protection.Kind.KEY
+            && (state.isInDoubt() || state.restart() != null)
+        ? mark.wallMillis() + usableMillis(mark, protection)
+        : NEVER;
+  }
+
+  private static long usableMillis(Marked mark, Protection protection) {
+    long lifetimeMillis = lifetimeMillis(mark, protection);
+    return lifetimeMillis - lifetimeMillis / KEY_MARGIN_PARTS;
+  }
+
+  /** A lifetime that was raised later says nothing of the keys from before. */
+  private static long lifetimeMillis(Marked mark, Protection protection) {
+    return mark.keyLifetimeMillis() == 0
+        ? protection.keyLifetimeMillis()
+        : Math.min(mark.keyLifetimeMillis(), protection.keyLifetimeMillis());
   }
 
   private static Key keyOf(Restarted restart, Protection protection, CallTime time) {
@@ -185,6 +225,9 @@ public final class CallRules {
       return Objection.ANSWERED;
     } else if (order instanceof CallEvent.Repeat && !(state.phase() instanceof Unknown)) {
       return Objection.NOT_UNKNOWN;
+    } else if (order instanceof CallEvent.Repeat
+        && state.phase().equals(new Unknown(Park.KEY_SHARED))) {
+      return Objection.KEY_SHARED;
     } else if (state.phase() == Open.MARKED || state.phase() == Open.SENDING) {
       return Objection.UNDER_WAY;
     }
@@ -195,8 +238,8 @@ public final class CallRules {
   public static CallState after(CallState state, CallEvent event) {
     return switch (event) {
       case Fact fact -> afterFact(state, fact);
-      case CallEvent.Marking marking ->
-          in(state, Open.WAITING).with(Open.MARKED, markFor(state, marking));
+      case CallEvent.Marking(Marked first) ->
+          in(state, Open.WAITING).with(Open.MARKED, markFor(state, first));
       case CallEvent.Verdict _ when state.phase() == Open.UNASKED_ID ->
           unknown(state, Park.ID_TAKEN);
       case CallEvent.Verdict(ServiceAnswer answer) ->
@@ -214,7 +257,12 @@ public final class CallRules {
         Invariant.check(objection(state, order, true) == null, "an order has no objection");
         // An operator who repeats a call has looked at the service's records, so its past is void.
         yield switch (order) {
-          case CallEvent.Resolve(ServiceAnswer answer) -> answered(state, answer);
+          // The operator may only have given it up.
+          case CallEvent.Resolve(ServiceAnswer answer) ->
+              CallState.ended(
+                  new Answered(answer),
+                  state.mayHaveActed() ? Doubt.UNANSWERED : Doubt.NONE,
+                  state.isRepeat());
           case CallEvent.Repeat _ -> new CallState(Open.WAITING, Doubt.NONE, null, null, true);
         };
       }
@@ -225,7 +273,7 @@ public final class CallRules {
     return switch (fact) {
       case SENT -> in(state, Open.WAITING, Open.MARKED).with(Open.SENDING, state.mark());
       case NOTHING_DONE -> {
-        boolean keepsMark = state.doubt() != Doubt.NONE || state.heldRefusal() != null;
+        boolean keepsMark = state.isInDoubt() || state.heldRefusal() != null;
         yield in(state, Open.MARKED, Open.SENDING)
             .with(Open.WAITING, keepsMark ? state.mark() : null);
       }
@@ -250,11 +298,12 @@ public final class CallRules {
       }
       // A third party's mark says all that can be known. Only a fenced call has doubt and no mark.
       case INHERITED ->
-          state.doubt() != Doubt.NONE && state.mark() == null
+          isAtRest(state) && state.isInDoubt() && state.mark() == null
               ? in(state, Open.WAITING).with(Open.UNASKED, null).with(Doubt.EARLIER_VIEW)
               : state;
       case RECEIVER_LOST ->
           state.phase() instanceof Open ? state.with(worse(state, Doubt.UNANSWERED)) : state;
+      case KEY_SHARED -> state.phase() instanceof Answered ? state : unknown(state, Park.KEY_SHARED);
       case RELEASED -> state.with((Restarted) null);
       case WITHDRAWN -> {
         Invariant.check(!state.mayHaveActed(), "a withdrawn call has not acted");
@@ -266,23 +315,14 @@ public final class CallRules {
   }
 
   /** A key's age counts from the earliest time at which any history can have used it. */
-  private static Marked markFor(CallState state, CallEvent.Marking marking) {
+  private static Marked markFor(CallState state, Marked first) {
     if (state.mark() != null) {
       return state.mark();
     }
-    long sinceMillis = marking.time().earliestMillis();
-    if (state.restart() != null) {
-      sinceMillis = Math.min(sinceMillis, state.restart().sinceMillis());
-    }
-    Protection protection = marking.protection();
-    return new Marked(
-        sinceMillis,
-        marking.clockMillis(),
-        protection.address(),
-        protection.keyLifetimeMillis(),
-        false,
-        0,
-        0);
+    Restarted restart = state.restart();
+    return restart == null
+        ? first
+        : first.since(Math.min(first.wallMillis(), restart.sinceMillis()));
   }
 
   /**
@@ -300,7 +340,7 @@ public final class CallRules {
     Marked mark = requireNonNull(state.mark());
     if (refused.evidence() == Evidence.REPLAY) {
       return answered(state, refused.answer());
-    } else if (state.doubt() != Doubt.NONE) {
+    } else if (state.isInDoubt()) {
       long firstMillis =
           mark.firstRefusalMillis() == 0 ? refused.clockMillis() : mark.firstRefusalMillis();
       return refused.clockMillis() - firstMillis < TIMEOUTS_OF_PATIENCE * refused.timeoutMillis()
@@ -317,7 +357,7 @@ public final class CallRules {
 
   /** A mark is kept, since it names the first address and time. A fenced call needs none. */
   private static CallState afterRestore(CallState state, CallEvent.Restored restored) {
-    if (state.doubt() != Doubt.NONE && state.mark() == null) {
+    if (state.isInDoubt() && state.mark() == null) {
       return state.with(Doubt.RESTORE);
     }
     Marked mark = state.mark();
@@ -325,7 +365,7 @@ public final class CallRules {
       // If two lost histories had different addresses, the key protects a call at neither.
       Restarted restart = state.restart();
       String address =
-          restart == null || restart.address().equals(restored.address())
+          restart == null || Protection.isSame(restart.address(), restored.address())
               ? restored.address()
               : restart.address() + " or " + restored.address();
       mark = new Marked(restored.sinceMillis(), restored.clockMillis(), address);
@@ -345,11 +385,15 @@ public final class CallRules {
   }
 
   private static CallState answered(CallState state, ServiceAnswer answer) {
-    return CallState.ended(new Answered(answer), state.isRepeat());
+    return CallState.ended(new Answered(answer), Doubt.NONE, state.isRepeat());
   }
 
   private static CallState unknown(CallState state, Park reason) {
-    return CallState.ended(new Unknown(reason), state.isRepeat());
+    boolean wasOnlyRejected =
+        state.doubt() == Doubt.REJECTED
+            && (state.phase() == Open.WAITING || reason == Park.REFUSED_IN_DOUBT);
+    return CallState.ended(
+        new Unknown(reason), wasOnlyRejected ? Doubt.REJECTED : Doubt.UNANSWERED, state.isRepeat());
   }
 
   /** Whether what loading has found matters to the call. Loading finds no attempt under way. */

@@ -75,16 +75,16 @@ public record CallState(
 
   /**
    * The state of a call that is read from its row. What the row cannot say follows as events, in
-   * this order: {@code INHERITED}, {@code Restarted}, {@code Restored} and {@code IdInDoubt}.
+   * this order: {@code KEY_SHARED}, {@code INHERITED}, {@code Restarted}, {@code Restored} and
+   * {@code IdInDoubt}.
    *
-   * @param mayBeUnlogged whether it may have had an attempt that left no mark, as a fenced one does
+   * @param unlogged the doubt that a row with no mark cannot show: that of a fenced call's attempts,
+   *     or of a call that an operator may have given up
    */
-  public static CallState of(EffectProgress progress, boolean isRepeat, boolean mayBeUnlogged) {
+  public static CallState of(EffectProgress progress, boolean isRepeat, Doubt unlogged) {
     return switch (progress) {
-      case EffectProgress.Plain _ when !isRepeat && !mayBeUnlogged -> UNSENT;
-      case EffectProgress.Plain _ ->
-          new CallState(
-              Open.WAITING, mayBeUnlogged ? Doubt.UNANSWERED : Doubt.NONE, null, null, isRepeat);
+      case EffectProgress.Plain _ when !isRepeat && unlogged == Doubt.NONE -> UNSENT;
+      case EffectProgress.Plain _ -> new CallState(Open.WAITING, unlogged, null, null, isRepeat);
       case Marked mark when mark.heldRefusal() != null ->
           new CallState(
               Open.WAITING, Doubt.NONE, mark.holding(mark.heldRefusal(), 0), null, isRepeat);
@@ -95,8 +95,10 @@ public record CallState(
               mark.withAttempts(false, mark.firstRefusalMillis(), 0),
               null,
               isRepeat);
-      case EffectProgress.Unknown _ -> ended(new Unknown(CallStep.Park.UNCODED), isRepeat);
-      case EffectProgress.Answered(ServiceAnswer answer) -> ended(new Answered(answer), isRepeat);
+      case EffectProgress.Unknown _ ->
+          ended(new Unknown(CallStep.Park.UNCODED), Doubt.UNANSWERED, isRepeat);
+      case EffectProgress.Answered(ServiceAnswer answer) ->
+          ended(new Answered(answer), answer.isWithdrawn() ? Doubt.NONE : unlogged, isRepeat);
     };
   }
 
@@ -127,24 +129,33 @@ public record CallState(
     return switch (phase) {
       // A fenced receiver's server error is final, but no promise that it did nothing.
       case Answered(ServiceAnswer answer) ->
-          isRepeat || answer.succeeded() || answer.status() / 100 == 5;
+          isRepeat || isInDoubt() || answer.succeeded() || answer.status() / 100 == 5;
       case Unknown _ -> true;
       case Open open ->
           open == Open.SENDING
-              || doubt != Doubt.NONE
+              || isInDoubt()
               || heldRefusal() != null
               || restart != null
               || isRepeat;
     };
   }
 
-  @Nullable HeldRefusal heldRefusal() {
+  /**
+   * Whether an attempt that has ended may have acted. The call then goes on to its verdict, whatever
+   * its terms say.
+   */
+  public boolean isInDoubt() {
+    return doubt != Doubt.NONE;
+  }
+
+  /** Null unless it has had a refusal that only a release makes its outcome. */
+  public @Nullable HeldRefusal heldRefusal() {
     return mark == null ? null : mark.heldRefusal();
   }
 
-  /** Nothing of its past matters to a call that has an outcome or waits for an operator. */
-  static CallState ended(Phase phase, boolean isRepeat) {
-    return new CallState(phase, Doubt.NONE, null, null, isRepeat);
+  /** No more of its past matters to a call that has an outcome or waits for an operator. */
+  static CallState ended(Phase phase, Doubt doubt, boolean isRepeat) {
+    return new CallState(phase, doubt, null, null, isRepeat);
   }
 
   CallState with(Phase next, @Nullable Marked nextMark) {

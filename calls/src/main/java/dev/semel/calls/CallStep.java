@@ -26,8 +26,10 @@ public sealed interface CallStep {
   enum Wait implements CallStep {
     /** The end of the attempt that is under way. */
     REPLY,
-    /** A reading that says on which side of its deadline or of its key's end the time is. */
+    /** A reading that says on which side of its deadline the time is. */
     CLOCKS,
+    /** The same, for the end of its key. */
+    KEY_CLOCKS,
     /** An operator's word that no history was lost when every member restarted. */
     RELEASE,
     /** An operator's decision on this call. */
@@ -51,7 +53,10 @@ public sealed interface CallStep {
     RECALLED(7, "it was cancelled before its repeat was sent, and may have acted earlier"),
     ID_CLOSED(8, "the receiver has closed it, and forgotten its outcome"),
     ID_TAKEN(9, "the receiver has taken its ID, which since a restore may be another action's"),
-    OTHER_ID(10, "the history that a restore gave up may have sent it under another ID");
+    OTHER_ID(10, "the history that a restore gave up may have sent it under another ID"),
+    KEY_SHARED(11, "another call may have used its idempotency key"),
+    UNSENDABLE(12, "no request can be made of it"),
+    REFUSED_AFTER_RESTART(13, "it was refused after a restart that may have lost an attempt");
 
     private final int code;
     private final String text;

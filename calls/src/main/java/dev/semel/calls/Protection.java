@@ -18,7 +18,7 @@ public record Protection(Kind kind, String address, long keyLifetimeMillis) {
     /** The service takes no key, or ignores it for this operation. */
     NONE(CallStep.Action.MARK);
 
-    final CallStep.Action attempt;
+    private final CallStep.Action attempt;
 
     Kind(CallStep.Action attempt) {
       this.attempt = attempt;
@@ -33,8 +33,17 @@ public record Protection(Kind kind, String address, long keyLifetimeMillis) {
     return new Protection(Kind.NONE, address, 0);
   }
 
-  /** A last slash makes no other service. */
+  /** The first step of an attempt, which is all that an unsent call with no terms needs. */
+  public CallStep.Action attempt() {
+    return kind.attempt;
+  }
+
   boolean isAt(String other) {
+    return isSame(address, other);
+  }
+
+  /** Whether a key that was sent to one address is valid at the other. A last slash is no move. */
+  public static boolean isSame(String address, String other) {
     return address.equals(other) || address.equals(other + "/") || other.equals(address + "/");
   }
 }

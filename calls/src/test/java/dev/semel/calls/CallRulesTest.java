@@ -3,6 +3,7 @@ package dev.semel.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.calls.CallState.Doubt;
 import com.sun.management.ThreadMXBean;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -33,7 +34,7 @@ class CallRulesTest {
   private static final Protection KEY = Protection.key("https://pay", 1_000);
   private static final ServiceAnswer SUCCESS = new ServiceAnswer(true, 200, new byte[0]);
   private static final ServiceAnswer REFUSAL = new ServiceAnswer(false, 422, new byte[] {7});
-  private static final CallEvent MARKING = new CallEvent.Marking(KEY, after(0, 0), 5);
+  private static final CallEvent MARKING = new CallEvent.Marking(new EffectProgress.Marked(FIRST_MILLIS, 5, KEY.address(), 1_000, false, 0, 0));
   private static final CallEvent RESTARTED = new CallEvent.Restarted(FIRST_MILLIS, KEY.address());
   private static final CallState IN_DOUBT = state(MARKING, Fact.SENT, Fact.NO_ANSWER);
   private static final CallState REPEATING =
@@ -70,7 +71,7 @@ class CallRulesTest {
     long before = threads.getCurrentThreadAllocatedBytes();
     int marks = 0;
     for (int i = 0; i < 3_000; i++) { // Too few for the compiler to remove an allocation.
-      CallState state = CallState.of(EffectProgress.PLAIN, false, false);
+      CallState state = CallState.of(EffectProgress.PLAIN, false, Doubt.NONE);
       marks +=
           CallRules.next(state, null, protections[i % 3], CallTime.UNKNOWN) == Action.MARK ? 1 : 0;
     }
@@ -93,7 +94,7 @@ class CallRulesTest {
       ByteWriter out = new ByteWriter();
       EffectProgress.write(state.progress(77), out);
       EffectProgress read = EffectProgress.readFrom(new ByteReader(out.toArray()));
-      assertThat(CallState.of(read, false, false)).usingRecursiveComparison().isEqualTo(state);
+      assertThat(CallState.of(read, false, Doubt.NONE)).usingRecursiveComparison().isEqualTo(state);
       assertThat(EffectProgress.dueMillisOf(read))
           .isEqualTo(state.phase() instanceof CallState.Answered ? 0 : 77);
     }
@@ -121,7 +122,7 @@ class CallRulesTest {
   @ParameterizedTest
   @CsvSource({
     "899, 899, 899, MARK",
-    "899, 900, 0, CLOCKS",
+    "899, 900, 0, KEY_CLOCKS",
     "900, 900, 0, KEY_LAPSED",
     "0, 5000, 900, KEY_LAPSED",
     "401, 401, 500, MARK",
@@ -135,7 +136,7 @@ class CallRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"799, 799, MARK", "799, 800, CLOCKS", "800, 800, RELEASE"})
+  @CsvSource({"799, 799, MARK", "799, 800, KEY_CLOCKS", "800, 800, RELEASE"})
   void aKeyThatALostHistoryMayHaveUsedIsTrustedForFourFifths(
       long earliestMillis, long latestMillis, String step) {
     assertThat(CallRules.next(state(RESTARTED), null, KEY, after(earliestMillis, latestMillis)))
@@ -177,7 +178,7 @@ class CallRulesTest {
 
   @Test
   void aReceiverThatMayHaveLostACallCannotShowThatItNeverActed() {
-    CallState asked = state(CallState.of(EffectProgress.PLAIN, false, true), Fact.INHERITED);
+    CallState asked = state(CallState.of(EffectProgress.PLAIN, false, Doubt.UNANSWERED), Fact.INHERITED);
     assertThat(Stream.of(Fact.NOT_TAKEN, Fact.NOT_FOUND))
         .map(
             it ->
@@ -228,9 +229,31 @@ class CallRulesTest {
   }
 
   @Test
+  void aCallThatAnOperatorGivesUpMayStillHaveActed() {
+    assertThat(Stream.of(CallState.UNSENT, IN_DOUBT))
+        .map(it -> state(it, new CallEvent.Resolve(REFUSAL)).mayHaveActed())
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void anUnknownCallStillSaysWhetherEveryAttemptWasTurnedAway() {
+    CallState rejected = state(MARKING, Fact.SENT, Fact.TURNED_AWAY);
+    assertThat(state(rejected, new CallEvent.Parked(Park.NO_KEY)).doubt()).isEqualTo(Doubt.REJECTED);
+    assertThat(state(rejected, MARKING, Fact.SENT, Fact.NO_VERDICT).doubt())
+        .isEqualTo(Doubt.UNANSWERED);
+  }
+
+  @Test
+  void onlyAKeyThatAnEarlierAttemptMayHaveUsedHasAnEnd() {
+    assertThat(Stream.of(CallState.UNSENT, IN_DOUBT, state(RESTARTED)))
+        .map(it -> CallRules.keyEndMillis(state(it, MARKING), KEY))
+        .containsExactly(CallRules.NEVER, FIRST_MILLIS + 900, FIRST_MILLIS + 900);
+  }
+
+  @Test
   void aRepeatIsNeverWithdrawn() {
     CallState inherited =
-        state(CallState.of(EffectProgress.PLAIN, true, true), Fact.INHERITED, Fact.NOT_TAKEN);
+        state(CallState.of(EffectProgress.PLAIN, true, Doubt.UNANSWERED), Fact.INHERITED, Fact.NOT_TAKEN);
     assertThat(Stream.of(REPEATING, inherited))
         .map(it -> CallRules.next(it, CallTerms.CANCELLED, Protection.FENCE, CallTime.UNKNOWN))
         .containsExactly(Park.RECALLED, Action.SEND);

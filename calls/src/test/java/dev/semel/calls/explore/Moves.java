@@ -71,7 +71,7 @@ final class Moves {
     return switch (world.row.cancelled()) {
       case YES -> true;
       case OVERRULED -> false;
-      case NO -> scenario.hasDeadline() && nowMillis > Primary.DEADLINE_MILLIS;
+      case NO, SHARED_KEY -> scenario.hasDeadline() && nowMillis > Primary.DEADLINE_MILLIS;
     };
   }
 
@@ -117,12 +117,12 @@ final class Moves {
           Violation.unless(scenario.mayNeed() != Need.NOTHING, Violation.NO_OPERATOR);
       case CallStep.Wait.OPERATOR ->
           Violation.unless(scenario.mayNeed() == Need.A_DECISION, Violation.NO_OPERATOR);
-      case CallStep.Action.HANDLE, CallStep.Wait.REPLY, CallStep.Wait.CLOCKS -> {}
+      case CallStep.Action.HANDLE, CallStep.Wait.REPLY, CallStep.Wait.CLOCKS, CallStep.Wait.KEY_CLOCKS -> {}
     }
   }
 
   private void mark(World next, CallTime time) {
-    primary.apply(next, new CallEvent.Marking(primary.protection(next), time, 0));
+    primary.apply(next, primary.marking(next, time));
   }
 
   private void send(World next) {

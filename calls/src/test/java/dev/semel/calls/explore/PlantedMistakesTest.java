@@ -145,11 +145,8 @@ class PlantedMistakesTest {
             with(KEYED, LOSS, TIME_PASSES),
             hearing(
                 (_, event) ->
-                    event instanceof CallEvent.Marking it
-                        ? new CallEvent.Marking(
-                            it.protection(),
-                            new CallTime(it.time().earliestMillis() + 50, Long.MAX_VALUE, 0),
-                            0)
+                    event instanceof CallEvent.Marking(Marked it)
+                        ? new CallEvent.Marking(it.since(it.wallMillis() + 50))
                         : event)),
         new Mistake(
             "a key is trusted at a new address",
@@ -336,6 +333,11 @@ class PlantedMistakesTest {
 
   static List<Mistake> ofOperators() {
     return List.of(
+        new Mistake(
+            "a call is repeated under a dropped call's key",
+            TRUE_OUTCOME,
+            with(KEYED, RESTORE, RESTORE_UNDER_OTHER_IDS, OPERATOR),
+            mistaking(Fact.KEY_SHARED, Fact.RELEASED)),
         new Mistake(
             "an operator need not wait for a woken primary",
             TRUE_OUTCOME,

@@ -1,5 +1,7 @@
 package dev.semel.calls.explore;
 
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.calls.CallState.Doubt;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallEvent.Evidence;
 import dev.semel.calls.CallEvent.Fact;
@@ -53,12 +55,19 @@ record Primary(Rules rules, Scenario scenario) {
     return switch (row.cancelled()) {
       case YES -> CallTerms.CANCELLED;
       case OVERRULED -> null;
-      case NO -> scenario.hasDeadline() ? new CallTerms(DEADLINE_MILLIS) : null;
+      case NO, SHARED_KEY -> scenario.hasDeadline() ? new CallTerms(DEADLINE_MILLIS) : null;
     };
   }
 
   CallStep next(World world, CallTime time) {
     return rules.next(world.state, terms(world.row), protection(world), time);
+  }
+
+  CallEvent marking(World world, CallTime time) {
+    Protection protection = protection(world);
+    return new CallEvent.Marking(
+        new EffectProgress.Marked(time.earliestMillis(), 0, "")
+            .withKey(protection.address(), protection.keyLifetimeMillis()));
   }
 
   void apply(World world, CallEvent event) {
@@ -99,7 +108,10 @@ record Primary(Rules rules, Scenario scenario) {
   /** Begins a view from the row. */
   void inherit(World world) {
     Row row = world.row;
-    world.state = CallState.of(row.progress(), row.isRepeat(), isFenced());
+    world.state = CallState.of(row.progress(), row.isRepeat(), isFenced() ? Doubt.UNANSWERED : Doubt.NONE);
+    if (row.idInDoubt() == Row.Flag.SHARED_KEY) {
+      apply(world, Fact.KEY_SHARED);
+    }
     apply(world, Fact.INHERITED);
     if (row.restart() != null) {
       apply(world, row.restart());
@@ -109,15 +121,16 @@ record Primary(Rules rules, Scenario scenario) {
     }
     doubtId(world);
     if (!isFenced()) { // Its row now says all that the restore means for it.
-      world.row = world.row.withRestore(null, Row.Flag.NO);
+      Row.Flag kept = row.idInDoubt() == Row.Flag.SHARED_KEY ? row.idInDoubt() : Row.Flag.NO;
+      world.row = world.row.withRestore(null, kept);
     }
   }
 
   /** Reads a call back that this view has spilled, and of which it has kept one bit. */
   void reload(World world) {
     Row row = world.row;
-    boolean wasInDoubt = world.state.doubt() != CallState.Doubt.NONE;
-    world.state = CallState.of(row.progress(), row.isRepeat(), isFenced() && wasInDoubt);
+    boolean wasInDoubt = isFenced() && world.state.isInDoubt();
+    world.state = CallState.of(row.progress(), row.isRepeat(), wasInDoubt ? Doubt.UNANSWERED : Doubt.NONE);
     if (row.restart() != null) {
       apply(world, row.restart());
     }

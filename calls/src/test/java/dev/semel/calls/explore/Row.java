@@ -24,7 +24,9 @@ record Row(
     NO,
     YES,
     /** It was set before an operator's repeat. */
-    OVERRULED;
+    OVERRULED,
+    /** Of an ID in doubt: a dropped call with its once name has had its key. */
+    SHARED_KEY;
 
     Flag repeated() {
       return this == NO ? NO : OVERRULED;

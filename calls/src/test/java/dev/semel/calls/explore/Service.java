@@ -31,7 +31,7 @@ record Service(Done done, Memory memory, int address, long untilMillis) {
     NONE,
     RUNNING,
     VERDICT,
-    /** The success of another action that had the same ID. */
+    /** The success of another action that had the same ID or key. */
     FOREIGN,
     CLOSED
   }
@@ -59,7 +59,10 @@ record Service(Done done, Memory memory, int address, long untilMillis) {
       return ways;
     }
     ways.add(new Response(Trouble.INVALID, this, Reply.BARE_REFUSAL));
-    if (memory == Memory.VERDICT && address == at && nowMillis < untilMillis) {
+    if (memory == Memory.FOREIGN) {
+      ways.add(new Response(Trouble.NONE, this, Reply.SUCCESS));
+      return ways;
+    } else if (memory == Memory.VERDICT && address == at && nowMillis < untilMillis) {
       ways.add(new Response(Trouble.NO_REPLAYS, this, Reply.BARE_REFUSAL));
       if (done == Done.SUCCESS) {
         ways.add(new Response(Trouble.NONE, this, Reply.SUCCESS));

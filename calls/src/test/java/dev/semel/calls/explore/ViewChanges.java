@@ -70,7 +70,7 @@ record ViewChanges(Primary primary) {
     long nowMillis = Primary.millisAt(world.tick);
     CallTime time = new CallTime(nowMillis, nowMillis, 0);
     if (primary.next(old, time) == CallStep.Action.MARK) {
-      primary.apply(old, new CallEvent.Marking(primary.protection(old), time, 0));
+      primary.apply(old, primary.marking(old, time));
     }
     return primary.next(old, time) == CallStep.Action.SEND && old.row.equals(world.row);
   }
@@ -91,14 +91,15 @@ record ViewChanges(Primary primary) {
             List.of("the log is restored to here, from", left),
             next -> restore(next, from, left, from.row().idInDoubt())));
     if (left.isQuiet()) {
-      for (Memory memory :
-          primary.isFenced() ? List.of(Memory.NONE, Memory.FOREIGN) : List.of(Memory.NONE)) {
+      boolean hasIds = primary.scenario().kind() != Service.Kind.AT_MOST_ONCE;
+      for (Memory memory : hasIds ? List.of(Memory.NONE, Memory.FOREIGN) : List.of(Memory.NONE)) {
+        boolean sharesKey = memory == Memory.FOREIGN && !primary.isFenced();
         moves.add(
             new Move(
                 Trouble.RESTORE_UNDER_OTHER_IDS,
                 List.of("the log is restored to here, from", left, "but under its ID is", memory),
                 next -> {
-                  restore(next, from, left, Row.Flag.YES);
+                  restore(next, from, left, sharesKey ? Row.Flag.SHARED_KEY : Row.Flag.YES);
                   next.service = next.service.with(memory);
                 }));
       }
