@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.semel</groupId>
+      <artifactId>semel-calls</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.semel</groupId>
       <artifactId>semel-primary</artifactId>
       <version>${project.version}</version>
     </dependency>

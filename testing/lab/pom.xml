@@ -37,13 +37,6 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
-    <!-- ArchitectureTest must see it, and nothing that ships uses it yet. -->
-    <dependency>
-      <groupId>dev.semel</groupId>
-      <artifactId>semel-calls</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
     <!-- Only has its jar built first. The tests' nodes load that jar, so it must stay off the class path. -->
     <dependency>
       <groupId>dev.semel</groupId>

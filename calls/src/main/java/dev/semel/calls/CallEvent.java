@@ -31,7 +31,9 @@ public sealed interface CallEvent {
     RECEIVER_LOST,
     /** The call has been loaded by a later view than the one that last had it in memory. */
     INHERITED,
-    /** Another call may have used its key: its handler chose that, or a restore dropped its name. */
+    /**
+     * Another call may have used its key: its handler chose that, or a restore dropped its name.
+     */
     KEY_SHARED,
     /** An operator says that no history was lost when every member restarted. */
     RELEASED,

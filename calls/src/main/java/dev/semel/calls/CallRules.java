@@ -106,9 +106,7 @@ public final class CallRules {
     } else if (terms != null && terms.mayHaveEnded(time)) {
       return Wait.CLOCKS;
     }
-    return restart == null
-        ? protection.attempt()
-        : afterRestart(state, restart, protection, time);
+    return restart == null ? protection.attempt() : afterRestart(state, restart, protection, time);
   }
 
   private static CallStep inDoubt(CallState state, Protection protection, CallTime time) {
@@ -303,7 +301,8 @@ public final class CallRules {
               : state;
       case RECEIVER_LOST ->
           state.phase() instanceof Open ? state.with(worse(state, Doubt.UNANSWERED)) : state;
-      case KEY_SHARED -> state.phase() instanceof Answered ? state : unknown(state, Park.KEY_SHARED);
+      case KEY_SHARED ->
+          state.phase() instanceof Answered ? state : unknown(state, Park.KEY_SHARED);
       case RELEASED -> state.with((Restarted) null);
       case WITHDRAWN -> {
         Invariant.check(!state.mayHaveActed(), "a withdrawn call has not acted");

@@ -78,8 +78,8 @@ public record CallState(
    * this order: {@code KEY_SHARED}, {@code INHERITED}, {@code Restarted}, {@code Restored} and
    * {@code IdInDoubt}.
    *
-   * @param unlogged the doubt that a row with no mark cannot show: that of a fenced call's attempts,
-   *     or of a call that an operator may have given up
+   * @param unlogged the doubt that a row with no mark cannot show: that of a fenced call's
+   *     attempts, or of a call that an operator may have given up
    */
   public static CallState of(EffectProgress progress, boolean isRepeat, Doubt unlogged) {
     return switch (progress) {
@@ -141,8 +141,8 @@ public record CallState(
   }
 
   /**
-   * Whether an attempt that has ended may have acted. The call then goes on to its verdict, whatever
-   * its terms say.
+   * Whether an attempt that has ended may have acted. The call then goes on to its verdict,
+   * whatever its terms say.
    */
   public boolean isInDoubt() {
     return doubt != Doubt.NONE;

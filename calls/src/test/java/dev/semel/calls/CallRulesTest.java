@@ -3,13 +3,13 @@ package dev.semel.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.calls.CallState.Doubt;
 import com.sun.management.ThreadMXBean;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.calls.CallEvent.Evidence;
 import dev.semel.calls.CallEvent.Fact;
+import dev.semel.calls.CallState.Doubt;
 import dev.semel.calls.CallStep.Action;
 import dev.semel.calls.CallStep.Park;
 import dev.semel.calls.CallStep.Wait;
@@ -34,7 +34,9 @@ class CallRulesTest {
   private static final Protection KEY = Protection.key("https://pay", 1_000);
   private static final ServiceAnswer SUCCESS = new ServiceAnswer(true, 200, new byte[0]);
   private static final ServiceAnswer REFUSAL = new ServiceAnswer(false, 422, new byte[] {7});
-  private static final CallEvent MARKING = new CallEvent.Marking(new EffectProgress.Marked(FIRST_MILLIS, 5, KEY.address(), 1_000, false, 0, 0));
+  private static final CallEvent MARKING =
+      new CallEvent.Marking(
+          new EffectProgress.Marked(FIRST_MILLIS, 5, KEY.address(), 1_000, false, 0, 0));
   private static final CallEvent RESTARTED = new CallEvent.Restarted(FIRST_MILLIS, KEY.address());
   private static final CallState IN_DOUBT = state(MARKING, Fact.SENT, Fact.NO_ANSWER);
   private static final CallState REPEATING =
@@ -178,7 +180,8 @@ class CallRulesTest {
 
   @Test
   void aReceiverThatMayHaveLostACallCannotShowThatItNeverActed() {
-    CallState asked = state(CallState.of(EffectProgress.PLAIN, false, Doubt.UNANSWERED), Fact.INHERITED);
+    CallState asked =
+        state(CallState.of(EffectProgress.PLAIN, false, Doubt.UNANSWERED), Fact.INHERITED);
     assertThat(Stream.of(Fact.NOT_TAKEN, Fact.NOT_FOUND))
         .map(
             it ->
@@ -238,7 +241,8 @@ class CallRulesTest {
   @Test
   void anUnknownCallStillSaysWhetherEveryAttemptWasTurnedAway() {
     CallState rejected = state(MARKING, Fact.SENT, Fact.TURNED_AWAY);
-    assertThat(state(rejected, new CallEvent.Parked(Park.NO_KEY)).doubt()).isEqualTo(Doubt.REJECTED);
+    assertThat(state(rejected, new CallEvent.Parked(Park.NO_KEY)).doubt())
+        .isEqualTo(Doubt.REJECTED);
     assertThat(state(rejected, MARKING, Fact.SENT, Fact.NO_VERDICT).doubt())
         .isEqualTo(Doubt.UNANSWERED);
   }
@@ -253,7 +257,10 @@ class CallRulesTest {
   @Test
   void aRepeatIsNeverWithdrawn() {
     CallState inherited =
-        state(CallState.of(EffectProgress.PLAIN, true, Doubt.UNANSWERED), Fact.INHERITED, Fact.NOT_TAKEN);
+        state(
+            CallState.of(EffectProgress.PLAIN, true, Doubt.UNANSWERED),
+            Fact.INHERITED,
+            Fact.NOT_TAKEN);
     assertThat(Stream.of(REPEATING, inherited))
         .map(it -> CallRules.next(it, CallTerms.CANCELLED, Protection.FENCE, CallTime.UNKNOWN))
         .containsExactly(Park.RECALLED, Action.SEND);

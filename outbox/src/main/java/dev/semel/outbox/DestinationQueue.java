@@ -1,5 +1,6 @@
 package dev.semel.outbox;
 
+import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Sequences;
@@ -7,17 +8,16 @@ import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Nonce;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.fate.LostHistories;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.schedule.EffectReader;
 import dev.semel.outbox.schedule.ReadyQueues;
@@ -53,6 +53,7 @@ public final class DestinationQueue {
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final DestinationState destinationState;
+  private final LostHistories histories;
   private final EffectTable table;
   private final ReadyQueues ready;
   private final Acknowledgements acknowledgements;
@@ -85,6 +86,7 @@ public final class DestinationQueue {
     this.number = number;
     this.sequences = parts.sequences;
     this.destinationState = parts.destinationState;
+    this.histories = parts.histories;
     this.table = parts.table;
     this.ready = parts.ready;
     this.acknowledgements = parts.acknowledgements;
@@ -104,8 +106,8 @@ public final class DestinationQueue {
     loader.admitUnstored(applied);
   }
 
-  private void onRecovered(OpenEffect effect, ServiceAnswer answer) {
-    driver.onRecovered(effect, answer);
+  private void onRecovered(OpenEffect effect) {
+    driver.onRecovered(effect);
   }
 
   public QueueStatus status() {
@@ -219,7 +221,15 @@ public final class DestinationQueue {
     }
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
-    OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
+    OpenEffect effect =
+        begun || histories.mayHaveSent(row)
+            ? new OpenEffect(
+                destinationState,
+                sequence,
+                row,
+                log.tipOp(),
+                histories.resumed(decided, begun ? null : Doubt.NONE))
+            : new OpenEffect(destinationState, sequence, row, log.tipOp());
     if (begun) {
       progress.amendWithinDecision(effect, row.with(decided.progress()));
     } else {
@@ -231,7 +241,6 @@ public final class DestinationQueue {
       withdrawals.onEmitted(effect);
     }
     if (begun) {
-      effect.addDoubt(Doubt.UNANSWERED);
       if (effect.needsOperator()) {
         scheduler.park(effect);
       } else {

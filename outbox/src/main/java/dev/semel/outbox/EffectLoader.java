@@ -3,6 +3,10 @@ package dev.semel.outbox;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallState.Doubt;
+import dev.semel.calls.CallStep.Park;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
@@ -10,10 +14,11 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.fate.CallFates;
+import dev.semel.outbox.fate.LostHistories;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.EffectReader;
 import dev.semel.outbox.schedule.EffectReader.Scanned;
@@ -70,7 +75,8 @@ final class EffectLoader {
   private final ProgressLog progress;
   private final Scheduler scheduler;
   private final TakeOver takeOver;
-  private final InheritedMarks marks;
+  private final CallFates fates;
+  private final LostHistories histories;
   private final DestinationKind kind;
   private final long inheritedThrough;
 
@@ -107,14 +113,8 @@ final class EffectLoader {
     this.progress = parts.progress;
     this.scheduler = parts.scheduler;
     this.takeOver = parts.takeOver;
-    this.marks =
-        new InheritedMarks(
-            view.clock(),
-            destinationState.channel().destination(),
-            parts.undeclared,
-            destinationState,
-            progress,
-            sequences::timesUncertain);
+    this.fates = parts.fates;
+    this.histories = parts.histories;
     this.kind = destinationState.record().kind();
     this.inheritedThrough = sequences.issued();
     this.inheritedOpen = sequences.open();
@@ -132,7 +132,7 @@ final class EffectLoader {
 
   /** Admits the open effects that earlier views emitted after the last checkpoint. */
   void admitUnstored(AppliedDestination applied) {
-    applied.stillOpen().forEach(each -> inherit(add(each, 0)));
+    applied.stillOpen().forEach(each -> inherit(each, 0));
     askAboutInherited();
   }
 
@@ -329,60 +329,84 @@ final class EffectLoader {
   private void admit(StoredEffect found, int attempts, boolean isDue) {
     EffectRow row = found.row();
     Place place = stored.remove(found.sequence(), row.commandId(), row.intent().hasHandler());
-    OpenEffect effect = add(found, place == Place.SET_ASIDE ? Math.max(1, attempts) : attempts);
     if (place == Place.REFUSED) {
-      scheduler.park(effect);
+      scheduler.park(add(found, attempts, histories.resumed(row, null)));
     } else if (place == Place.SET_ASIDE) {
-      effect.addDoubt(stored.takeUndone(effect.sequence) ? Doubt.NONE : Doubt.ofStored(kind, row));
-      effect.onReloaded(Scheduler.WHY_SPILLED);
-      if (row.progress() instanceof EffectProgress.Unknown) {
-        scheduler.park(effect);
-      } else if (isDue && (effect.awaitsWithdrawal() || progress.waitNanos(effect) == 0)) {
-        scheduler.resumeLoaded(effect);
-      } else {
-        scheduler.awaitRetry(effect);
-      }
-    } else if (effect.sequence <= inheritedThrough) {
-      inherit(effect);
+      reload(found, Math.max(1, attempts), isDue);
+    } else if (found.sequence() <= inheritedThrough) {
+      inherit(found, attempts);
     } else {
-      ready.addOld(effect);
+      ready.addOld(add(found, attempts, histories.resumed(row, Doubt.NONE)));
     }
   }
 
-  private OpenEffect add(StoredEffect found, int attempts) {
+  /** Takes back an effect that this view has set aside. */
+  private void reload(StoredEffect found, int attempts, boolean isDue) {
+    Doubt doubt = stored.takeDoubt(found.sequence());
+    CallState state =
+        takeOver.hasSetAside(found.sequence())
+            ? histories.inherited(found.sequence(), found.row())
+            : histories.resumed(found.row(), doubt);
+    OpenEffect effect = add(found, attempts, state);
+    effect.onReloaded(Scheduler.WHY_SPILLED);
+    if (effect.isUnknown()) {
+      scheduler.park(effect);
+    } else if (isDue && (fates.isCalledOff(effect) || progress.waitNanos(effect) == 0)) {
+      scheduler.resumeLoaded(effect);
+    } else {
+      scheduler.awaitRetry(effect);
+    }
+  }
+
+  private OpenEffect add(StoredEffect found, int attempts, CallState state) {
     long sequence = found.sequence();
     OpenEffect effect =
-        new OpenEffect(destinationState, sequence, found.row(), reader.opOf(sequence));
+        new OpenEffect(destinationState, sequence, found.row(), reader.opOf(sequence), state);
     effect.onLoaded(attempts);
     table.add(effect);
     storedCommands.onLoaded(effect);
     return effect;
   }
 
-  /** Passes an earlier view's effect to the part that its logged progress calls for. */
-  private void inherit(OpenEffect effect) {
-    EffectRow found = effect.row();
+  /**
+   * Logs what the rules make of an earlier view's effect, and passes it to the part that is next.
+   */
+  private void inherit(StoredEffect inherited, int attempts) {
+    EffectRow found = inherited.row();
+    OpenEffect effect = add(inherited, attempts, histories.inherited(inherited.sequence(), found));
     progress.onInherited(found);
     if (found.isKeptRefusal()) {
       inheritedOpen--;
       scheduler.park(effect);
       return;
     }
-    effect.addDoubt(Doubt.ofStored(kind, found));
     if (effect.isAnswered()) {
       effect.explain("an earlier primary logged its answer, and its handler has yet to run here");
     } else if (effect.keepsFailing()) {
       effect.explain("an earlier primary called for it, and got no final answer");
     }
-    marks.update(effect);
-    switch (effect.row().progress()) {
-      case EffectProgress.Plain _ when kind == DestinationKind.FENCED -> toCheck.add(effect);
-      case EffectProgress.Plain _ -> scheduler.queueInherited(effect);
-      case EffectProgress.Marked _ when kind == DestinationKind.AT_MOST_ONCE ->
-          scheduler.makeUnknown(effect, "an earlier primary may have made the call");
-      case EffectProgress.Marked _ -> scheduler.awaitRetry(effect);
-      case EffectProgress.Unknown _ -> scheduler.park(effect);
-      case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
+    switch (effect.state().phase()) {
+      case CallState.Answered _ -> scheduler.backOff(effect, 0);
+      case CallState.Unknown(Park reason) -> {
+        if (!(found.progress() instanceof EffectProgress.Unknown)) {
+          progress.amend(
+              effect,
+              reason == Park.KEY_SHARED ? EffectProgress.CHOSEN_KEY : effect.state().progress(0));
+        }
+        scheduler.park(effect);
+      }
+      case CallState.Open.UNASKED, CallState.Open.UNASKED_ID -> toCheck.add(effect);
+      case CallState.Open _ when effect.state().mark() == null -> scheduler.queueInherited(effect);
+      // No other settings could give such a call a key, so it need not wait for its turn.
+      case CallState.Open _
+          when kind == DestinationKind.AT_MOST_ONCE && fates.next(effect) == Park.NO_KEY -> {
+        effect.tell(new CallEvent.Parked(Park.NO_KEY));
+        scheduler.onUnknown(effect, "an earlier primary may have made the call");
+      }
+      case CallState.Open _ -> {
+        progress.logState(effect);
+        scheduler.awaitRetry(effect);
+      }
     }
     if (!effect.row().progress().equals(found.progress())) {
       amendedOp = effect.op();

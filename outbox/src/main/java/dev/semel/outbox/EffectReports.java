@@ -2,20 +2,20 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallRules;
+import dev.semel.calls.CallState;
 import dev.semel.format.CommandId;
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.StoredEffect;
 import dev.semel.format.effect.Terms;
-import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.Stage;
+import dev.semel.outbox.fate.LostHistories;
 import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.FormerPrimaries;
 import dev.semel.outbox.send.UnansweredCalls;
@@ -44,7 +44,11 @@ final class EffectReports {
    * @param underWay whether an earlier primary may still be making a call for it
    */
   private record Status(
-      State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
+      State state, int attempts, CallState call, boolean underWay, String detail) {
+    Status shownAs(State other, String otherDetail) {
+      return new Status(other, attempts, call, underWay, otherDetail);
+    }
+  }
 
   /** What {@link EffectProgress#CHOSEN_KEY} means, and why such an effect cannot be repeated. */
   static final String CHOSEN_KEY =
@@ -83,9 +87,7 @@ final class EffectReports {
   private final UnansweredCalls unanswered;
   private final FormerPrimaries formerPrimaries;
   private final long inheritedThrough;
-  private final RestoreDoubts doubts;
-
-  private final RestartCheck restartCheck;
+  private final LostHistories histories;
 
   EffectReports(ViewParts view, QueueWiring parts) {
     this.clock = view.clock();
@@ -95,17 +97,11 @@ final class EffectReports {
     this.unanswered = parts.unanswered;
     this.formerPrimaries = parts.formerPrimaries;
     this.inheritedThrough = parts.inheritedThrough;
-    this.doubts = view.doubts();
-    this.restartCheck = parts.withdrawals.restartCheck();
+    this.histories = parts.histories;
   }
 
   ListedEffect list(OpenEffect effect, String whyWaiting, boolean withBodies) {
     return ListedEffect.of(describe(effect, whyWaiting, withBodies), effect.row());
-  }
-
-  /** Picks the effects that a lost part of the log may have sent. Any thread may use the result. */
-  Predicate<EffectRow> maybeSentUnlogged() {
-    return destinationState.holds().has(Hold.ROLLBACK) ? _ -> true : restartCheck.unreleased();
   }
 
   EffectReport describe(OpenEffect effect, String whyWaiting) {
@@ -124,12 +120,12 @@ final class EffectReports {
         };
     String detail =
         effect.detail().isEmpty() && state == State.WAITING ? whyWaiting : effect.detail();
-    boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
-    if (!mayHaveActed) {
+    histories.update(effect);
+    CallState call = effect.state();
+    if (!call.isInDoubt() && state != State.IN_FLIGHT) {
       effect.onSeenUndone();
     }
-    Status status =
-        new Status(state, effect.attempts(), mayHaveActed, mayHaveEarlierCall(effect), detail);
+    Status status = new Status(state, effect.attempts(), call, mayHaveEarlierCall(effect), detail);
     EffectRow row = effect.row();
     String caution =
         caution(
@@ -145,21 +141,15 @@ final class EffectReports {
         row,
         caution,
         status,
-        maybeSentUnlogged(),
+        histories.maybeSentUnlogged(),
         bodies,
         clock.seconds());
   }
 
-  /**
-   * Objects if a call may have been made that the operator does not know of, and otherwise returns
-   * null. The operator decided from the service's records, and such a call could have changed them.
-   */
-  @Nullable String unseenCall(OpenEffect effect, int repeats) {
-    if (effect.row().repeats() != repeats) {
-      return "its count of repeats is " + effect.row().repeats() + ", and you named " + repeats;
-    }
+  /** Why an attempt may still reach the service or be running there, or null if none can. */
+  @Nullable String whyNotQuiet(OpenEffect effect) {
     List<Integer> silent = formerPrimaries.nodes().apply(effect.sequence);
-    if (effect.isInDoubt() && !silent.isEmpty()) {
+    if (!silent.isEmpty()) {
       return mayWake(silent);
     } else if (unanswered.mayBeRunning(effect.sequence, ports.nanos())) {
       return effect.stage() == Stage.PARKED
@@ -174,18 +164,9 @@ final class EffectReports {
 
   /** Whether an earlier primary, even a lost history's, may still be making a call for it. */
   private boolean mayHaveEarlierCall(OpenEffect effect) {
-    return ((effect.isInDoubt() && isOfEarlierPrimary(effect.sequence, effect.row()))
-            || restartCheck.mayHaveSent(effect))
+    return (histories.isOfEarlierPrimary(effect.sequence, effect.row())
+            || effect.state().restart() != null)
         && !protocol.haveEarlierCallsEnded(ports.nanos());
-  }
-
-  /**
-   * Whether an earlier primary had this effect, or a cluster that a restore replaced had its twin.
-   */
-  private boolean isOfEarlierPrimary(long sequence, EffectRow row) {
-    return sequence <= inheritedThrough
-        || doubts.covers(row)
-        || row.progress().equals(EffectProgress.NAME_DROPPED);
   }
 
   /** What follows an unknown effect's reason if its call may be running, or else nothing. */
@@ -204,22 +185,24 @@ final class EffectReports {
     long restoredThrough = destinationState.record().restore().through();
     boolean earlierCallsEnded = protocol.haveEarlierCallsEnded(ports.nanos());
     long nowSeconds = clock.seconds();
-    Predicate<EffectRow> unlogged = maybeSentUnlogged();
+    Predicate<EffectRow> unlogged = histories.maybeSentUnlogged();
     LongFunction<List<Integer>> silent = formerPrimaries.nodes();
     LongSet running = unanswered.running(ports.nanos());
     return () ->
         read.get().stream()
             .map(
                 stored -> {
-                  boolean mayHaveActed =
-                      (mayBeTried || stored.sequence() <= inheritedThrough)
-                          && (Doubt.ofStored(channel.destination().kind(), stored.row())
-                                  != Doubt.NONE
-                              || stored.sequence() <= restoredThrough);
-                  boolean underWay =
-                      !earlierCallsEnded && isOfEarlierPrimary(stored.sequence(), stored.row());
-                  Status status = new Status(state, 0, mayHaveActed, underWay, why);
                   EffectRow row = stored.row();
+                  CallState call =
+                      mayBeTried || stored.sequence() <= inheritedThrough
+                          ? LostHistories.stateOf(channel.destination().kind(), row)
+                          : CallState.UNSENT;
+                  if (stored.sequence() <= restoredThrough) {
+                    call = CallRules.after(call, new CallEvent.Restored(0, "", 0));
+                  }
+                  boolean underWay =
+                      !earlierCallsEnded && histories.isOfEarlierPrimary(stored.sequence(), row);
+                  Status status = new Status(state, 0, call, underWay, why);
                   String caution =
                       caution(running.contains(stored.sequence()), silent.apply(stored.sequence()));
                   Bodies bodies = withBodies ? bodiesOf(row, replies.get(stored.sequence())) : null;
@@ -249,7 +232,7 @@ final class EffectReports {
       long nowSeconds) {
     Status status =
         known.state() == State.CLOSED
-            ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), false, "")
+            ? known.shownAs(State.CLOSED, "")
             : withLogged(row, caution, known);
     Terms terms = Objects.requireNonNullElse(row.intent().terms(), new Terms("", 0));
     return new EffectReport(
@@ -265,9 +248,8 @@ final class EffectReports {
         Math.max(0, nowSeconds - CommandId.seconds(row.commandId())),
         status.attempts(),
         row.repeats(),
-        status.mayHaveActed()
-            || row.repeats() > 0
-            || row.wouldSendChosenKey()
+        status.call().mayHaveActed()
+            || status.state() == State.IN_FLIGHT
             || (status.state().awaitsCall() && maybeSentUnlogged.test(row)),
         status.detail(),
         terms.name(),
@@ -300,38 +282,21 @@ final class EffectReports {
       // While an earlier primary's call may be running, the effect is shown as in flight. An
       // operator who saw "unknown" would check the service's records before that call had ended.
       case EffectProgress.Unknown _ when known.underWay() ->
-          new Status(State.IN_FLIGHT, known.attempts(), true, true, EffectReport.UNDER_WAY);
+          known.shownAs(State.IN_FLIGHT, EffectReport.UNDER_WAY);
       case EffectProgress.Unknown unknown ->
-          new Status(
-              State.UNKNOWN,
-              known.attempts(),
-              true,
-              false,
-              WORDS.getOrDefault(unknown, unknown.why()) + caution);
+          known.shownAs(State.UNKNOWN, WORDS.getOrDefault(unknown, unknown.why()) + caution);
       case EffectProgress.Answered(ServiceAnswer answer) when row.isKeptRefusal() ->
           new Status(
               State.REFUSED,
               0,
-              mayFollowAction(answer),
+              known.call(),
               false,
               "HTTP " + answer.status() + ", and no outcome handler");
-      // The answer may be an operator's, who has given up an effect in doubt.
-      case EffectProgress.Answered(ServiceAnswer answer) ->
-          new Status(
-              State.OUTCOME_PENDING,
-              known.attempts(),
-              mayFollowAction(answer) || (known.mayHaveActed() && !answer.isWithdrawn()),
-              false,
-              known.detail());
+      case EffectProgress.Answered _ -> known.shownAs(State.OUTCOME_PENDING, known.detail());
       case EffectProgress.Plain _, EffectProgress.Marked _ ->
-          known.mayHaveActed() && known.state() != State.IN_FLIGHT
-              ? new Status(State.IN_DOUBT, known.attempts(), true, known.underWay(), known.detail())
+          known.call().isInDoubt() && known.state() != State.IN_FLIGHT
+              ? known.shownAs(State.IN_DOUBT, known.detail())
               : known;
     };
-  }
-
-  /** A fenced receiver's server error is a final answer, but no promise that it did nothing. */
-  private static boolean mayFollowAction(ServiceAnswer answer) {
-    return answer.succeeded() || answer.status() / 100 == 5;
   }
 }

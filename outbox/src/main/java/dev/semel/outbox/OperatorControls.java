@@ -1,5 +1,9 @@
 package dev.semel.outbox;
 
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallRules;
+import dev.semel.calls.CallRules.Objection;
+import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
@@ -10,11 +14,11 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.Stage;
+import dev.semel.outbox.fate.LostHistories;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.outbox.send.Dispatcher;
@@ -36,6 +40,9 @@ public final class OperatorControls {
   /** Stands for the answer of an effect that an operator has closed. */
   private static final ServiceAnswer DISCARDED = new ServiceAnswer(true, 0, new byte[0]);
 
+  private static final String UNDER_WAY =
+      "try again when its call has ended, and pause the destination if it never rests";
+
   /** What has become of a request to change an effect. */
   public sealed interface Ruling {
     record NotOpen() implements Ruling {}
@@ -48,6 +55,7 @@ public final class OperatorControls {
   private final PrimaryPorts ports;
   private final RestoreDoubts doubts;
   private final DestinationState destinationState;
+  private final LostHistories histories;
   private final EffectTable table;
   private final ReadyQueues ready;
   private final ProgressLog progress;
@@ -64,6 +72,7 @@ public final class OperatorControls {
     this.ports = view.ports();
     this.doubts = view.doubts();
     this.destinationState = parts.destinationState;
+    this.histories = parts.histories;
     this.table = parts.table;
     this.ready = parts.ready;
     this.progress = parts.progress;
@@ -176,23 +185,38 @@ public final class OperatorControls {
     if (isMarkingRestored()) {
       // A later primary would take the repeated effect for one of the copy that has no mark yet.
       return "the effects of the restored copy are still being read; try again";
-    } else if (effect.row().mayShareKey()) {
-      return effect.row().hasOnceKey()
-          ? EffectReports.KEY_OF_A_DROPPED_CALL
-          : EffectReports.CHOSEN_KEY;
     }
-    return effect.stage() == Stage.PARKED
-        ? reports.unseenCall(effect, repeat.repeats())
-        : "only an unknown effect can be repeated";
+    return ruleOn(new CallEvent.Repeat(), repeat.repeats(), effect);
+  }
+
+  /**
+   * The rules' objection to an order, in words. The operator decided from the service's records, so
+   * no call that could have changed them since may have been made or be running.
+   */
+  private @Nullable String ruleOn(CallEvent.Order order, int repeats, OpenEffect effect) {
+    String whyNotQuiet = reports.whyNotQuiet(effect);
+    Objection objection = CallRules.objection(effect.state(), order, whyNotQuiet == null);
+    return switch (objection) {
+      case ANSWERED, NOT_UNKNOWN, UNDER_WAY ->
+          order instanceof CallEvent.Repeat ? "only an unknown effect can be repeated" : UNDER_WAY;
+      case KEY_SHARED ->
+          effect.row().hasOnceKey()
+              ? EffectReports.KEY_OF_A_DROPPED_CALL
+              : EffectReports.CHOSEN_KEY;
+      case null, default ->
+          effect.row().repeats() != repeats
+              ? "its count of repeats is " + effect.row().repeats() + ", and you named " + repeats
+              : objection == null ? null : whyNotQuiet;
+    };
   }
 
   private @Nullable String objectionToResolving(
       GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
     State expected = resolve.expected();
     if (state == State.IN_FLIGHT && effect.stage() != Stage.PARKED) {
-      return "try again when its call has ended, and pause the destination if it never rests";
+      return UNDER_WAY;
     } else if (state == State.IN_FLIGHT) {
-      return reports.unseenCall(effect, resolve.repeats());
+      return ruleOn(new CallEvent.Resolve(resolve.answer()), resolve.repeats(), effect);
     } else if (effect.row().intent().hasChosenKey()
         && !resolve.answer().succeeded()
         && ports.peersLevel() < FeatureLevel.FEWER_CHOICES) {
@@ -204,7 +228,7 @@ public final class OperatorControls {
     } else if (resolve.lacksBody() && effect.row().needsAnswer()) {
       return GroupRequest.ResolveEffect.NEEDS_BODY;
     }
-    return reports.unseenCall(effect, resolve.repeats());
+    return ruleOn(new CallEvent.Resolve(resolve.answer()), resolve.repeats(), effect);
   }
 
   /**
@@ -215,9 +239,9 @@ public final class OperatorControls {
   private boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
     return succeeded
         ? state == State.UNKNOWN
-        : !reports.maybeSentUnlogged().test(effect.row())
-            && (effect.doubt() == Doubt.NONE
-                || (effect.doubt() == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone()));
+        : !histories.maybeSentUnlogged().test(effect.row())
+            && (effect.state().doubt() == Doubt.NONE
+                || (effect.state().doubt() == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone()));
   }
 
   private void apply(
@@ -257,8 +281,9 @@ public final class OperatorControls {
     int restores = fence == null ? 0 : sequences.timesUncertain(effect.sequence);
     EffectRow repeated = repeated(effect, andFollowOns);
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
-    effect.onRepeated();
+    effect.tell(new CallEvent.Repeat());
     if (restores > 0) {
+      effect.tell(new CallEvent.IdInDoubt(true));
       takeOver.add(List.of(effect)); // A call could be answered with another action's outcome.
     } else {
       scheduler.resume(effect);
@@ -295,10 +320,13 @@ public final class OperatorControls {
       case NEW, MARKING, IN_FLIGHT, HANDLING, CLOSED ->
           throw new IllegalStateException("only a waiting effect is withdrawn");
     }
-    if (fence != null && !effect.isAnswered()) {
-      fence.onGivenUp(effect.sequence);
+    if (!effect.isAnswered()) {
+      effect.tell(new CallEvent.Resolve(answer));
+      if (fence != null) {
+        fence.onGivenUp(effect.sequence);
+      }
     }
-    acknowledgements.begin(effect, answer);
+    acknowledgements.begin(effect);
   }
 
   /** Whether third-party effects of a restored copy have yet to be marked as in doubt. */

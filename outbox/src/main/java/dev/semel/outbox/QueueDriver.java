@@ -3,7 +3,6 @@ package dev.semel.outbox;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.destination.Hold.Scope;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.DestinationState;
@@ -281,7 +280,10 @@ final class QueueDriver {
       withdrawals.removeRows(effect);
     }
     heldNames.onClosing(effect.row());
-    if (effect.hasHandler || effect.answer().succeeded() || effect.answer().isWithdrawn()) {
+    if (effect.hasHandler
+        || effect.isKeptRefusal()
+        || effect.answer().succeeded()
+        || effect.answer().isWithdrawn()) {
       return acknowledgements.close(effect);
     }
     acknowledgements.release(effect);
@@ -317,10 +319,10 @@ final class QueueDriver {
     }
   }
 
-  void onRecovered(OpenEffect effect, ServiceAnswer answer) {
+  void onRecovered(OpenEffect effect) {
     counters.count(Event.EFFECT_RECOVERED);
     effect.onRecovered(ports.nanos());
-    acknowledgements.acknowledge(effect, answer);
+    acknowledgements.acknowledge(effect);
     recovering |= acknowledgements.isBehind();
   }
 

@@ -6,14 +6,14 @@ import dev.semel.format.DueKind;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Sequences;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
-import dev.semel.outbox.effect.RestartCheck;
+import dev.semel.outbox.fate.CallFates;
+import dev.semel.outbox.fate.LostHistories;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.DestinationLimits;
@@ -41,7 +41,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +56,8 @@ final class QueueWiring {
   final boolean undeclared;
 
   final DestinationState destinationState;
+  final LostHistories histories;
+  final CallFates fates;
   final EffectTable table;
   final EffectReader reader;
   final StoredEffects stored;
@@ -79,7 +81,7 @@ final class QueueWiring {
       int number,
       AppliedDestination applied,
       boolean undeclared,
-      BiConsumer<OpenEffect, ServiceAnswer> onRecovered) {
+      Consumer<OpenEffect> onRecovered) {
     this.undeclared = undeclared;
     sequences = applied.sequences();
     inheritedThrough = sequences.issued();
@@ -100,7 +102,17 @@ final class QueueWiring {
             applied.record().receiver().store());
     destinationState = new DestinationState(ports, log, channel, address, applied.record());
 
-    RestartCheck restartCheck = new RestartCheck(view.restart(), ports, log, destinationState);
+    histories =
+        new LostHistories(
+            view.restart(),
+            view.doubts(),
+            log,
+            clock,
+            destinationState,
+            sequences,
+            inheritedThrough,
+            undeclared);
+    fates = new CallFates(ports, clock, destinationState, view.cancellations(), histories);
     MemoryShare share = new MemoryShare(view.memory(), view.queueCount());
     table = new EffectTable(view.commands(), view.named(), share);
 
@@ -124,14 +136,7 @@ final class QueueWiring {
             view.counters(),
             log,
             view.dueIndex().queue(DueKind.DEADLINE, number),
-            view.cancellations(),
-            view.doubts(),
-            destinationState,
-            sequences,
-            inheritedThrough,
-            restartCheck,
             progress,
-            this::reservedThrough,
             this::onNeverTaken);
     scheduler =
         new Scheduler(
@@ -150,7 +155,7 @@ final class QueueWiring {
             progress,
             acknowledgements,
             this::askAbout,
-            restartCheck,
+            fates,
             withdrawals);
 
     permits = new CallPermits(limiter, group, ports.nanos(), ports.busyNanos());
@@ -175,7 +180,7 @@ final class QueueWiring {
             destinationState,
             share,
             scheduler,
-            sequences::timesUncertain,
+            this::reservedThrough,
             () -> requireNonNull(fence).onInProgress(),
             onRecovered);
     protocol =
@@ -188,7 +193,8 @@ final class QueueWiring {
                 destinationState,
                 unanswered,
                 formerPrimaries,
-                restartCheck);
+                log,
+                fates);
     dispatcher =
         new Dispatcher(
             ports,
@@ -203,7 +209,7 @@ final class QueueWiring {
             scheduler,
             acknowledgements,
             view.ended(),
-            restartCheck);
+            fates);
   }
 
   private boolean askAbout(OpenEffect effect) {

@@ -1,7 +1,7 @@
 /**
  * A primary's open effects, with one queue for each destination. An effect waits in {@code
  * schedule}, is sent by {@code send} within the limits of {@code limit}, and is closed by {@code
- * close}.
+ * close}. Through {@code fate}, they all ask {@code dev.semel.calls} what may be done for it.
  */
 @NullMarked
 package dev.semel.outbox;

@@ -117,7 +117,10 @@ final class Moves {
           Violation.unless(scenario.mayNeed() != Need.NOTHING, Violation.NO_OPERATOR);
       case CallStep.Wait.OPERATOR ->
           Violation.unless(scenario.mayNeed() == Need.A_DECISION, Violation.NO_OPERATOR);
-      case CallStep.Action.HANDLE, CallStep.Wait.REPLY, CallStep.Wait.CLOCKS, CallStep.Wait.KEY_CLOCKS -> {}
+      case CallStep.Action.HANDLE,
+          CallStep.Wait.REPLY,
+          CallStep.Wait.CLOCKS,
+          CallStep.Wait.KEY_CLOCKS -> {}
     }
   }
 

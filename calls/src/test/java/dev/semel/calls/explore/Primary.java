@@ -1,15 +1,15 @@
 package dev.semel.calls.explore;
 
-import dev.semel.format.effect.EffectProgress;
-import dev.semel.calls.CallState.Doubt;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallEvent.Evidence;
 import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallState;
+import dev.semel.calls.CallState.Doubt;
 import dev.semel.calls.CallStep;
 import dev.semel.calls.CallTerms;
 import dev.semel.calls.CallTime;
 import dev.semel.calls.Protection;
+import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,8 @@ record Primary(Rules rules, Scenario scenario) {
   /** Begins a view from the row. */
   void inherit(World world) {
     Row row = world.row;
-    world.state = CallState.of(row.progress(), row.isRepeat(), isFenced() ? Doubt.UNANSWERED : Doubt.NONE);
+    world.state =
+        CallState.of(row.progress(), row.isRepeat(), isFenced() ? Doubt.UNANSWERED : Doubt.NONE);
     if (row.idInDoubt() == Row.Flag.SHARED_KEY) {
       apply(world, Fact.KEY_SHARED);
     }
@@ -130,7 +131,8 @@ record Primary(Rules rules, Scenario scenario) {
   void reload(World world) {
     Row row = world.row;
     boolean wasInDoubt = isFenced() && world.state.isInDoubt();
-    world.state = CallState.of(row.progress(), row.isRepeat(), wasInDoubt ? Doubt.UNANSWERED : Doubt.NONE);
+    world.state =
+        CallState.of(row.progress(), row.isRepeat(), wasInDoubt ? Doubt.UNANSWERED : Doubt.NONE);
     if (row.restart() != null) {
       apply(world, row.restart());
     }

@@ -1,7 +1,6 @@
 package dev.semel.outbox.close;
 
 import dev.semel.format.destination.Sequences;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Outcome;
@@ -129,21 +128,21 @@ public final class Acknowledgements {
   }
 
   /** Queues an answer for the effect's handler. */
-  public void acknowledge(OpenEffect effect, ServiceAnswer answer) {
-    begin(effect, answer);
+  public void acknowledge(OpenEffect effect) {
+    begin(effect);
     queue(effect, fresh);
   }
 
   /** Queues an answer that is in the log already for another run of its handler. */
-  public void retry(OpenEffect effect, ServiceAnswer answer) {
-    effect.handle(answer, /* again= */ true);
+  public void retry(OpenEffect effect) {
+    effect.handle(/* again= */ true);
     count(effect, 1);
     queue(effect, retries);
   }
 
   /** Moves an effect to the handling stage. The caller must then close or postpone it. */
-  public void begin(OpenEffect effect, ServiceAnswer answer) {
-    effect.handle(answer, /* again= */ false);
+  public void begin(OpenEffect effect) {
+    effect.handle(/* again= */ false);
     count(effect, 1);
   }
 

@@ -120,12 +120,6 @@ public final class DestinationState {
     return keyScope;
   }
 
-  /** Whether a key that was sent there is valid at the present address. A last slash is no move. */
-  public boolean isKeyScope(String other) {
-    String present = keyScope();
-    return present.equals(other) || present.equals(other + "/") || other.equals(present + "/");
-  }
-
   /**
    * Binds an address of older data, which may be empty or lack the account, to the present ones.
    * The release that stored no address sent no last slash.

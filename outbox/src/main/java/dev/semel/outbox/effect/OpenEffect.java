@@ -3,10 +3,12 @@ package dev.semel.outbox.effect;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallRules;
+import dev.semel.calls.CallState;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectProgress;
-import dev.semel.format.effect.EffectProgress.HeldRefusal;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Shape;
@@ -15,9 +17,9 @@ import dev.semel.primary.port.Destination;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open effect in memory, and the only owner of its state. Exactly one part of its destination
- * queue holds it at a time, and its {@link Stage} says which. The parts tell it what has happened,
- * and it halts the node if that cannot happen in its stage.
+ * An open effect in memory. Its {@link CallState} says what may become of it, and only {@link
+ * CallRules} changes that. Exactly one part of its destination queue holds it at a time, and its
+ * {@link Stage} says which. It halts the node at an event that cannot happen in either.
  */
 public final class OpenEffect {
 
@@ -41,9 +43,9 @@ public final class OpenEffect {
   /** Whether its service would act on a second call, so that a lost answer leaves it unknown. */
   public final boolean isUnrepeatable;
 
+  private CallState state;
   private EffectRow row;
   private boolean answered;
-  private boolean unknown;
   private long op;
   private int bytes;
   private Stage stage = Stage.NEW;
@@ -55,24 +57,32 @@ public final class OpenEffect {
 
   private boolean recovered;
   private boolean retriesHandler;
-  private @Nullable ServiceAnswer answer;
   private volatile long calledNanos;
-  private boolean repeatedInThisView;
   private String detail = "";
-  private Doubt doubt = Doubt.NONE;
   private boolean mayHaveBeenSeenUndone = true;
-  private long firstRefusalMillis;
-  private @Nullable HeldRefusal heldRefusal;
   private int[] rowHashes = NO_HASHES;
   private @Nullable LiveChain chain;
 
+  /** One that this view emits, with its first mark or with none, and that no lost history had. */
   public OpenEffect(DestinationState destinationState, long sequence, EffectRow row, long op) {
+    this(
+        destinationState,
+        sequence,
+        row,
+        op,
+        row.progress() instanceof EffectProgress.Marked mark
+            ? CallRules.after(CallState.UNSENT, new CallEvent.Marking(mark))
+            : CallState.UNSENT);
+  }
+
+  public OpenEffect(
+      DestinationState destinationState, long sequence, EffectRow row, long op, CallState state) {
+    this.state = state;
     this.destinationState = destinationState;
     this.sequence = sequence;
     this.row = row;
     this.op = op;
     answered = row.progress() instanceof EffectProgress.Answered;
-    unknown = row.progress() instanceof EffectProgress.Unknown;
     commandId = row.commandId();
     hasHandler = row.intent().hasHandler();
     hasTerms = row.intent().terms() != null;
@@ -82,10 +92,15 @@ public final class OpenEffect {
     Destination destination = destinationState.channel().destination();
     isUnrepeatable =
         destination.kind() != DestinationKind.FENCED && !destination.honoursKey(row.intent());
-    if (row.progress() instanceof EffectProgress.Marked mark) {
-      firstRefusalMillis = mark.firstRefusalMillis();
-      heldRefusal = mark.heldRefusal();
-    }
+  }
+
+  public CallState state() {
+    return state;
+  }
+
+  /** Tells the rules what has happened to its call. The caller logs its progress. */
+  public void tell(CallEvent event) {
+    state = CallRules.after(state, event);
   }
 
   /** Notes that this view has just emitted it. */
@@ -156,6 +171,7 @@ public final class OpenEffect {
   /** Counts an attempt. */
   public void startCall() {
     moveTo(Stage.IN_FLIGHT);
+    tell(CallEvent.Fact.SENT);
     reloaded = false;
     attempts++;
   }
@@ -175,29 +191,6 @@ public final class OpenEffect {
     attempts--;
   }
 
-  /** Notes a refusal that followed an attempt in doubt, at this group time. */
-  public void onDoubtfulRefusal(long clockMillis) {
-    expect(Stage.IN_FLIGHT);
-    firstRefusalMillis = firstRefusalMillis == 0 ? clockMillis : firstRefusalMillis;
-  }
-
-  /** Notes a refusal that is no verdict yet, because a lost history may have had a success. */
-  public void holdRefusal(ServiceAnswer refusal) {
-    expect(Stage.IN_FLIGHT);
-    heldRefusal =
-        heldRefusal == null ? new HeldRefusal(refusal, true) : heldRefusal.withNoMoreCalls();
-  }
-
-  /** Notes that its key no longer protects a call, so that a held refusal gets no replay. */
-  public void onKeyUnusable() {
-    heldRefusal = heldRefusal == null ? null : heldRefusal.withNoMoreCalls();
-  }
-
-  /** Null unless it has had such a refusal, no attempt is in doubt, and it has no outcome yet. */
-  public @Nullable HeldRefusal heldRefusal() {
-    return heldRefusal;
-  }
-
   public void backOff(long untilNanos) {
     moveTo(Stage.BACKING_OFF);
     dueNanos = untilNanos;
@@ -213,11 +206,10 @@ public final class OpenEffect {
     dueNanos = untilNanos;
   }
 
-  /** Takes the answer for its handler. {@code again} is whether that is a pending outcome. */
-  public void handle(ServiceAnswer given, boolean again) {
+  /** Goes to its handler. {@code again} is whether its answer is a pending outcome. */
+  public void handle(boolean again) {
     moveTo(Stage.HANDLING);
-    answer = given;
-    heldRefusal = null;
+    Invariant.check(state.phase() instanceof CallState.Answered, "a handler gets an answer");
     retriesHandler |= again;
   }
 
@@ -231,20 +223,6 @@ public final class OpenEffect {
     moveTo(Stage.CLOSED);
   }
 
-  /** An operator says that it has not acted, or may act again. */
-  public void onRepeated() {
-    expect(Stage.PARKED);
-    doubt = Doubt.NONE;
-    firstRefusalMillis = 0;
-    repeatedInThisView = true;
-  }
-
-  /** Its receiver lacks it, and takes no call of an earlier view any more. */
-  public void onFoundUntaken() {
-    expect(Stage.CHECKING);
-    doubt = Doubt.NONE;
-  }
-
   /** A take-over has found its answer at the receiver. */
   public void onRecovered(long nowNanos) {
     expect(Stage.CHECKING);
@@ -254,28 +232,6 @@ public final class OpenEffect {
 
   public boolean isRecovered() {
     return recovered;
-  }
-
-  /** Whether no attempt that has ended can have acted, and it has no outcome yet. */
-  public boolean isCertainlyUndone() {
-    return !isInDoubt() && !answered && answer == null && row.repeats() == 0;
-  }
-
-  public boolean awaitsWithdrawal() {
-    return hasTerms && isCertainlyUndone() && row.isCancelled();
-  }
-
-  /** Whether an operator wants it sent again, and no attempt since can have acted. */
-  public boolean isBeingRepeated() {
-    return row.repeats() > 0 && !isInDoubt() && !answered && answer == null;
-  }
-
-  /**
-   * Whether it was cancelled during such a repeat. It can then be neither sent nor withdrawn, and
-   * becomes unknown.
-   */
-  public boolean isRecalled() {
-    return hasTerms && isBeingRepeated() && row.isCancelledSinceItsRepeat();
   }
 
   /** Notes that an operator has been shown that it has not acted. */
@@ -298,7 +254,6 @@ public final class OpenEffect {
     row = next;
     hasTerms = next.intent().terms() != null;
     answered = next.progress() instanceof EffectProgress.Answered;
-    unknown = next.progress() instanceof EffectProgress.Unknown;
     op = nextOp;
   }
 
@@ -364,24 +319,15 @@ public final class OpenEffect {
 
   /** What its handler is to be given. Its call or a take-over must have found that. */
   public ServiceAnswer answer() {
-    return requireNonNull(answer);
+    return ((CallState.Answered) state.phase()).answer();
   }
 
   public long calledNanos() {
     return calledNanos;
   }
 
-  /** Whether an operator has had it sent again since this primary loaded it. */
-  public boolean wasRepeatedInThisView() {
-    return repeatedInThisView;
-  }
-
   public String detail() {
     return detail;
-  }
-
-  public Doubt doubt() {
-    return doubt;
   }
 
   /**
@@ -390,11 +336,6 @@ public final class OpenEffect {
    */
   public boolean mayHaveBeenSeenUndone() {
     return mayHaveBeenSeenUndone;
-  }
-
-  /** The group time of the first refusal that followed an attempt in doubt, or 0. */
-  public long firstRefusalMillis() {
-    return firstRefusalMillis;
   }
 
   /** The hashes of rows that its handler is likely to read. They are only a hint. */
@@ -427,8 +368,7 @@ public final class OpenEffect {
 
   /** Makes sure that a cancellation in the open entry is followed by no first call. */
   public void callOff() {
-    if ((isCertainlyUndone() || isBeingRepeated())
-        && (stage == Stage.MARKING || stage == Stage.IN_FLIGHT)) {
+    if (!state.isInDoubt() && (stage == Stage.MARKING || stage == Stage.IN_FLIGHT)) {
       destinationState.callOff(sequence);
     }
   }
@@ -438,15 +378,7 @@ public final class OpenEffect {
     return destinationState.channel().number();
   }
 
-  public boolean isInDoubt() {
-    return doubt != Doubt.NONE;
-  }
-
-  public void addDoubt(Doubt more) {
-    doubt = more.compareTo(doubt) > 0 ? more : doubt;
-    heldRefusal = isInDoubt() ? null : heldRefusal;
-  }
-
+  /** Whether its answer is in the log. */
   public boolean isAnswered() {
     return answered;
   }
@@ -457,11 +389,11 @@ public final class OpenEffect {
   }
 
   public boolean isUnknown() {
-    return unknown;
+    return state.phase() instanceof CallState.Unknown;
   }
 
   public boolean needsOperator() {
-    return isKeptRefusal() || unknown;
+    return isKeptRefusal() || isUnknown();
   }
 
   public EffectId id() {

@@ -2,7 +2,6 @@ package dev.semel.outbox.effect;
 
 import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.effect.EffectProgress;
-import dev.semel.format.effect.EffectProgress.HeldRefusal;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.state.DecisionLog;
@@ -92,12 +91,13 @@ public final class ProgressLog {
     long noWaitMillis = effect.keepsFailing() ? EffectProgress.DUE_AT_ONCE : 0;
     EffectProgress logged = effect.row().progress();
     EffectProgress next =
-        afterAttempts(
-            effect, retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : noWaitMillis);
+        effect
+            .state()
+            .progress(retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : noWaitMillis);
     if (next.equals(logged)) {
       return;
     }
-    if (retryAfterMillis > 0 || !afterAttempts(effect, 0).equals(logged)) {
+    if (retryAfterMillis > 0 || !effect.state().progress(0).equals(logged)) {
       amend(effect, next);
     } else if (log.hasRoom()) {
       // All that is new is that it keeps failing. Its next failure would say so again, so neither a
@@ -111,20 +111,21 @@ public final class ProgressLog {
 
   /** Takes back a mark whose call has not been made, in the entry that is being decided. */
   public void unmarkWithinDecision(OpenEffect effect) {
-    amendWithinDecision(effect, effect.row().with(afterAttempts(effect, 0)));
+    amendWithinDecision(effect, effect.row().with(effect.state().progress(0)));
   }
 
-  private static EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
-    if (effect.row().progress() instanceof EffectProgress.Marked mark) {
-      HeldRefusal refusal = effect.heldRefusal();
-      if (refusal != null) {
-        return mark.holding(refusal, dueMillis);
-      } else if (effect.isInDoubt()) {
-        boolean rejected = effect.doubt() == Doubt.REJECTED;
-        return mark.withAttempts(rejected, effect.firstRefusalMillis(), dueMillis);
-      }
+  /**
+   * Logs an effect's state unless its row says that already, and returns whether it did. A wait
+   * that its service has asked for stays.
+   */
+  public boolean logState(OpenEffect effect) {
+    EffectProgress logged = effect.row().progress();
+    EffectProgress next = effect.state().progress(EffectProgress.dueMillisOf(logged));
+    if (next.equals(logged)) {
+      return false;
     }
-    return new EffectProgress.Plain(dueMillis);
+    amend(effect, next);
+    return true;
   }
 
   /** What is left of the wait that the effect's service has asked for. */
@@ -148,7 +149,8 @@ public final class ProgressLog {
   }
 
   public void onClosed(OpenEffect effect) {
-    if (effect.isAnswered() || effect.isUnknown()) {
+    // The row is out of the cache. It can be unknown only if an operator has given a doubt up.
+    if (effect.isAnswered() || effect.state().isInDoubt()) {
       count(effect.row(), -1);
     }
   }

@@ -4,26 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
 import dev.semel.base.LogLimiter;
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallEvent.Fact;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep;
+import dev.semel.calls.CallStep.Action;
+import dev.semel.calls.CallStep.Park;
+import dev.semel.calls.CallStep.Wait;
 import dev.semel.format.DueKind;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
-import dev.semel.format.destination.Hold;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RangeList;
-import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.Stage;
-import dev.semel.outbox.effect.StoppedCalls;
+import dev.semel.outbox.fate.CallFates;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.StoredEffects.Place;
 import dev.semel.outbox.withdraw.Withdrawals;
-import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -61,6 +64,8 @@ public final class Scheduler {
    */
   private static final long LONGEST_INDEXED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  private static final String SET_THE_CLOCKS = "; set them, or start the absent nodes";
+
   private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -88,7 +93,7 @@ public final class Scheduler {
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
 
-  private final RestartCheck restartCheck;
+  private final CallFates fates;
   private final Withdrawals withdrawals;
 
   private final LogLimiter refusalWarnings = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
@@ -110,7 +115,7 @@ public final class Scheduler {
       ProgressLog progress,
       Acknowledgements acknowledgements,
       Predicate<OpenEffect> askAbout,
-      RestartCheck restartCheck,
+      CallFates fates,
       Withdrawals withdrawals) {
     this.ports = ports;
     this.window = limits.window();
@@ -124,7 +129,7 @@ public final class Scheduler {
     this.progress = progress;
     this.acknowledgements = acknowledgements;
     this.askAbout = askAbout;
-    this.restartCheck = restartCheck;
+    this.fates = fates;
     this.withdrawals = withdrawals;
     trimDueNanos = ports.nanos();
     outcomes = newQueue.apply(DueKind.OUTCOME);
@@ -169,16 +174,13 @@ public final class Scheduler {
 
   public void backOff(OpenEffect effect, long nanos) {
     table.recount(effect); // Its row may have gained or lost a held refusal.
-    effect.backOff(ports.nanos() + (effect.awaitsWithdrawal() ? 0 : nanos));
+    effect.backOff(ports.nanos() + (fates.isCalledOff(effect) ? 0 : nanos));
     queueOf(effect).add(effect);
   }
 
   /** Queues an effect of an earlier view, once the wait that its service asked for is over. */
   public void queueInherited(OpenEffect effect) {
-    if (effect.stage() == Stage.CHECKING) {
-      withdrawals.onUntaken(effect);
-    }
-    if (effect.attempts() > 0 || effect.awaitsWithdrawal()) {
+    if (effect.attempts() > 0 || fates.isCalledOff(effect)) {
       awaitRetry(effect);
     } else {
       ready.addOld(effect);
@@ -196,19 +198,31 @@ public final class Scheduler {
 
   /** Tries the call or the handler of an effect again. */
   public void resume(OpenEffect effect) {
-    if (effect.row().progress() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
-      acknowledgements.retry(effect, answer);
+    if (effect.isAnswered()) {
+      acknowledgements.retry(effect);
     } else if (!askAbout.test(effect)) {
       ready.addRetry(effect);
     }
   }
 
-  /** Logs that an effect needs an operator, and parks it. */
-  public void makeUnknown(OpenEffect effect, String why) {
+  /** Takes a step that makes an effect unknown. */
+  public void makeUnknown(OpenEffect effect, Park reason) {
+    String why = reason == Park.KEY_MOVED ? whyMoved(effect) : reason.text();
+    effect.tell(new CallEvent.Parked(reason));
+    onUnknown(effect, why);
+  }
+
+  private String whyMoved(OpenEffect effect) {
+    String first = requireNonNull(effect.state().mark()).address();
+    return first.startsWith(destinationState.channel().address().replaceFirst("/$", ""))
+        ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
+        : "it was first tried at " + first + ", and its key means nothing elsewhere";
+  }
+
+  /** Logs that the rules have made an effect unknown, and parks it for an operator. */
+  public void onUnknown(OpenEffect effect, String why) {
+    Invariant.check(effect.isUnknown(), "only the rules make an effect unknown");
     progress.amend(effect, new EffectProgress.Unknown(why));
-    if (!effect.isInDoubt()) {
-      effect.addDoubt(Doubt.UNANSWERED);
-    }
     park(effect);
     String name = destinationState.record().name();
     ports.warn("effect " + effect + " for " + name + " is unknown: " + why, null);
@@ -226,7 +240,9 @@ public final class Scheduler {
     progress.amendWithinDecision(
         effect, effect.row().withoutOnceName().refused(effect.answer(), keepsBodies));
     effect.close();
-    OpenEffect kept = new OpenEffect(destinationState, effect.sequence, effect.row(), effect.op());
+    CallState state = fates.histories().resumed(effect.row(), null);
+    OpenEffect kept =
+        new OpenEffect(destinationState, effect.sequence, effect.row(), effect.op(), state);
     table.add(kept);
     park(kept);
     table.counts().closed++;
@@ -247,44 +263,22 @@ public final class Scheduler {
   /** Removes an effect that is backing off or parked, because an operator is acting on it. */
   public void release(OpenEffect effect) {
     Invariant.check(
-        parked.remove(effect) || queueOf(effect).remove(effect),
+        parked.remove(effect) || queues.stream().anyMatch(queue -> queue.remove(effect)),
         "the scheduler holds each effect that is set aside");
   }
 
-  /** Whether an effect must not be sent, because it waits for an operator or is to be withdrawn. */
-  private boolean mustWait(OpenEffect effect) {
-    return withdrawals.stops(effect) || restartCheck.holds(effect);
-  }
-
   /**
-   * The one test of whether an effect may be marked or sent. If the answer changes once a sender
-   * has the call, {@link StoppedCalls} tells it so.
+   * Logs that an effect is cancelled. If it gets no further call, it waits for no turn or retry.
    */
-  public boolean mayStart(OpenEffect effect) {
-    return !destinationState.holds().stop(Hold.Scope.EFFECTS) && !mustWait(effect);
-  }
-
-  public CallStop stopOf(OpenEffect effect) {
-    return withdrawals.stopOf(effect);
-  }
-
-  /** Logs that an effect is cancelled. If it can be withdrawn, it waits for no turn or retry. */
   public void cancel(OpenEffect effect) {
     effect.callOff();
-    if (effect.stage() == Stage.BACKING_OFF && effect.isCertainlyUndone()) {
+    withdrawals.cancel(effect);
+    if (effect.stage() == Stage.QUEUED && fates.isCalledOff(effect)) {
+      ready.withdraw(effect);
+      backOff(effect, 0);
+    } else if (effect.stage() == Stage.BACKING_OFF && fates.isCalledOff(effect)) {
       release(effect);
-      withdrawals.cancel(effect);
-      effect.waitOn(ports.nanos());
-      outcomes.add(effect);
-    } else {
-      withdrawals.cancel(effect);
-      if (effect.stage() == Stage.QUEUED && (effect.awaitsWithdrawal() || effect.isRecalled())) {
-        ready.withdraw(effect);
-        backOff(effect, 0);
-      } else if (effect.stage() == Stage.BACKING_OFF && effect.isRecalled()) {
-        release(effect);
-        waitOn(effect, 0);
-      }
+      waitOn(effect, 0);
     }
   }
 
@@ -292,30 +286,68 @@ public final class Scheduler {
   public void resumeDue(long nowNanos) {
     for (RetryQueue queue : queues) {
       for (OpenEffect effect; hasRoomAfter(queue, 0) && (effect = queue.poll(nowNanos)) != null; ) {
-        passOn(effect, queue, nowNanos);
+        passOn(effect);
       }
     }
   }
 
   /** The same for an effect that has just been loaded because it is due. */
   public void resumeLoaded(OpenEffect effect) {
-    long nowNanos = ports.nanos();
-    effect.backOff(nowNanos);
-    passOn(effect, queueOf(effect), nowNanos);
+    effect.backOff(ports.nanos());
+    passOn(effect);
   }
 
-  private void passOn(OpenEffect effect, RetryQueue queue, long nowNanos) {
-    if (restartCheck.believesRefusal(effect)) {
-      acknowledgements.acknowledge(effect, requireNonNull(effect.heldRefusal()).answer());
-    } else if (effect.isRecalled()) {
-      makeUnknown(
-          effect, "it was cancelled before its repeat was sent, and may have acted earlier");
-    } else if (withdrawals.tryWithdraw(effect) || !mustWait(effect)) {
+  /**
+   * Takes the step of an effect that is due, if that needs no call. A step that depends on this
+   * node's settings waits for the call's turn, so a paused or undeclared destination takes none.
+   */
+  private void passOn(OpenEffect effect) {
+    CallStep step = fates.next(effect);
+    // The row of a cancelled effect is about to say so, and must before the effect ends.
+    boolean isCancelled = effect.hasTerms && effect.row().isCancelled();
+    if (step == Action.BELIEVE && !destinationState.mayLogBeBehind()) {
+      effect.tell(Fact.BELIEVED);
+      acknowledgements.acknowledge(effect);
+    } else if (step == Action.WITHDRAW
+        && isCancelled
+        && log.hasRoom()
+        && !destinationState.mayLogBeBehind()) {
+      withdrawals.withdraw(effect);
       resume(effect);
+    } else if (step == Park.RECALLED && isCancelled) {
+      makeUnknown(effect, Park.RECALLED);
     } else {
-      withdrawals.explainWait(effect);
-      effect.waitOn(nowNanos + SECOND_NANOS);
-      queue.add(effect);
+      waitOrResume(effect, step);
+    }
+  }
+
+  private void waitOrResume(OpenEffect effect, CallStep step) {
+    switch (step) {
+      case Action.BELIEVE, Action.WITHDRAW, Park.RECALLED -> {}
+      case Wait.RELEASE -> effect.explain(fates.histories().awaitRelease());
+      case Wait.CLOCKS ->
+          effect.explain(
+              "the clocks of the group's nodes do not show whether its deadline has passed"
+                  + SET_THE_CLOCKS);
+      default -> {
+        resume(effect);
+        return;
+      }
+    }
+    waitOn(effect, SECOND_NANOS);
+  }
+
+  /** Takes an effect whose turn has come, and whose step is no call. */
+  public void onNoCall(OpenEffect effect, CallStep step) {
+    switch (step) {
+      case Park reason when reason != Park.RECALLED -> makeUnknown(effect, reason);
+      case Wait.KEY_CLOCKS -> {
+        effect.explain(
+            "the clocks of the group's nodes do not show that its key is still young"
+                + SET_THE_CLOCKS);
+        backOff(effect, SECOND_NANOS);
+      }
+      default -> backOff(effect, 0);
     }
   }
 
@@ -397,7 +429,7 @@ public final class Scheduler {
   }
 
   private RetryQueue queueOf(OpenEffect effect) {
-    return effect.isAnswered() || effect.awaitsWithdrawal()
+    return effect.isAnswered() || fates.isCalledOff(effect)
         ? outcomes
         : effect.keepsFailing() || effect.hasWaitedInLine() ? lateRetries : earlyRetries;
   }
@@ -406,8 +438,9 @@ public final class Scheduler {
     if (!log.hasRoomForFreeing() || !spill(effect, Place.SET_ASIDE)) {
       return false;
     }
-    if (effect.hasTerms && effect.isCertainlyUndone()) {
-      stored.noteUndone(effect.sequence);
+    if (destinationState.record().kind() == DestinationKind.FENCED
+        && effect.state().phase() == CallState.Open.WAITING) {
+      stored.noteDoubt(effect.sequence, effect.state().doubt());
     }
     RetryQueue queue = queueOf(effect);
     long waitNanos = effect.stage() == Stage.BACKING_OFF ? effect.dueNanos() - ports.nanos() : 0;

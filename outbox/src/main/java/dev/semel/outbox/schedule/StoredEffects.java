@@ -3,6 +3,7 @@ package dev.semel.outbox.schedule;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.base.Invariant;
+import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.CommandId;
 import dev.semel.format.Range;
 import dev.semel.format.destination.SequenceSet;
@@ -61,11 +62,8 @@ public final class StoredEffects {
   private final Long2IntAVLTreeMap bySecond = new Long2IntAVLTreeMap();
   private final Long2IntAVLTreeMap withHandlerBySecond = new Long2IntAVLTreeMap();
 
-  /**
-   * The effects that were set aside while they could still be withdrawn. A fenced row cannot show
-   * that.
-   */
-  private final Roaring64NavigableMap undone = new Roaring64NavigableMap();
+  /** The fenced effects that were set aside with a doubt other than the one that a row implies. */
+  private final Map<Doubt, Roaring64NavigableMap> doubts = new EnumMap<>(Doubt.class);
 
   private boolean surveysNewest;
 
@@ -118,15 +116,21 @@ public final class StoredEffects {
     count(place, commandId, hasHandler, 1);
   }
 
-  void noteUndone(long sequence) {
-    undone.addLong(sequence);
+  void noteDoubt(long sequence, Doubt doubt) {
+    if (doubt != Doubt.UNANSWERED) {
+      doubts.computeIfAbsent(doubt, _ -> new Roaring64NavigableMap()).addLong(sequence);
+    }
   }
 
-  /** Whether an effect that is being loaded had certainly not acted when it was set aside. */
-  public boolean takeUndone(long sequence) {
-    boolean was = undone.contains(sequence);
-    undone.removeLong(sequence);
-    return was;
+  /** The doubt that was noted of an effect which is being loaded, or null. */
+  public @Nullable Doubt takeDoubt(long sequence) {
+    for (Map.Entry<Doubt, Roaring64NavigableMap> each : doubts.entrySet()) {
+      if (each.getValue().contains(sequence)) {
+        each.getValue().removeLong(sequence);
+        return each.getKey();
+      }
+    }
+    return null;
   }
 
   /** Removes an effect that has been loaded or has turned out closed, and returns where it was. */

@@ -1,40 +1,31 @@
 package dev.semel.outbox.send;
 
 import dev.semel.format.effect.EffectProgress;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import org.jspecify.annotations.Nullable;
 
-/** The rules for calling one kind of destination, and for judging the results. */
+/** How one kind of destination is called, and how its replies read as events for the rules. */
 public interface CallProtocol {
-  /** What the result of an attempt means for its effect. */
-  sealed interface Verdict {}
+  /** What an attempt says about the service's health. */
+  enum Sign {
+    WELL,
+    FAILING,
+    NONE
+  }
 
-  /** The service's own final word. */
-  record Final(ServiceAnswer answer) implements Verdict {}
+  /** What an attempt means for pacing and for operators. Its effect's state says what follows. */
+  record Attempt(Sign sign, String why, long retryAfterMillis) {
+    static final Attempt ANSWERED = new Attempt(Sign.WELL, "", 0);
 
-  /**
-   * The effect stays open, and may safely be sent again.
-   *
-   * @param failed whether the attempt says something about the service's health
-   */
-  record Again(String why, boolean failed, long retryAfterMillis) implements Verdict {}
-
-  /**
-   * The effect may have happened, and no further attempt is both safe and useful.
-   *
-   * @param isPending whether the service has run the call, and only its result is still open
-   */
-  record Unknown(String why, boolean isPending) implements Verdict {
-    Unknown(String why) {
-      this(why, false);
+    static Attempt neutral(String why) {
+      return new Attempt(Sign.NONE, why, 0);
     }
 
-    Unknown because(String more) {
-      return more.isEmpty() ? this : new Unknown(why + ": " + more, isPending);
+    static Attempt failed(String why, long retryAfterMillis) {
+      return new Attempt(Sign.FAILING, why, retryAfterMillis);
     }
   }
 
@@ -54,13 +45,10 @@ public interface CallProtocol {
   /** The mark that must commit before an effect's call, or null if this kind needs none. */
   EffectProgress.@Nullable Marked mark();
 
-  /** Why sending the effect could now repeat its action, or null. */
-  @Nullable String hazard(OpenEffect effect);
-
   EffectCall call(OpenEffect effect, CallStop stop);
 
-  /** Judges a result with the effect's history, to which it adds any new doubt. */
-  Verdict judge(OpenEffect effect, Result.OfSend result);
+  /** Tells an effect how its attempt has ended. */
+  Attempt onResult(OpenEffect effect, Result.OfSend result);
 
   /** Whether the service is sure to give a final answer again, without acting again. */
   boolean keepsAnswers();

@@ -1,16 +1,21 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep;
+import dev.semel.format.destination.Hold;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.fate.CallFates;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.FailedCall;
 import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.send.CallProtocol.Attempt;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.report.Counters;
@@ -19,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Acts on the {@link CallProtocol}'s verdict on each call: acknowledges, retries or parks the
- * effect, and tells the limits how the call went.
+ * Passes on each effect whose call has ended, as its new state asks: to its handler, a retry or an
+ * operator. It also tells the limits how the call went.
  *
  * @param awaitMark takes an effect whose attempt has a second half
  */
@@ -30,6 +35,7 @@ record CallVerdicts(
     DestinationState destinationState,
     CallPermits permits,
     CallProtocol protocol,
+    CallFates fates,
     ReadyQueues ready,
     ProgressLog progress,
     Scheduler scheduler,
@@ -46,39 +52,35 @@ record CallVerdicts(
     if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
       counters.count(Event.CALL_DUPLICATE);
     }
-    switch (protocol.judge(effect, result)) {
-      case CallProtocol.Final(ServiceAnswer answer) -> {
-        countAnswer(effect, nowNanos);
-        acknowledgements.acknowledge(effect, answer.bounded());
-      }
-      case CallProtocol.Again again -> {
-        destinationState.lastReplies().add(effect.sequence, result);
-        boolean goesOn = result instanceof Result.Reserved && scheduler.mayStart(effect);
-        if (again.failed()) {
-          countFailure(effect, result, again.retryAfterMillis() == 0, nowNanos);
-        } else if (!goesOn) {
-          permits.release(effect.heldPermit());
-        }
-        if (goesOn) {
-          permits.onSecondCall();
-          awaitMark.accept(effect); // It keeps its slot for the second half of the attempt.
-        } else if (result instanceof Result.LeaseExpired && effect.attempts() <= PROMPT_ATTEMPTS) {
-          retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
-        } else {
-          backOff(effect, again.why(), again.retryAfterMillis());
-        }
-      }
-      case CallProtocol.Unknown(String why, boolean isPending) -> {
-        destinationState.lastReplies().add(effect.sequence, result);
-        if (result instanceof Result.Unsent) {
-          permits.release(effect.heldPermit());
-        } else if (isPending) {
-          countAnswer(effect, nowNanos);
-        } else {
-          countFailure(effect, result, false, nowNanos);
-        }
-        scheduler.makeUnknown(effect, why);
-      }
+    Attempt attempt = protocol.onResult(effect, result);
+    if (effect.state().phase() instanceof CallState.Answered) {
+      countAnswer(effect, nowNanos);
+      acknowledgements.acknowledge(effect);
+      return;
+    }
+    destinationState.lastReplies().add(effect.sequence, result);
+    CallStep step = fates.next(effect);
+    if (result instanceof Result.Reserved
+        && step == CallStep.Action.SEND
+        && !destinationState.holds().stop(Hold.Scope.EFFECTS)) {
+      permits.onSecondCall();
+      awaitMark.accept(effect); // It keeps its slot for the second half of the attempt.
+      return;
+    } else if (step == CallStep.Park.NO_KEY) {
+      effect.tell(new CallEvent.Parked(CallStep.Park.NO_KEY));
+    }
+    boolean retriedSoon = !effect.isUnknown() && attempt.retryAfterMillis() == 0;
+    switch (attempt.sign()) {
+      case WELL -> countAnswer(effect, nowNanos);
+      case FAILING -> countFailure(effect, result, retriedSoon, nowNanos);
+      case NONE -> permits.release(effect.heldPermit());
+    }
+    if (effect.isUnknown()) {
+      scheduler.onUnknown(effect, attempt.why());
+    } else if (result instanceof Result.LeaseExpired && effect.attempts() <= PROMPT_ATTEMPTS) {
+      retryAfter(effect, attempt.why(), 0, 0); // It waits for the renewal instead.
+    } else {
+      backOff(effect, attempt.why(), attempt.retryAfterMillis());
     }
   }
 

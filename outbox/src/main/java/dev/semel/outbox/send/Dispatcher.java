@@ -1,6 +1,11 @@
 package dev.semel.outbox.send;
 
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep;
+import dev.semel.calls.CallStep.Action;
 import dev.semel.format.destination.DestinationKind;
+import dev.semel.format.destination.Hold;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
@@ -11,8 +16,9 @@ import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
-import dev.semel.outbox.effect.RestartCheck;
 import dev.semel.outbox.effect.Stage;
+import dev.semel.outbox.effect.StoppedCalls;
+import dev.semel.outbox.fate.CallFates;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.Line;
 import dev.semel.outbox.limit.MemoryShare;
@@ -20,6 +26,7 @@ import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.ReadyQueues;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
@@ -71,7 +78,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final MemoryShare memory;
   private final EffectTable table;
   private final EndedCalls ended;
-  private final RestartCheck restartCheck;
+  private final CallFates fates;
   private final SpooledAnswers spooled;
   private final EffectCounts counts;
 
@@ -106,7 +113,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       Scheduler scheduler,
       Acknowledgements acknowledgements,
       EndedCalls ended,
-      RestartCheck restartCheck) {
+      CallFates fates) {
     this.progress = progress;
     this.scheduler = scheduler;
     this.acknowledgements = acknowledgements;
@@ -123,7 +130,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.memory = table.memory();
     this.table = table;
     this.ended = ended;
-    this.restartCheck = restartCheck;
+    this.fates = fates;
 
     this.verdicts =
         new CallVerdicts(
@@ -132,6 +139,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
             destinationState,
             permits,
             protocol,
+            fates,
             ready,
             progress,
             scheduler,
@@ -249,21 +257,28 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   public void liftUnusedMarks() {
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();
-      permits.release(effect.heldPermit());
+      giveUpAttempt(effect);
       progress.betweenAttempts(effect, 0);
       ready.addRetry(effect);
     }
   }
 
+  /** Ends an attempt whose call has not been made. The caller logs the effect's progress. */
+  private void giveUpAttempt(OpenEffect effect) {
+    permits.release(effect.heldPermit());
+    if (effect.state().phase() == CallState.Open.MARKED) {
+      effect.tell(CallEvent.Fact.NOTHING_DONE);
+    }
+  }
+
   /** An unused mark goes with the cancellation, or the next primary would take it for a call. */
   private void callOff(OpenEffect effect) {
-    boolean isMarking = effect.stage() == Stage.MARKING;
-    if (isMarking && effect.row().progress() instanceof EffectProgress.Marked) {
-      progress.unmarkWithinDecision(effect);
-    }
-    if (isMarking) {
+    if (effect.stage() == Stage.MARKING) {
       marking.removeLastOccurrence(effect);
-      permits.release(effect.heldPermit());
+      giveUpAttempt(effect);
+      if (effect.row().progress() instanceof EffectProgress.Marked) {
+        progress.unmarkWithinDecision(effect);
+      }
       scheduler.backOff(effect, 0);
     } else {
       destinationState.stoppedCalls().add(effect.sequence);
@@ -277,7 +292,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   public EffectProgress.@Nullable Marked markAtOnce(EffectRow row, long nowNanos) {
     Terms terms = row.intent().terms();
     boolean free =
-        !restartCheck.covers(row)
+        !fates.histories().mayHaveSent(row)
             && (terms == null || !ports.isOverdue(terms))
             && nowNanos - heldUntilNanos >= 0
             && permits.isFree(used())
@@ -318,6 +333,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return false;
     }
     OpenEffect effect = ready.take(permit.line(), scarce);
+    CallStep step = fates.next(effect);
+    if (step != Action.MARK && step != Action.SEND) {
+      permits.release(permit);
+      scheduler.onNoCall(effect, step);
+      return true;
+    }
     long waitNanos = waitNanos(effect, nowNanos);
     if (waitNanos != MAY_START) {
       permits.release(permit);
@@ -325,21 +346,20 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return true;
     }
     effect.onPermitted(permit);
-    EffectProgress logged = effect.row().progress();
-    EffectProgress mark =
-        logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : firstMark(effect);
-    if (mark == null || mark.equals(logged)) {
-      send(effect);
-    } else {
-      progress.amend(effect, mark);
-      awaitMark(effect);
+    if (step == Action.MARK) {
+      fates.mark(effect);
+      if (progress.logState(effect)) {
+        awaitMark(effect);
+        return true;
+      }
     }
+    send(effect);
     return true;
   }
 
   /** How long the effect whose turn it is must back off, or {@link #MAY_START}. */
   private long waitNanos(OpenEffect effect, long nowNanos) {
-    if (!scheduler.mayStart(effect)) {
+    if (isHeld()) {
       return 0;
     } else if (effect.isUnrepeatable && holdsUnrepeatable(nowNanos)) {
       return HOLD_NANOS;
@@ -354,28 +374,20 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return effect.isUnrepeatable && destinationState.address().whyOpen() != null;
   }
 
-  private EffectProgress.@Nullable Marked firstMark(OpenEffect effect) {
-    EffectProgress.Marked mark = protocol.mark();
-    return mark == null ? null : restartCheck.backdate(effect, mark);
+  private boolean isHeld() {
+    return destinationState.holds().stop(Hold.Scope.EFFECTS);
   }
 
+  /** If the rules' answer changes once a sender has the call, {@link #stopOf} tells it so. */
   private void send(OpenEffect effect) {
-    String hazard = protocol.hazard(effect);
-    if (hazard != null
-        || !scheduler.mayStart(effect)
+    if (fates.next(effect) != Action.SEND
+        || isHeld()
         || (effect.isUnrepeatable && holdsUnrepeatable(ports.nanos()))
         // The trial is taken last, so that a mark which is lifted unused does not spend it.
         || (isCostlyTrial(effect) && !destinationState.address().takeCostlyTrial(ports.nanos()))) {
-      permits.release(effect.heldPermit());
-      if (hazard != null && effect.isInDoubt()) {
-        scheduler.makeUnknown(effect, hazard);
-      } else {
-        if (hazard != null) {
-          effect.onKeyUnusable();
-        }
-        progress.betweenAttempts(effect, 0);
-        scheduler.backOff(effect, 0);
-      }
+      giveUpAttempt(effect);
+      progress.betweenAttempts(effect, 0);
+      scheduler.backOff(effect, 0);
       return;
     }
     effect.startCall();
@@ -383,9 +395,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     unrepeatableInFlight += effect.isUnrepeatable ? 1 : 0;
     counts.sent++;
     memory.addActive(effect.bytes());
-    ports
-        .sender()
-        .send(destinationState.channel(), protocol.call(effect, scheduler.stopOf(effect)), this);
+    ports.sender().send(destinationState.channel(), protocol.call(effect, stopOf(effect)), this);
+  }
+
+  private CallStop stopOf(OpenEffect effect) {
+    Terms deadline = fates.deadlineOf(effect);
+    StoppedCalls stopped = destinationState.stoppedCalls();
+    return deadline == null ? stopped : stopped.orOverdue(ports, deadline);
   }
 
   /**

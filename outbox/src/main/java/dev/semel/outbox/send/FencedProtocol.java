@@ -1,5 +1,8 @@
 package dev.semel.outbox.send;
 
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallEvent.Fact;
+import dev.semel.calls.CallStep.Park;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
@@ -9,7 +12,6 @@ import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.ClosedReports;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.primary.port.CallStop;
@@ -25,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Calls a receiver that speaks the fenced protocol. It raises the fence, renews the {@link Lease},
@@ -56,9 +57,6 @@ public final class FencedProtocol implements CallProtocol {
 
   /** From then on the receiver takes no call of an earlier view. */
   private long earlierViewsEndNanos;
-
-  /** The open effects of which the receiver has said once that they are closed. */
-  private final Roaring64NavigableMap saidClosed = new Roaring64NavigableMap();
 
   private final Lease lease;
   private final ClosedReports reports;
@@ -250,11 +248,6 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   @Override
-  public @Nullable String hazard(OpenEffect effect) {
-    return null;
-  }
-
-  @Override
   public EffectCall call(OpenEffect effect, CallStop stop) {
     effect.onCalled(ports.nanos());
     ReceiverTime until = Objects.requireNonNull(lease.until());
@@ -276,71 +269,71 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   @Override
-  public Verdict judge(OpenEffect effect, Result.OfSend result) {
+  public Attempt onResult(OpenEffect effect, Result.OfSend result) {
     if (reservationCheck.onResult(effect.sequence, effect.calledNanos(), result)) {
       destinationState.onReply();
-      return new Again("the receiver must show that a reservation waits for its count", false, 0);
+      effect.tell(Fact.NOTHING_DONE);
+      return Attempt.neutral("the receiver must show that a reservation waits for its count");
     }
     switch (result) {
       case Result.Accepted accepted -> {
         destinationState.onReply();
         restoreCheck.onAccepted(effect.sequence);
-        return new Final(accepted.answer());
+        effect.tell(new CallEvent.Verdict(accepted.answer().bounded()));
+        return Attempt.ANSWERED;
       }
       case Result.InProgress _ -> {
         destinationState.onReply();
         onInProgress();
-        mayBeWorkingOn(effect);
-        return new Again("in progress at the receiver", false, 0);
+        onEnded(effect, /* mayBeRunning= */ true);
+        return Attempt.neutral("in progress at the receiver");
       }
       case Result.Reserved(long reservations) -> {
         destinationState.onReply();
         effect.onReserved(restoreCheck.onReserved(reservations));
-        return new Again("the receiver has reserved it, and acts on the next call", false, 0);
+        effect.tell(Fact.NOTHING_DONE);
+        return Attempt.neutral("the receiver has reserved it, and acts on the next call");
       }
       case Result.LeaseExpired _ -> {
         lease.onRefused(effect.calledNanos());
         // A proxy may have sent a copy elsewhere, which the next renewal will cover.
-        mayBeWorkingOn(effect);
-        return new Again("it reached the receiver after its lease had run out", false, 0);
-      }
-      case Result.Closed _ when !saidClosed.contains(effect.sequence) -> {
-        // A later view may have closed the effect while the call ran. If so, a second call is
-        // rejected as stale, so the alarm is raised only if the receiver says "closed" twice.
-        saidClosed.addLong(effect.sequence);
-        effect.addDoubt(Doubt.UNANSWERED);
-        return new Again("the receiver says that its ID is closed", false, 0);
+        onEnded(effect, /* mayBeRunning= */ true);
+        return Attempt.neutral("it reached the receiver after its lease had run out");
       }
       case Result.Closed _ -> {
-        saidClosed.removeLong(effect.sequence);
-        // After a restore it is no surprise: the lost part of the log has closed the effect.
-        if (!doubts.covers(effect.row())) {
-          destinationState.haltForRollback(
-              "the receiver says that an open effect is closed: " + effect);
-        }
-        return new Unknown(
-            sequences.timesUncertain(effect.sequence) > 0
-                ? TakeOver.ID_TAKEN
-                : "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused");
+        effect.tell(Fact.ID_CLOSED);
+        return effect.isUnknown()
+            ? onClosed(effect)
+            : Attempt.neutral("the receiver says that its ID is closed");
       }
       case Result.Failure failure -> {
         noteIfRejected(failure);
         Result.Failed failed = failure instanceof Result.Failed each ? each : null;
-        if (failed == null || failed.maybeTaken()) {
-          mayBeWorkingOn(effect);
-        }
+        onEnded(effect, failed == null || failed.maybeTaken());
         reports.repeat();
-        return new Again(
-            destinationState.onFailure(failure),
-            true,
-            failed == null ? 0 : failed.retryAfterMillis());
+        return Attempt.failed(
+            destinationState.onFailure(failure), failed == null ? 0 : failed.retryAfterMillis());
       }
       case Result.Unsent unsent -> {
-        return new Again(unsent.why(), false, 0);
+        effect.tell(Fact.NOTHING_DONE);
+        return Attempt.neutral(unsent.why());
       }
       case Result.Response _ ->
           throw new IllegalStateException("a receiver cannot cause " + result);
     }
+  }
+
+  private Attempt onClosed(OpenEffect effect) {
+    // After a restore it is no surprise: the lost part of the log has closed the effect.
+    if (!doubts.covers(effect.row())) {
+      destinationState.haltForRollback(
+          "the receiver says that an open effect is closed: " + effect);
+    }
+    return Attempt.failed(
+        sequences.timesUncertain(effect.sequence) > 0
+            ? Park.ID_TAKEN.text()
+            : "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused",
+        0);
   }
 
   @Override
@@ -357,9 +350,11 @@ public final class FencedProtocol implements CallProtocol {
     }
   }
 
-  private void mayBeWorkingOn(OpenEffect effect) {
-    effect.addDoubt(Doubt.UNANSWERED);
-    unanswered.add(effect.sequence, ports.nanos());
+  private void onEnded(OpenEffect effect, boolean mayBeRunning) {
+    effect.tell(mayBeRunning ? Fact.NO_ANSWER : Fact.NOTHING_DONE);
+    if (mayBeRunning) {
+      unanswered.add(effect.sequence, ports.nanos());
+    }
   }
 
   private Consumer<Result.OfFence> expectReply(ControlCall call) {

@@ -1,5 +1,9 @@
 package dev.semel.outbox.send;
 
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallEvent.Fact;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep.Park;
 import dev.semel.format.destination.RestoreRecord;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
@@ -16,8 +20,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.LongToIntFunction;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -25,15 +30,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * answer is final only after the fence: before that, an old primary's call could still land.
  */
 public final class TakeOver {
-  /** Why an uncertain effect is unknown. */
-  public static final String UNCERTAIN =
-      "the history that a restore gave up may have sent it under another ID, or used its ID for"
-          + " another action";
-
-  /** Why an uncertain effect stays unknown, although an operator has had it repeated. */
-  static final String ID_TAKEN =
-      "the receiver has taken its ID, which since a restore may be another action's";
-
   private static final int PAGE = 4096;
   private static final int QUESTIONS_IN_FLIGHT = 16;
   private static final int PAGE_SHRINKS_BY = 8;
@@ -53,9 +49,9 @@ public final class TakeOver {
   private final DestinationState destinationState;
   private final MemoryShare memory;
   private final Scheduler scheduler;
-  private final LongToIntFunction timesUncertain;
+  private final LongSupplier reservedThrough;
   private final Runnable onInProgress;
-  private final BiConsumer<OpenEffect, ServiceAnswer> onFound;
+  private final Consumer<OpenEffect> onFound;
 
   private final List<Question> questions = new ArrayList<>();
 
@@ -79,15 +75,15 @@ public final class TakeOver {
       DestinationState destinationState,
       MemoryShare memory,
       Scheduler scheduler,
-      LongToIntFunction timesUncertain,
+      LongSupplier reservedThrough,
       Runnable onInProgress,
-      BiConsumer<OpenEffect, ServiceAnswer> onFound) {
+      Consumer<OpenEffect> onFound) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
     this.memory = memory;
     this.scheduler = scheduler;
-    this.timesUncertain = timesUncertain;
+    this.reservedThrough = reservedThrough;
     this.onInProgress = onInProgress;
     this.onFound = onFound;
   }
@@ -104,9 +100,14 @@ public final class TakeOver {
     scheduler.backOff(effect, waitNanos);
   }
 
+  /** Whether an effect that may have left memory is still to be asked about. */
+  public boolean hasSetAside(long sequence) {
+    return setAside.contains(sequence);
+  }
+
   /** Takes back an effect that is due if it was set aside here, and returns whether it was. */
   public boolean takeBack(OpenEffect effect) {
-    if (!setAside.contains(effect.sequence)) {
+    if (!hasSetAside(effect.sequence)) {
       return false;
     }
     setAside.removeLong(effect.sequence);
@@ -218,28 +219,38 @@ public final class TakeOver {
         questions.addFirst(new Question(rest, question.again(), question.repeats(), ports.nanos()));
         break;
       }
-      int doubts = timesUncertain.applyAsInt(effect.sequence);
-      if (effect.stage() != Stage.CHECKING) {
-        count(question.again(), -1); // An operator has given it up.
-
-      } else if (!isTaken) {
-        count(question.again(), -1);
-        scheduler.queueInherited(effect);
-      } else if (doubts > 0) {
-        count(question.again(), -1);
-        scheduler.makeUnknown(effect, ID_TAKEN);
-      } else if (answer != null) {
-        count(question.again(), -1);
-        onFound.accept(effect, answer.bounded());
-      } else {
-        effect.explain("in progress at the receiver");
-        inProgress.add(effect);
+      if (effect.stage() == Stage.CHECKING) { // If not, an operator has given it up.
+        effect.tell(eventOf(effect, isTaken, answer));
+        switch (effect.state().phase()) {
+          case CallState.Unknown(Park reason) -> scheduler.onUnknown(effect, reason.text());
+          case CallState.Answered _ -> onFound.accept(effect);
+          case CallState.Open.WAITING -> scheduler.queueInherited(effect);
+          case CallState.Open _ -> {
+            effect.explain("in progress at the receiver");
+            inProgress.add(effect);
+            continue;
+          }
+        }
       }
+      count(question.again(), -1);
     }
     if (!inProgress.isEmpty()) {
       onInProgress.run();
       awaitProgress(inProgress, question);
     }
+  }
+
+  /**
+   * A restored service may have forgotten what it did under a reservation. A call with no terms is
+   * sent in any case, and stays in doubt until then.
+   */
+  private CallEvent eventOf(OpenEffect effect, boolean isTaken, @Nullable ServiceAnswer answer) {
+    if (isTaken) {
+      return answer == null ? Fact.IN_PROGRESS : new CallEvent.Verdict(answer.bounded());
+    }
+    return effect.hasTerms && effect.sequence > reservedThrough.getAsLong()
+        ? Fact.NOT_TAKEN
+        : Fact.NOT_FOUND;
   }
 
   private void awaitProgress(List<OpenEffect> effects, Question before) {

@@ -1,16 +1,21 @@
 package dev.semel.outbox.send;
 
 import static dev.semel.outbox.send.FormerPrimaries.SEND_WINDOW_MILLIS;
+import static java.util.Objects.requireNonNull;
 
-import dev.semel.format.destination.DestinationKind;
+import dev.semel.calls.CallEvent;
+import dev.semel.calls.CallEvent.Evidence;
+import dev.semel.calls.CallEvent.Fact;
+import dev.semel.calls.CallRules;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep.Park;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.Doubt;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.RestartCheck;
-import dev.semel.primary.port.AgreedTime;
+import dev.semel.outbox.fate.CallFates;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.Confirmations;
 import dev.semel.primary.port.Deadline;
@@ -20,6 +25,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReplyRules.Reading;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Set;
@@ -42,29 +48,18 @@ public final class ThirdPartyProtocol implements CallProtocol {
   /** Encoding a call takes no longer than this on a busy machine. */
   private static final long ENCODING_MILLIS = 100;
 
-  private static final long NEVER = Long.MAX_VALUE;
-
-  /**
-   * After an attempt in doubt, a refusal may only mean that the earlier attempt is still running.
-   * The effect is retried for this many timeouts, and then becomes unknown.
-   */
-  private static final int TIMEOUTS_OF_PATIENCE = 4;
-
   /**
    * A gateway has stopped waiting for the service, or the service has met a call that still runs.
    */
   private static final Set<Integer> MAY_BE_RUNNING = Set.of(408, 409, 499);
-
-  private static final String CLOCKS_DISAGREE =
-      "the clocks of the group's nodes do not show that its key is still young;"
-          + " set them, or start the absent nodes";
 
   private final PrimaryPorts ports;
   private final PrimaryLog primaryLog;
 
   private final GroupClock clock;
   private final Confirmations confirmations;
-  private final RestartCheck restartCheck;
+  private final DecisionLog log;
+  private final CallFates fates;
   private final LongSupplier signingTime;
   private final DestinationState destinationState;
   private final Destination destination;
@@ -87,14 +82,16 @@ public final class ThirdPartyProtocol implements CallProtocol {
       DestinationState destinationState,
       UnansweredCalls unanswered,
       FormerPrimaries formerPrimaries,
-      RestartCheck restartCheck) {
+      DecisionLog log,
+      CallFates fates) {
     this.unanswered = unanswered;
     this.ports = ports;
     this.primaryLog = primaryLog;
 
     this.clock = clock;
     this.confirmations = ports.confirmations();
-    this.restartCheck = restartCheck;
+    this.log = log;
+    this.fates = fates;
     this.signingTime = () -> ports.agreedTime().nearest(ports.wallMillis());
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();
@@ -113,7 +110,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
         || (leaseMillis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
       destinationState.update(destinationState.record().withLease(leaseMillis));
     }
-    restartCheck.logAddress();
+    fates.histories().logAddress();
     if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
       confirmed = asked;
       asked = null;
@@ -138,10 +135,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public EffectProgress.Marked mark() {
-    long lifetimeMillis = destination.keyLifetime().toMillis();
-    String address = destinationState.keyScope();
-    return new EffectProgress.Marked(
-        ports.agreedTime().earliestMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
+    return fates.firstMark();
   }
 
   @Override
@@ -150,33 +144,20 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   @Override
-  public @Nullable String hazard(OpenEffect effect) {
-    EffectProgress.Marked mark = markOf(effect);
-    if (effect.isInDoubt() && !destination.honoursKey(effect.row().intent())) {
-      return "it may have been sent, and the service takes no idempotency key for this operation";
-    } else if (!isInScope(mark)) {
-      return mark.address().startsWith(destinationState.channel().address().replaceFirst("/$", ""))
-          ? "the credentials or the account have changed since it was first tried, so its key may mean nothing now; set `account` before you replace credentials"
-          : "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
-    }
-    return keyMillisLeft(effect) > 0
-        ? null
-        : "the service may have forgotten the key before it gave an answer";
-  }
-
-  @Override
   public EffectCall call(OpenEffect effect, CallStop stop) {
-    long keyEndMillis = keyEndMillis(effect);
+    long keyEndMillis = fates.keyEndMillis(effect);
     return new EffectCall.ThirdParty(
         effect.sequence,
         // The mark decides, so that a repeat goes exactly where the first attempt went.
-        effect.path.isEmpty() && markOf(effect).address().endsWith("/") ? "/" : effect.path,
+        effect.path.isEmpty() && requireNonNull(effect.state().mark()).address().endsWith("/")
+            ? "/"
+            : effect.path,
         effect.body,
         effect.shape,
         effect.row().idempotencyKey(effect.id()),
         new CallDeadline(effect, keyEndMillis),
         // A retry that waits for the clocks is stopped, since a late one counts as a failure.
-        keyEndMillis == NEVER
+        keyEndMillis == CallRules.NEVER
             ? stop
             : sequence -> stop.stops(sequence) || mayHavePassed(keyEndMillis),
         signingTime);
@@ -186,153 +167,140 @@ public final class ThirdPartyProtocol implements CallProtocol {
    * The call's stop checks its terms before it is encoded. A deadline that fails later ends an
    * HTTP/2 connection with all of its calls, which only a real pause of the process is worth.
    */
-  private static @Nullable Terms termsAfterAPause(OpenEffect effect) {
-    Terms terms =
-        effect.hasTerms && effect.isCertainlyUndone() ? effect.row().intent().terms() : null;
-    return terms == null || !terms.hasDeadline()
+  private @Nullable Terms termsAfterAPause(OpenEffect effect) {
+    Terms terms = fates.deadlineOf(effect);
+    return terms == null
         ? null
         : new Terms("", Math.max(terms.notAfterMillis(), terms.notAfterMillis() + ENCODING_MILLIS));
   }
 
-  /**
-   * The wall time until which the key is sure to stop a second action, or {@link #NEVER} if no
-   * earlier attempt can have used it. A successor's attempt would have kept this view from being
-   * confirmed on the call's connection.
-   */
-  private long keyEndMillis(OpenEffect effect) {
-    return destination.kind() == DestinationKind.IDEMPOTENCY_KEY
-            && (effect.isInDoubt() || restartCheck.mayHaveSent(effect))
-            && effect.row().progress() instanceof EffectProgress.Marked mark
-        ? mark.wallMillis() + lifetimeMillis(mark) - lifetimeMillis(mark) / 10
-        : NEVER;
-  }
-
   private boolean mayHavePassed(long wallMillis) {
-    return wallMillis != NEVER && ports.agreedTime().mayHavePassed(wallMillis);
+    return wallMillis != CallRules.NEVER && ports.agreedTime().mayHavePassed(wallMillis);
   }
 
   @Override
-  public Verdict judge(OpenEffect effect, Result.OfSend result) {
+  public Attempt onResult(OpenEffect effect, Result.OfSend result) {
     return switch (result) {
-      case Result.Response response -> judgeResponse(effect, response);
-      case Result.Unsent(String why, boolean forGood) ->
-          forGood
-              ? new Unknown(why)
-              : new Again(mayHavePassed(keyEndMillis(effect)) ? CLOCKS_DISAGREE : why, false, 0);
+      case Result.Response response -> onResponse(effect, response);
+      case Result.Unsent(String why, boolean forGood) -> {
+        effect.tell(Fact.NOTHING_DONE);
+        if (forGood) {
+          effect.tell(new CallEvent.Parked(Park.UNSENDABLE));
+        }
+        yield Attempt.neutral(why);
+      }
       case Result.Failed failed when failed.maybeTaken() ->
-          doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
-      case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
+          onDoubt(effect, Fact.NO_ANSWER, Attempt.failed(destinationState.onFailure(failed), 0));
+      case Result.Failed failed -> {
+        effect.tell(Fact.NOTHING_DONE);
+        yield Attempt.failed(destinationState.onFailure(failed), 0);
+      }
       default -> throw new IllegalStateException("a third party cannot cause " + result);
     };
   }
 
-  private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
+  private Attempt onResponse(OpenEffect effect, Result.Response response) {
     Reading reading = destination.replies().read(effect.path, effect.shape, effect.body, response);
-
     return switch (reading.meaning()) {
-      case DONE -> verdict(true, response);
-      case DUPLICATE -> judgeDuplicate(effect, response);
-      case REFUSED -> judgeRefusal(effect, response, reading);
-      case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
-      case DOUBT -> doubt(effect, response);
-      case UNKNOWN ->
-          (reading.hasRun() ? pending(effect, response) : unknown(effect, failure(response)))
-              .because(reading.why());
+      case DONE -> {
+        effect.tell(new CallEvent.Verdict(answer(true, response)));
+        yield onVerdict();
+      }
+      case DUPLICATE -> onDuplicate(effect, response);
+      case REFUSED -> onRefusal(effect, response, reading);
+      case RETRY -> {
+        effect.tell(Fact.NOTHING_DONE);
+        yield Attempt.failed(failure(response), response.retryAfterMillis());
+      }
+      case DOUBT -> onUnclear(effect, response);
+      case UNKNOWN -> onNoVerdict(effect, response, reading);
     };
   }
 
-  /**
-   * A duplicate is a success only if an attempt under the same key may have acted. An effect that
-   * an operator has repeated may have clashed with another action before, so it never is.
-   */
-  private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
-    return effect.doubt() == Doubt.UNANSWERED && effect.row().repeats() == 0
-        ? verdict(true, response)
-        : unknown(effect, response + " says that it was done before, perhaps by another action");
+  private Attempt onDuplicate(OpenEffect effect, Result.Response response) {
+    boolean wasInDoubt = effect.state().isInDoubt();
+    effect.tell(new CallEvent.Duplicate(answer(true, response)));
+    if (!effect.isUnknown()) {
+      return onVerdict();
+    }
+    String why = response + " says that it was done before, perhaps by another action";
+    if (!wasInDoubt) {
+      destinationState.address().onDoubt(why, ports.nanos());
+    }
+    unanswered.add(effect.sequence, effect.calledNanos());
+    return Attempt.failed(why, 0);
   }
 
-  /**
-   * Judges a refusal. It describes only its own attempt, so it is not final if an earlier attempt
-   * may have acted, unless the service says that it is replaying its first answer.
-   */
-  private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
-    if (effect.isInDoubt() && !reading.replay()) {
-      return beWary(effect, response);
-    }
-    // A call's second refusal is no new case of a run of identical ones.
-    if (reading.fromService()) {
+  private Attempt onRefusal(OpenEffect effect, Result.Response response, Reading reading) {
+    fates.histories().update(effect);
+    CallState before = effect.state();
+    // The breaker hears only of refusals that may be verdicts. A call's second refusal is no new
+    // case of a run of identical ones.
+    boolean mayBeVerdict = !before.isInDoubt() || reading.replay();
+    if (mayBeVerdict && reading.fromService()) {
       destinationState.address().onVerdict();
-    } else if (effect.heldRefusal() == null
+    } else if (mayBeVerdict
+        && before.heldRefusal() == null
         && !destinationState.address().believes(response, ports.nanos())) {
-      return doubt(effect, response);
+      return onUnclear(effect, response);
     }
     destinationState.onReply();
-    if (reading.replay() || reading.hasRun() || !restartCheck.mayHaveSent(effect)) {
-      return new Final(answer(false, response));
+    Evidence evidence =
+        reading.replay() ? Evidence.REPLAY : reading.hasRun() ? Evidence.RUN : Evidence.NONE;
+    long timeoutMillis = destination.timeout().toMillis();
+    effect.tell(
+        new CallEvent.Refused(answer(false, response), evidence, clock.millis(), timeoutMillis));
+    if (effect.state().phase() instanceof CallState.Answered) {
+      return Attempt.ANSWERED;
+    } else if (effect.state().heldRefusal() == null) {
+      return Attempt.failed(
+          response + " came after an attempt that may have acted", response.retryAfterMillis());
     }
-    // A lost history may have made the call, and this refusal be its consequence.
     String why = response + " came after a restart that may have lost an attempt";
-    if (!restartCheck.mayHoldRefusals()) {
-      return new Unknown(why, true);
+    if (log.featureLevel() < FeatureLevel.FEWER_CHOICES) { // The log cannot hold the refusal yet.
+      effect.tell(new CallEvent.Parked(Park.REFUSED_AFTER_RESTART));
+      return new Attempt(Sign.WELL, why, 0);
     }
-    effect.holdRefusal(answer(false, response).bounded());
-    return new Again(why, false, 0);
+    return Attempt.neutral(why);
   }
 
-  /** Retries for a while after a reply that may only mean that another attempt still runs. */
-  private Verdict beWary(OpenEffect effect, Result.Response response) {
-    effect.addDoubt(Doubt.REJECTED); // Its mark must stay, to keep the time of this reply.
-    destinationState.onReply();
-    String why = response + " came after an attempt that may have acted";
-    effect.onDoubtfulRefusal(clock.millis());
-    long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
-    return clock.millis() - effect.firstRefusalMillis() < patienceMillis
-        ? new Again(why, true, response.retryAfterMillis())
-        : new Unknown(why);
-  }
-
-  private Verdict verdict(boolean succeeded, Result.Response response) {
+  private Attempt onVerdict() {
     destinationState.onReply();
     destinationState.address().onVerdict();
-    return new Final(answer(succeeded, response));
+    return Attempt.ANSWERED;
   }
 
-  private Verdict doubt(OpenEffect effect, Result.Response response) {
+  private Attempt onUnclear(OpenEffect effect, Result.Response response) {
     int status = response.status();
     boolean rejected = status / 100 == 4 && !MAY_BE_RUNNING.contains(status);
-    Doubt doubt = rejected ? Doubt.REJECTED : Doubt.UNANSWERED;
-    return doubt(effect, doubt, failure(response), response.retryAfterMillis());
-  }
-
-  private Verdict doubt(OpenEffect effect, Doubt doubt, String why, long retryAfterMillis) {
-    addDoubt(effect, doubt, why);
-    return destination.honoursKey(effect.row().intent())
-        ? new Again(why, true, retryAfterMillis)
-        : new Unknown(why);
-  }
-
-  private Unknown unknown(OpenEffect effect, String why) {
-    addDoubt(effect, Doubt.UNANSWERED, why);
-    return new Unknown(why);
+    return onDoubt(
+        effect,
+        rejected ? Fact.TURNED_AWAY : Fact.NO_ANSWER,
+        Attempt.failed(failure(response), response.retryAfterMillis()));
   }
 
   /** A run of pending payments is ordinary, and shows that the service is well. */
-  private Unknown pending(OpenEffect effect, Result.Response response) {
-    destinationState.onReply();
-    destinationState.address().onVerdict();
-    effect.addDoubt(Doubt.UNANSWERED);
+  private Attempt onNoVerdict(OpenEffect effect, Result.Response response, Reading reading) {
+    String more = reading.why().isEmpty() ? "" : ": " + reading.why();
+    if (!reading.hasRun()) {
+      Attempt attempt = onDoubt(effect, Fact.NO_VERDICT, Attempt.failed(failure(response), 0));
+      return Attempt.failed(attempt.why() + more, 0);
+    }
+    onVerdict();
+    effect.tell(Fact.NO_VERDICT);
     unanswered.add(effect.sequence, effect.calledNanos());
-    return new Unknown(Result.Failed.ofStatus(response.status(), 0).why(), true);
+    return new Attempt(Sign.WELL, Result.Failed.ofStatus(response.status(), 0).why() + more, 0);
   }
 
-  private void addDoubt(OpenEffect effect, Doubt doubt, String why) {
-    if (!effect.isInDoubt()) {
-      destinationState.address().onDoubt(why, ports.nanos());
+  private Attempt onDoubt(OpenEffect effect, Fact fact, Attempt attempt) {
+    if (!effect.state().isInDoubt()) {
+      destinationState.address().onDoubt(attempt.why(), ports.nanos());
     }
-    effect.addDoubt(doubt);
-    if (doubt == Doubt.UNANSWERED) {
+    effect.tell(fact);
+    if (fact != Fact.TURNED_AWAY) {
       unanswered.add(effect.sequence, effect.calledNanos());
     }
+    return attempt;
   }
 
   private String failure(Result.Response response) {
@@ -340,41 +308,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private static ServiceAnswer answer(boolean succeeded, Result.Response response) {
-    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated());
-  }
-
-  private boolean isInScope(EffectProgress.Marked mark) {
-    return destinationState.isKeyScope(mark.address());
-  }
-
-  private static EffectProgress.Marked markOf(OpenEffect effect) {
-    return (EffectProgress.Marked) effect.row().progress();
-  }
-
-  /**
-   * For how much longer the service can be relied on for the effect's key at most, with a tenth of
-   * the lifetime as a margin. The key's age is the greater of the wall clocks' and the group
-   * clock's. If most wall clocks have fallen behind the group clock by the margin, the key counts
-   * as expired.
-   */
-  private long keyMillisLeft(OpenEffect effect) {
-    if (destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
-      return NEVER;
-    }
-    EffectProgress.Marked mark = markOf(effect);
-    long lifetime = lifetimeMillis(mark);
-    AgreedTime time = ports.agreedTime();
-    long byGroup = clock.elapsedSince(mark.clockMillis());
-    long age = Math.max(time.earliestMillis() - mark.wallMillis(), byGroup);
-    return time.mayHavePassed(mark.wallMillis() + byGroup - lifetime / 10)
-        ? lifetime - lifetime / 10 - age
-        : 0;
-  }
-
-  private long lifetimeMillis(EffectProgress.Marked mark) {
-    return mark.keyLifetimeMillis() > 0
-        ? mark.keyLifetimeMillis()
-        : destinationState.record().keyLifetimeMillis();
+    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated())
+        .bounded();
   }
 
   private boolean isConfirmedWithin(long millis, long nowNanos, long nowMillis) {
@@ -403,7 +338,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
     CallDeadline(OpenEffect effect, long keyEndMillis) {
       this.effect = effect;
-      this.keyMillis = isInScope(markOf(effect)) ? keyMillisLeft(effect) : 0;
+      this.keyMillis = fates.keyMillisLeft(effect);
       this.keyEndMillis = keyEndMillis;
       this.terms = termsAfterAPause(effect);
       effect.onCalled(madeNanos);

@@ -1,4 +1,4 @@
-/** Sends committed effects, and decides what each result proves for that kind of destination. */
+/** Sends committed effects, and reads each result as an event for the rules. */
 @NullMarked
 package dev.semel.outbox.send;
 

@@ -149,7 +149,7 @@ public final class Cancellations {
     return latest.size() >= MOST_WAITING;
   }
 
-  boolean covers(OpenEffect effect) {
+  public boolean covers(OpenEffect effect) {
     return !isEmpty()
         && (covers(EffectName.of(effect.row()), effect)
             || covers(EffectName.ofWholeKey(effect.row().appKey()), effect));

@@ -2,22 +2,17 @@ package dev.semel.outbox.withdraw;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.calls.CallEvent;
 import dev.semel.format.CommandId;
 import dev.semel.format.GroupField;
-import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
-import dev.semel.format.entry.RestoreDoubts;
-import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
-import dev.semel.outbox.effect.RestartCheck;
-import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
 import dev.semel.primary.port.AgreedTime;
-import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
@@ -25,31 +20,19 @@ import dev.semel.rows.Erasure;
 import dev.semel.rows.Row;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 
 /**
- * Decides which of one destination's effects are withdrawn. Until an effect is cancelled or closed,
- * its name has a row by which it is found, and its deadline has one in the due index. A deadline
- * that passes cancels it.
+ * Logs the cancellations and withdrawals of one destination's effects. Until an effect is cancelled
+ * or closed, its name has a row by which it is found, and its deadline has one in the due index. A
+ * deadline that passes cancels it.
  */
 public record Withdrawals(
     PrimaryPorts ports,
     Counters counters,
     DecisionLog log,
     DueQueue deadlines,
-    Cancellations cancellations,
-    RestoreDoubts doubts,
-    DestinationState destinationState,
-    Sequences sequences,
-    long inheritedThrough,
-    RestartCheck restartCheck,
     ProgressLog progress,
-    LongSupplier reservedThrough,
     LongConsumer onWithdrawn) {
-  private static final String CLOCKS_DISAGREE =
-      "the clocks of the group's nodes do not show whether its deadline has passed;"
-          + " set them, or start the absent nodes";
-
   /** Adds an effect's rows to the entry that emits it. */
   public void onEmitted(OpenEffect effect) {
     EffectName name = EffectName.of(effect.row());
@@ -102,75 +85,13 @@ public record Withdrawals(
     log.sealIfFull();
   }
 
-  /**
-   * Whether no call may start for the effect. One that may have acted goes on until its verdict.
-   */
-  public boolean stops(OpenEffect effect) {
-    if (!effect.hasTerms && cancellations.isEmpty()) {
-      return false;
-    }
-    return effect.row().isCancelled()
-        ? isUndone(effect) || effect.isRecalled()
-        : (isUndone(effect) || effect.isBeingRepeated())
-            && (ports.isOverdue(termsOf(effect)) || cancellations.covers(effect));
-  }
-
-  /** Tells operators if an effect can neither be sent nor withdrawn for want of a known time. */
-  public void explainWait(OpenEffect effect) {
-    if (effect.hasTerms
-        && !effect.row().isCancelled()
-        && ports.isOverdue(termsOf(effect))
-        && stops(effect)) {
-      effect.explain(CLOCKS_DISAGREE);
-    }
-  }
-
-  /** What {@link #stops} becomes for a sender, which may be on another thread. */
-  public CallStop stopOf(OpenEffect effect) {
-    StoppedCalls stopped = destinationState.stoppedCalls();
-    return effect.hasTerms && isUndone(effect) && termsOf(effect).hasDeadline()
-        ? stopped.orOverdue(ports, termsOf(effect))
-        : stopped;
-  }
-
-  /**
-   * Notes that a fenced receiver lacks an inherited effect. That is no proof if it may have lost or
-   * forgotten the effect, as a restored service may forget what it did under a reservation.
-   */
-  public void onUntaken(OpenEffect effect) {
-    if (effect.hasTerms
-        && effect.row().repeats() == 0
-        && !doubts.covers(effect.row())
-        && effect.sequence > reservedThrough.getAsLong()) {
-      effect.onFoundUntaken();
-    }
-  }
-
-  /** Whether a cancelled effect that has no call under way has nothing left to wait for. */
-  private boolean isDue(OpenEffect effect) {
-    return effect.awaitsWithdrawal()
-        && log.hasRoom()
-        && isUndone(effect)
-        && !destinationState.mayLogBeBehind()
-        && !restartCheck.holdsWithdrawal(effect);
-  }
-
-  /** Logs the outcome of a cancelled effect that has no call under way, if it is withdrawn. */
-  public boolean tryWithdraw(OpenEffect effect) {
-    if (!isDue(effect)) {
-      return false;
-    }
+  /** Takes the step {@code WITHDRAW}. */
+  public void withdraw(OpenEffect effect) {
+    effect.tell(CallEvent.Fact.WITHDRAWN);
     onWithdrawn.accept(effect.sequence);
     progress.answer(effect, ServiceAnswer.WITHDRAWN);
     log.sealIfFull();
     counters.count(Counters.Event.EFFECT_WITHDRAWN);
-    return true;
-  }
-
-  /** A receiver that may have lost an inherited effect cannot show that it was never sent. */
-  private boolean isUndone(OpenEffect effect) {
-    return effect.isCertainlyUndone()
-        && (effect.sequence > inheritedThrough || !sequences.excused().contains(effect.sequence));
   }
 
   private static Terms termsOf(OpenEffect effect) {

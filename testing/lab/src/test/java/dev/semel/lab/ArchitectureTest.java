@@ -82,7 +82,7 @@ class ArchitectureTest {
     "calls, base format",
     "app, api base format",
     "primary, base rows vsr format app",
-    "outbox, base rows vsr format primary",
+    "outbox, base rows vsr format calls primary",
     "engine, api base rows vsr format app primary outbox",
     "backup, base rows vsr storage",
     "host, backup base rows vsr format primary engine storage",
