@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     one log
  * @param hash covers this entry and the hash of the one before. It tells apart the entries that a
  *     primary wrote before and after it was put back with its memory. 0 before feature level 5.
- * @param array holds the body, and perhaps those of other entries; it is never modified
+ * @param array holds the body, and perhaps those of other entries; it is never modified, unless the
+ *     entry is {@linkplain dev.semel.vsr.message.MessageCodec#readInPlace still in its frame}
  */
 public record Entry(
     long op,
@@ -67,6 +68,11 @@ public record Entry(
   /** Reads the body where it lies, so the reader's positions are those in {@link #array}. */
   public ByteReader bodyReader() {
     return new ByteReader(array, bodyOffset, bodyLength);
+  }
+
+  /** This entry, with its body read from a place that holds the same bytes. */
+  public Entry lyingIn(byte[] other, int offset) {
+    return new Entry(op, view, previousView, hash, kind, other, offset, bodyLength);
   }
 
   /** This entry, with the hash that it has after an entry with the given one. */
@@ -154,7 +160,7 @@ public record Entry(
   /**
    * Reads what {@link #writeTo} wrote.
    *
-   * @param lasting the reader's array, if the entry may keep that in place of a copy of its body
+   * @param lasting the reader's array, if the entry may use that in place of a copy of its body
    */
   public static Entry readFrom(ByteReader in, byte @Nullable [] lasting) {
     long op = in.varint();

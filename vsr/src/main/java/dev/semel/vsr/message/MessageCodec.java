@@ -27,6 +27,7 @@ import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.message.Message.Sleep;
 import dev.semel.vsr.message.Message.StartViewChange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message as bytes: its view, its tag, its fields. The frame around it carries the version. */
 public final class MessageCodec {
@@ -117,9 +118,38 @@ public final class MessageCodec {
   }
 
   public static Message read(ByteReader in) {
+    return read(in, null);
+  }
+
+  /**
+   * Like {@link #read}, but a prepare's entries stay in the frame, which the reader is over. A
+   * replica copies those that it takes. To keep the message longer than the frame, {@link #detach}
+   * it.
+   */
+  public static Message readInPlace(ByteReader in, byte[] frame) {
+    return read(in, frame);
+  }
+
+  /** The same message, which no longer needs its frame. */
+  public static Message detach(Message message) {
+    if (!(message instanceof Prepare m)) {
+      return message;
+    }
+    List<Entry> copies = m.entries().stream().map(it -> it.lyingIn(it.body(), 0)).toList();
+    return new Prepare(
+        m.view(),
+        m.previousOp(),
+        m.previousView(),
+        m.previousHash(),
+        copies,
+        m.commit(),
+        m.round());
+  }
+
+  private static Message read(ByteReader in, byte @Nullable [] frame) {
     long view = in.varint();
     return switch (in.oneOf(TAGS)) {
-      case PREPARE -> readPrepare(view, in);
+      case PREPARE -> readPrepare(view, in, frame);
       case EMPTY_PREPARE ->
           new Prepare(
               view, in.varint(), in.varint(), in.int64(), List.of(), in.varint(), in.varint());
@@ -166,8 +196,8 @@ public final class MessageCodec {
     return report;
   }
 
-  private static Prepare readPrepare(long view, ByteReader in) {
-    List<Entry> entries = in.list(Entry::readFrom);
+  private static Prepare readPrepare(long view, ByteReader in, byte @Nullable [] frame) {
+    List<Entry> entries = in.list(item -> Entry.readFrom(item, frame));
     if (entries.isEmpty()) {
       throw new ByteReader.Malformed("a prepare lacks its entries");
     }

@@ -9,40 +9,51 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The older part of a log in memory: entries that will never change, packed into large arrays. A
- * busy node holds 100,000 of them for seconds. As objects, they were most of each collector pause.
+ * A log's entries in memory, packed into large arrays. A busy node holds 100,000 of them for
+ * seconds. As objects, they were most of each collector pause.
+ *
+ * <p>An entry is {@linkplain #place placed} as it arrives, which is its only copy, and {@linkplain
+ * #add added} once it can no longer be replaced. No byte is ever overwritten.
  */
 final class PackedEntries {
   /** More than an entry's encoding adds to its body. */
   private static final int HEADER_BYTES = 64;
 
   /** Few and large, so that the collector has little to trace. */
-  private static final int LARGE_PAGE = (1 << 20) - 64;
+  private static final int LARGE_ARRAY = (1 << 20) - 64;
 
-  private static final int SMALLEST_PAGE = 1 << 10;
-  private static final int PAGE_BYTES_AN_ENTRY = 256;
+  private static final int SMALLEST_ARRAY = 1 << 10;
+  private static final int BYTES_AN_ENTRY = 256;
+  private static final int MOST_ENTRIES_A_PAGE = 256;
 
-  /** Consecutive entries. Only ever added to, so another thread may read those it was told of. */
+  /** An entry whose body lies in one of these arrays, and where its encoding starts there. */
+  record Placed(Entry entry, int start) {}
+
+  /**
+   * Consecutive entries in one array. Only ever added to, so another thread may read those it was
+   * told of.
+   */
   private static final class Page {
     final long firstOp;
-    final ByteWriter bytes;
+    final byte[] array;
     final int[] starts;
     final long[] views;
     final long[] hashes;
     final long[] bytesThrough;
     int count;
 
-    Page(long firstOp, int size) {
+    Page(long firstOp, byte[] array) {
       this.firstOp = firstOp;
-      bytes = new ByteWriter(size);
-      starts = new int[size / PAGE_BYTES_AN_ENTRY];
+      this.array = array;
+      starts = new int[Math.min(array.length / BYTES_AN_ENTRY, MOST_ENTRIES_A_PAGE)];
       views = new long[starts.length];
       hashes = new long[starts.length];
       bytesThrough = new long[starts.length];
     }
 
-    boolean fits(int length) {
-      return count < starts.length && length <= bytes.array().length - bytes.size();
+    @SuppressWarnings("ArrayEquals")
+    boolean takes(Entry entry) {
+      return count < starts.length && entry.array() == array;
     }
 
     int indexOf(long op) {
@@ -51,7 +62,6 @@ final class PackedEntries {
 
     Entry read(long op) {
       int start = starts[indexOf(op)];
-      byte[] array = bytes.array();
       return Entry.readFrom(new ByteReader(array, start, array.length - start), array);
     }
   }
@@ -59,20 +69,35 @@ final class PackedEntries {
   /** Oldest first. */
   private final List<Page> pages = new ArrayList<>();
 
-  /** Adds the entry that follows the last one, with the log's count of bytes through it. */
-  void add(Entry entry, long bytesThrough) {
+  private ByteWriter filling = new ByteWriter(0);
+
+  /**
+   * Copies an entry, whose own array is then no longer needed.
+   *
+   * @param heldBytes how much the log holds, which says how large an array is worth starting
+   */
+  Placed place(Entry entry, long heldBytes) {
     int length = HEADER_BYTES + entry.bodyLength();
-    if (pages.isEmpty() || !pages.getLast().fits(length)) {
-      long held = pages.isEmpty() ? 0 : bytesThrough - pages.getFirst().bytesThrough[0];
-      int size = held < LARGE_PAGE / 4 ? (int) held / 2 + SMALLEST_PAGE : LARGE_PAGE;
-      pages.add(new Page(entry.op(), Math.max(length, size)));
+    if (length > filling.array().length - filling.size()) {
+      int size = heldBytes < LARGE_ARRAY / 4 ? (int) heldBytes / 2 + SMALLEST_ARRAY : LARGE_ARRAY;
+      filling = new ByteWriter(Math.max(length, size));
+    }
+    int start = filling.size();
+    entry.writeTo(filling);
+    return new Placed(entry.lyingIn(filling.array(), filling.size() - entry.bodyLength()), start);
+  }
+
+  /** Adds the entry that follows the last one, with the log's count of bytes through it. */
+  void add(Placed placed, long bytesThrough) {
+    Entry entry = placed.entry();
+    if (pages.isEmpty() || !pages.getLast().takes(entry)) {
+      pages.add(new Page(entry.op(), entry.array()));
     }
     Page page = pages.getLast();
-    page.starts[page.count] = page.bytes.size();
+    page.starts[page.count] = placed.start();
     page.views[page.count] = entry.view();
     page.hashes[page.count] = entry.hash();
     page.bytesThrough[page.count++] = bytesThrough;
-    entry.writeTo(page.bytes);
   }
 
   long viewAt(long op) {
@@ -114,6 +139,9 @@ final class PackedEntries {
   /** Lets go of the pages that hold nothing above {@code op}. */
   void dropThrough(long op) {
     pages.removeIf(page -> page.firstOp + page.count - 1 <= op);
+    if (pages.isEmpty()) {
+      filling = new ByteWriter(0); // A group that has gone idle keeps no large array.
+    }
   }
 
   private static Page pageOf(long op, List<Page> pages) {

@@ -33,7 +33,11 @@ public final class ReplicaLog {
    */
   private static final int REMEMBERED_VIEW_STARTS = 16;
 
-  private record TailEntry(Entry entry, long ticket, long bytesThrough) {}
+  private record TailEntry(PackedEntries.Placed placed, long ticket, long bytesThrough) {
+    Entry entry() {
+      return placed.entry();
+    }
+  }
 
   /** See {@link ReplicaHost#store}. */
   interface EntryStore {
@@ -296,7 +300,7 @@ public final class ReplicaLog {
 
   /**
    * Takes over a run of another replica's entries, cutting this log only where they conflict. This
-   * log must hold the entry before the first.
+   * log must hold the entry before the first. It keeps no reference to their arrays.
    */
   public void adopt(List<Entry> entries) {
     for (Entry entry : entries) {
@@ -362,7 +366,7 @@ public final class ReplicaLog {
         entry.op() == lastOp() + 1 && entry.previousView() == lastView(),
         "an entry follows on from the one before");
     long bytes = bytesThrough(lastOp()) + entry.bodyLength() + ENTRY_OVERHEAD_BYTES;
-    tail.add(new TailEntry(entry, ticket, bytes));
+    tail.add(new TailEntry(packed.place(entry, bytes - baseBytes), ticket, bytes));
   }
 
   private void remember(ViewStart start) {
@@ -378,7 +382,7 @@ public final class ReplicaLog {
     int count = (int) (Math.min(commit, durableOp) - packedOp);
     if (count > 0) {
       List<TailEntry> settled = tail.subList(0, count);
-      settled.forEach(each -> packed.add(each.entry(), each.bytesThrough()));
+      settled.forEach(each -> packed.add(each.placed(), each.bytesThrough()));
       settled.clear();
       packedOp += count;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.vsr.log.Entry;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,8 +15,8 @@ class PackedEntriesTest {
     byte[] flags = Entry.viewStartBody(false, true);
     Entry second = new Entry(2, 2, 1, Entry.Kind.VIEW_START, flags).chainedTo(first.hash());
     PackedEntries packed = new PackedEntries();
-    packed.add(first, 3);
-    packed.add(second, 4);
+    packed.add(packed.place(first, 0), 3);
+    packed.add(packed.place(second, 3), 4);
 
     List<Entry> read = packed.between(0, 2, List.of());
 
@@ -25,6 +26,23 @@ class PackedEntriesTest {
     assertThat(read.getLast().follows(first.hash())).isTrue();
     assertThat(read.getLast().followsFullRestart()).isTrue();
     assertThat(read.getLast().isRiskyViewStart()).isFalse();
+  }
+
+  @Test
+  void anEntryIsCopiedOnceAndOneThatIsReplacedLeavesNoTrace() {
+    byte[] frame = {0, 7, 8, 9};
+    PackedEntries packed = new PackedEntries();
+    Entry replaced = packed.place(new Entry(1, 1, 0, Entry.Kind.DECISIONS, frame), 0).entry();
+    PackedEntries.Placed placed =
+        packed.place(new Entry(1, 2, 0, 0, Entry.Kind.DECISIONS, frame, 1, 3), 0);
+    Arrays.fill(frame, (byte) -1);
+    packed.add(placed, 3);
+
+    Entry read = packed.between(0, 1, List.of()).getFirst();
+
+    assertThat(read).isEqualTo(placed.entry());
+    assertThat(read.body()).containsExactly(7, 8, 9);
+    assertThat(replaced.body()).containsExactly(0, 7, 8, 9);
   }
 
   private static byte[] encoded(Entry entry) {
