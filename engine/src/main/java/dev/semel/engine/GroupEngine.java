@@ -42,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  * the loop's turn, when the peers have been read: first the outcomes, which are owed already, and
  * then the requests.
  *
- * <p>Only {@link #flush} and {@link #quiesce} run handlers, so only they may never return. The
- * loop's new thread then calls one of them again, which finishes the {@link Turn}.
+ * <p>Only {@link #flush}, {@link #runOutcomes} and {@link #quiesce} run handlers, so only they may
+ * never return. The loop's new thread then calls one of them again, which finishes the {@link
+ * Turn}.
  */
 public final class GroupEngine {
   /**
@@ -194,10 +195,28 @@ public final class GroupEngine {
     flush(new TurnBudget(SLICE_NANOS, SLICE_NANOS, Long.MAX_VALUE));
   }
 
+  /**
+   * Runs the outcomes that a {@link #flush} had no time for, for about so long, and returns whether
+   * more wait. Their decisions go into the next flush's entry.
+   */
+  public boolean runOutcomes(long nanos) {
+    Parts loaded = parts;
+    if (loaded == null || stopped) {
+      return false;
+    }
+    loaded.turn.take(() -> work(loaded, sources.subList(0, 1), _ -> new Share(nanos)));
+    if (flushWanted() != null) {
+      loaded.log.requestFlush(); // They have waited for one flush already.
+    }
+    return loaded.runner.hasOverdueOutcomes();
+  }
+
   private void takeTurn(Parts parts, TurnBudget budget) {
     int before = requests.size();
     mustRunOne = budget.ran() == 0;
-    parts.turn.take(() -> work(parts, source -> source.share().apply(budget)));
+    List<WorkSource> due =
+        sources.subList(budget.earlyOutcomes.leftNanos() > 0 ? 0 : 1, sources.size());
+    parts.turn.take(() -> work(parts, due, source -> source.share().apply(budget)));
     budget.onRun(before - requests.size());
     if (hasRequests()) {
       long nowNanos = ports.nanos();
@@ -209,7 +228,7 @@ public final class GroupEngine {
 
   /** The next primary gets the outcomes that are left from their services, or from the log. */
   private void takeLastTurn(Parts parts) {
-    parts.turn.take(() -> work(parts, source -> new Share(source.handOverNanos())));
+    parts.turn.take(() -> work(parts, sources, source -> new Share(source.handOverNanos())));
     // An outcome that is not logged now may be lost, so those whose rows have come still run.
     parts.pending.abandonRetries();
     parts.turn.take(() -> parts.pending.resume(() -> true));
@@ -223,7 +242,7 @@ public final class GroupEngine {
         new WorkSource(
             parts.runner::hasOverdueOutcomes,
             parts.runner::runOutcomes,
-            it -> it.outcomes,
+            it -> it.earlyOutcomes,
             LAST_OUTCOMES_NANOS),
         new WorkSource(
             parts.messages::hasWork,
@@ -247,10 +266,10 @@ public final class GroupEngine {
             0));
   }
 
-  private void work(Parts parts, Function<WorkSource, Share> shares) {
+  private void work(Parts parts, List<WorkSource> due, Function<WorkSource, Share> shares) {
     openIfReady(parts);
     long startNanos = ports.nanos();
-    for (WorkSource source : sources) {
+    for (WorkSource source : due) {
       Share share = shares.apply(source);
       long endNanos = startNanos + share.leftNanos();
       source.run().accept(() -> ports.nanos() - endNanos < 0);

@@ -1,5 +1,7 @@
 package dev.semel.engine;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The time that one loop's primaries share in one turn, and what became of their requests in it. It
  * is used on that loop.
@@ -8,10 +10,16 @@ public final class TurnBudget {
   /** The time for one kind of work. */
   public static final class Share {
     private final long nanos;
+    private final @Nullable Share whole;
     private long spentNanos;
 
-    Share(long nanos) {
+    public Share(long nanos) {
+      this(nanos, null);
+    }
+
+    private Share(long nanos, @Nullable Share whole) {
       this.nanos = nanos;
+      this.whole = whole;
     }
 
     public long leftNanos() {
@@ -24,10 +32,19 @@ public final class TurnBudget {
 
     public void spend(long moreNanos) {
       spentNanos += moreNanos;
+      if (whole != null) {
+        whole.spend(moreNanos);
+      }
     }
   }
 
   public final Share outcomes;
+
+  /**
+   * The part of that which comes before the seals. {@link GroupEngine#runOutcomes} gets the rest.
+   */
+  public final Share earlyOutcomes;
+
   public final Share requests;
 
   /** A request that is left over is refused if it has waited longer than this. */
@@ -40,7 +57,12 @@ public final class TurnBudget {
   private long totalWaitNanos;
 
   public TurnBudget(long outcomeNanos, long requestNanos, long patienceNanos) {
+    this(outcomeNanos, outcomeNanos, requestNanos, patienceNanos);
+  }
+
+  public TurnBudget(long outcomeNanos, long earlyNanos, long requestNanos, long patienceNanos) {
     outcomes = new Share(outcomeNanos);
+    earlyOutcomes = new Share(earlyNanos, outcomes);
     requests = new Share(requestNanos);
     this.patienceNanos = patienceNanos;
   }

@@ -229,10 +229,10 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Takes a frame that another host gave to its network, and keeps no reference to it. A loop's
-   * channel is best read on the loop with the same index, modulo the number of loops here.
+   * Takes a frame that another host gave to its network, and keeps no reference to it. The groups'
+   * channels must be read on the first loop.
    */
-  public void receive(int channel, byte[] frame, int length) {
+  public void receive(byte[] frame, int length) {
     if (!started) {
       return;
     }
@@ -249,7 +249,7 @@ public final class Host implements AutoCloseable {
       } else if (envelope.toDisk() == cluster.self.disk()
           && rollbackDetector.admits(envelope.position())) {
         if (envelope.kind() == Envelope.Kind.REPLICATION) {
-          deliverMessages(channel, envelope.sender(), in);
+          deliverMessages(envelope.sender(), in, frame);
         } else if (envelope.kind() == Envelope.Kind.SNAPSHOT) {
           deliverSnapshotMessage(envelope.sender(), in);
         } else if (archiver != null) {
@@ -385,11 +385,11 @@ public final class Host implements AutoCloseable {
     started = true;
   }
 
-  private void deliverMessages(int channel, Member from, ByteReader in) {
+  private void deliverMessages(Member from, ByteReader in, byte[] frame) {
     while (in.hasMore()) {
-      groupLoops.deliver(channel, readGroup(in), from, MessageCodec.read(in));
+      groupLoops.deliver(readGroup(in), from, MessageCodec.readInPlace(in, frame));
     }
-    groupLoops.afterFrame(channel, from.node());
+    groupLoops.afterFrame(from.node());
   }
 
   private void deliverSnapshotMessage(Member from, ByteReader in) {

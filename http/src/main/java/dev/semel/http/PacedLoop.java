@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * An event loop that works in turns: it reads its sockets, runs its tasks, and ends the turn. The
  * busier it has lately been, the longer it sleeps before the next turn, deaf to its sockets and to
- * other threads. Each turn then handles more messages for the same system calls, and senders need
- * not wake the thread. In light traffic it reacts at once.
+ * other threads unless they {@linkplain #nudge nudge} it. Each turn then handles more messages for
+ * the same system calls, and senders need not wake the thread. In light traffic it reacts at once.
  *
  * <p>The loop can {@linkplain #replaceThread outlive its thread}, if that sticks at the end of a
  * turn.
@@ -43,6 +43,9 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** The first turn after so many is on the {@link Beat}. */
   private static final double INTERVALS_A_BEAT = 7.5;
 
+  /** A call waits for up to one beat to leave, and its response for another. */
+  private static final long LONGEST_BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   /** With a shorter interval a loop may not sleep, and would spin on the sockets that wait. */
   private static final long LEAST_BEATING_NANOS = 5 * SHORTEST_SLEEP_NANOS;
 
@@ -53,6 +56,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
 
   private final long longestIntervalNanos;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> laterInTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> beforeSockets = new ArrayDeque<>();
   private final Poll poll = new Poll();
   private final Beat beat;
@@ -74,8 +78,13 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   /** The task at the end of the turn that is running now. */
   private volatile @Nullable Runnable ending;
 
+  /** The loop's thread while it sleeps between two turns. */
+  private volatile @Nullable Thread sleeper;
+
+  /** Negative while the loop sets its own pace. */
+  private volatile long givenIntervalNanos = -1;
+
   private long turnStartNanos;
-  private double busyShare;
   private long intervalNanos;
   private long windowStartNanos;
   private long windowBusyNanos;
@@ -101,6 +110,24 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   }
 
   /**
+   * Like {@link #atEndOfTurn}, but for a turn that is already ending: the task runs in it still,
+   * after those that have been queued meanwhile.
+   */
+  public void laterInTurn(Runnable task) {
+    laterInTurn.add(task);
+  }
+
+  /** From any thread: has a sleeping loop run its queued tasks now. That begins no turn. */
+  public void nudge() {
+    LockSupport.unpark(sleeper);
+  }
+
+  /** From any thread: sets the least time from one turn to the next, whatever the load. */
+  public void setInterval(long nanos) {
+    givenIntervalNanos = nanos;
+  }
+
+  /**
    * Runs {@code task} when the loop's next wait is over, before it serves any socket. It must be
    * called on the loop.
    */
@@ -117,11 +144,6 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   public long busyNanos() {
     long sheet = timeSheet;
     return sheet >= 0 ? sheet : nanos() - ~sheet;
-  }
-
-  /** On the loop: the share of its time that it has lately spent working. */
-  public double busyShare() {
-    return busyShare;
   }
 
   /**
@@ -187,23 +209,39 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       }
       runAllTasks(TASKS_NANOS);
     }
+    while (!laterInTurn.isEmpty()) {
+      endTurnWith(laterInTurn.remove());
+      runAllTasks(TASKS_NANOS);
+    }
     long busyNanos = busyNanos();
     timeSheet = busyNanos;
     long now = nanos();
     if (now - windowStartNanos >= WINDOW_NANOS) {
-      busyShare = (double) (busyNanos - windowBusyNanos) / (now - windowStartNanos);
-      intervalNanos = intervalFor(busyShare);
+      double busyShare = (double) (busyNanos - windowBusyNanos) / (now - windowStartNanos);
+      intervalNanos = givenIntervalNanos < 0 ? intervalFor(busyShare) : givenIntervalNanos;
       windowStartNanos = now;
       windowBusyNanos = busyNanos;
     }
     Thread.interrupted(); // An application may have kept the thread, and it could then never sleep.
-    long sleepNanos = turnStartNanos + intervalNanos - now;
-    if (sleepNanos > SHORTEST_SLEEP_NANOS && !hasTasks()) {
-      LockSupport.parkNanos(sleepNanos);
-    }
+    sleepUntil(turnStartNanos + intervalNanos);
     int handled = ioHandler().run(poll);
     beginTurn();
     return handled;
+  }
+
+  private void sleepUntil(long dueNanos) {
+    for (long nanos; (nanos = dueNanos - nanos()) > SHORTEST_SLEEP_NANOS; ) {
+      sleeper = Thread.currentThread();
+      if (hasTasks()) {
+        sleeper = null;
+        timeSheet = ~Math.max(0, nanos() - timeSheet);
+        runAllTasks(TASKS_NANOS);
+        timeSheet = busyNanos();
+      } else {
+        LockSupport.parkNanos(nanos);
+        sleeper = null;
+      }
+    }
   }
 
   private long intervalFor(double busyShare) {
@@ -218,7 +256,9 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       turnStartNanos = nanos();
       beat.beginTurn(
           originNanos + turnStartNanos,
-          intervalNanos < LEAST_BEATING_NANOS ? 0 : (long) (INTERVALS_A_BEAT * intervalNanos));
+          intervalNanos < LEAST_BEATING_NANOS
+              ? 0
+              : Math.min(LONGEST_BEAT_NANOS, (long) (INTERVALS_A_BEAT * intervalNanos)));
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }
   }

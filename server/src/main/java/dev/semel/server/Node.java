@@ -442,7 +442,7 @@ public final class Node implements AutoCloseable {
     public void receive(int channel, byte[] frame, int length) {
       Host host = supervisor.host();
       if (host != null) {
-        threads.runOrHalt(() -> host.receive(channel, frame, length));
+        threads.runOrHalt(() -> host.receive(frame, length));
       }
     }
 

@@ -12,7 +12,6 @@ import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +20,6 @@ import java.util.stream.StreamSupport;
 
 /** A node's threads, apart from those that wait for its disk. */
 final class Threads {
-  /**
-   * The time between two turns of a busy worker. A command waits for four turns, half of this on
-   * average for each: on its way in, at a backup before and after the sync, and for the commit.
-   */
-  private static final Duration TURN_INTERVAL = Duration.ofMillis(2);
-
   private final List<EventExecutorGroup> all = new ArrayList<>();
   private final Consumer<Throwable> halt;
   private final Loop maintenance = blocking("maintenance");
@@ -36,11 +29,14 @@ final class Threads {
 
   Threads(int workerCount, Consumer<Throwable> halt) {
     this.halt = halt;
-    workers = Transport.loops("loop", workerCount, TURN_INTERVAL);
+    workers = Transport.loops("loop", workerCount == 1 ? 1 : 1 + workerCount);
     all.addAll(List.of(workers, control, bulk));
   }
 
-  /** Each runs its replicas, their clients' and peers' sockets, and their outside calls. */
+  /**
+   * Each runs replicas, their clients' sockets and their outside calls. The first is the
+   * replication loop, which has the peers' sockets too, and is not counted unless it is alone.
+   */
   EventLoopGroup workers() {
     return workers;
   }
@@ -139,7 +135,7 @@ final class Threads {
   }
 
   PeerChannels channels() {
-    return new PeerChannels(loops(), control, bulk);
+    return new PeerChannels(loops().getFirst(), control, bulk);
   }
 
   /** As with {@link #asLoop}, a task's failure halts the node. */
@@ -173,6 +169,21 @@ final class Threads {
     }
 
     @Override
+    public void laterInTurn(Runnable task) {
+      loop.laterInTurn(() -> runOrHalt(task));
+    }
+
+    @Override
+    public void nudge() {
+      loop.nudge();
+    }
+
+    @Override
+    public void setInterval(long nanos) {
+      loop.setInterval(nanos);
+    }
+
+    @Override
     public long busyNanos() {
       return loop.busyNanos();
     }
@@ -180,11 +191,6 @@ final class Threads {
     @Override
     public long queuedNanos() {
       return waits.totalNanos();
-    }
-
-    @Override
-    public double busyShare() {
-      return loop.busyShare();
     }
 
     @Override

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
@@ -59,11 +60,15 @@ public final class Group
 
   final GroupExecutor executor;
   final GroupDemand demand;
+  final VoteWatch votes = new VoteWatch();
   private final GroupRelay relay;
   private final OpenClaims claims;
 
   /** Gives a parcel to a group on this node. */
   private final ObjIntConsumer<Parcel> localPost;
+
+  /** Moves a group that has just been taken over to a loop for primaries. */
+  private final IntConsumer place;
 
   private final int number;
   private final StoreQueue storeQueue;
@@ -123,6 +128,7 @@ public final class Group
       Replicas replicas,
       Snapshots snapshots,
       ObjIntConsumer<Parcel> localPost,
+      IntConsumer place,
       LogRetention retention,
       StateStore store,
       Engine engine,
@@ -137,6 +143,7 @@ public final class Group
     this.number = number;
     executor = new GroupExecutor(number, this, firstLoop, random);
     this.localPost = localPost;
+    this.place = place;
     relay = new GroupRelay(executor, cluster, this);
     claims = new OpenClaims(executor, cluster.groupCount(), relay);
     demand = new GroupDemand(firstLoop.nanoTime());
@@ -226,6 +233,7 @@ public final class Group
   public void onLead() {
     demand.onLead(executor.loop().nanoTime(), cluster.health().offeredToAGroup());
     demand.announceTo(executor.loop());
+    place.accept(number);
   }
 
   /** Takes a request that came from outside the host. */
@@ -441,6 +449,7 @@ public final class Group
   @Override
   public void tick() {
     if (held != null) {
+      votes.majority = held.replica.members().majority();
       held.tick();
     }
     cluster.setPrimary(number, servingNode());
@@ -489,11 +498,19 @@ public final class Group
   }
 
   @Override
+  public boolean runOutcomes(long nanos) {
+    return held != null && held.runOutcomes(nanos);
+  }
+
+  @Override
   public void seal(TurnBudget budget) {
     if (held != null) {
       int refused = budget.refused();
       long waitNanos = budget.totalWaitNanos();
       held.seal(budget);
+      if (votes.majority == 1) {
+        executor.loop().nudgeWhenDurable();
+      }
       demand.onLeftOver(budget.refused() - refused, budget.totalWaitNanos() - waitNanos);
     }
   }

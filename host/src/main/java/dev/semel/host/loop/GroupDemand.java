@@ -40,7 +40,7 @@ final class GroupDemand {
 
   /**
    * On a loop that is to run the primary, tells it what to expect. A new primary often moves at
-   * once, since a backup is on whichever loop reads its frames.
+   * once, since it was a backup on the replication loop.
    */
   void announceTo(GroupLoop loop) {
     boolean takingOver = loop.nanoTime() - takeOverEndNanos < 0;

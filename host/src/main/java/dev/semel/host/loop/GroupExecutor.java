@@ -109,14 +109,26 @@ final class GroupExecutor implements GroupTasks {
 
   /** Like {@link #dispatch(Runnable)}, but runs {@code ifEnded} instead if the host has ended. */
   void dispatch(Runnable task, @Nullable Runnable ifEnded) {
-    GroupLoop present = holder;
-    if (present != null && present.isFree()) {
-      if (runQueued(present) && present.equals(holder)) {
-        run(task, ifEnded);
-        return;
-      }
+    if (isAtHand()) {
+      run(task, ifEnded);
+    } else {
+      post(new Task(task, ifEnded));
     }
-    post(new Task(task, ifEnded));
+  }
+
+  /** From any thread: runs a task if {@link #dispatch} would do so at once, and says whether. */
+  boolean runAtOnce(Runnable task) {
+    boolean runs = isAtHand();
+    if (runs) {
+      run(task, null);
+    }
+    return runs;
+  }
+
+  /** Runs the queued tasks if the caller may, and returns whether it may run another. */
+  private boolean isAtHand() {
+    GroupLoop present = holder;
+    return present != null && present.isFree() && runQueued(present) && present.equals(holder);
   }
 
   /** Moves the group to another loop. The task that calls this must not touch the group again. */
@@ -176,11 +188,11 @@ final class GroupExecutor implements GroupTasks {
   }
 
   void send(Member to, Message message) {
-    stay.loop.output.send(to, group, message);
+    stay.loop.send(frames -> frames.send(to, group, message));
   }
 
   void post(int node, int toGroup, Parcel parcel) {
-    stay.loop.output.post(node, toGroup, parcel);
+    stay.loop.send(frames -> frames.post(node, toGroup, parcel));
   }
 
   /** Returns the record's ticket, with which {@code whenDurable} is called later. */

@@ -7,9 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * Decides which loop each of a node's primaries should be on. It uses as few loops as the measured
- * work needs, because groups on one loop share its wake-ups, frames and acknowledgements. Among
- * those loops it keeps the work even. A hot group gets one of the last loops to itself, and so do
- * its backups, which follow it.
+ * work needs, because groups on one loop share its wake-ups and its writes to sockets. Among those
+ * loops it keeps the work even. A hot group gets one of the last loops to itself.
  */
 final class LoopPlacement {
   /** Stands for the loop of a group that this node does not lead. */
@@ -139,6 +138,14 @@ final class LoopPlacement {
 
   boolean isInUse(int loop) {
     return loop < loopsInUse || loop >= loops - hot.length;
+  }
+
+  int sharedLoops() {
+    return loopsInUse;
+  }
+
+  boolean isSpread() {
+    return loopsInUse + hot.length > 1;
   }
 
   double busyShare() {

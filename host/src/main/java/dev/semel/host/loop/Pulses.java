@@ -11,9 +11,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Stands in for the rounds of all the groups that sleep on one loop. Heartbeats have a thread and a
- * connection of their own, so they do not show that a primary's loop runs and can be heard. A
- * <i>pulse</i> does: it is an empty frame from that loop, and any other frame counts as one too.
+ * Stands in for the rounds of all the groups that sleep, which they do on the replication loop.
+ * Heartbeats have a thread and a connection of their own, so they do not show that a primary's loop
+ * runs and can be heard. A <i>pulse</i> does: it is an empty frame from that loop, and any other
+ * frame counts as one too.
  */
 final class Pulses {
   private static final class Peer {

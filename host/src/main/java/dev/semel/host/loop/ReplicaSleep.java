@@ -38,7 +38,7 @@ final class ReplicaSleep {
     primaryNanos = nanos >= GroupStatus.PERIOD_NANOS && primary.trySleep() ? nanos : 0;
   }
 
-  /** The backups must follow a primary to its next loop, in order to get that loop's pulses. */
+  /** A primary sleeps only on the loop that sends the pulses. */
   void beforeMove() {
     Primary primary = replica.primaryRole();
     if (primary != null) {

@@ -57,6 +57,11 @@ final class Resident {
     /** Makes the outside calls for which the group has asked for a turn. */
     void makeCalls();
 
+    /** Runs outcomes for about so long, and returns whether more wait. */
+    default boolean runOutcomes(long nanos) {
+      return false;
+    }
+
     /** Appends and sends the open batch, if there is one. */
     void seal(TurnBudget budget);
   }
@@ -69,6 +74,7 @@ final class Resident {
   private long sealDueNanos = Long.MAX_VALUE;
   private @Nullable Urgency sealWanted;
   private boolean callsWanted;
+  private boolean outcomesWanted;
   private boolean asleep;
 
   Resident(Work work) {
@@ -140,8 +146,21 @@ final class Resident {
     work.makeCalls();
   }
 
+  /** Notes that a seal has left outcomes for later, and returns whether that is news. */
+  boolean wantOutcomes() {
+    boolean isNews = !outcomesWanted;
+    outcomesWanted = true;
+    return isNews;
+  }
+
+  /** Returns whether more wait. */
+  boolean runOutcomes(long nanos) {
+    outcomesWanted = false;
+    return work.runOutcomes(nanos);
+  }
+
   boolean hasOpenBatch() {
-    return sealWanted != null;
+    return sealWanted != null || outcomesWanted;
   }
 
   boolean isSealOverdue(long nowNanos) {

@@ -6,7 +6,10 @@ package dev.semel.host.port;
  * behind snapshots. Frames may be lost, repeated or reordered; the protocol copes.
  */
 public interface Network {
-  /** The channel for heartbeats. Channels from 0 up belong to the event loop with that index. */
+  /** The channel for the groups' messages. A node below level 12 uses those above it too. */
+  int GROUPS_CHANNEL = 0;
+
+  /** The channel for heartbeats. */
   int HEARTBEAT_CHANNEL = -1;
 
   /** The channel for snapshots. */

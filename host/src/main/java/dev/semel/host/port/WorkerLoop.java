@@ -2,7 +2,7 @@ package dev.semel.host.port;
 
 /**
  * A loop that holds groups. It works in turns: it reads its sockets, runs its tasks, and ends the
- * turn. The busier it is, the longer it lets input gather before the next turn.
+ * turn. It then lets input gather until the next turn is due.
  */
 public interface WorkerLoop extends Loop {
   /** Whether the caller is on this loop. */
@@ -17,11 +17,20 @@ public interface WorkerLoop extends Loop {
    */
   void atEndOfTurn(Runnable task);
 
+  /**
+   * From a task at the end of a turn: runs {@code task} as another such, in the same turn, but
+   * after the tasks that have been queued meanwhile.
+   */
+  void laterInTurn(Runnable task);
+
+  /** From any thread: has the queued tasks run now, even if the next turn is not due yet. */
+  void nudge();
+
+  /** From any thread: sets the least time from one turn to the next. */
+  void setInterval(long nanos);
+
   /** From any thread: the time that the loop has spent working, the present turn included. */
   long busyNanos();
-
-  /** The share of its time that the loop has lately spent working. Call it on the loop. */
-  double busyShare();
 
   /**
    * How long the loop has waited for a processor each time that it needed one, on average since the

@@ -224,7 +224,9 @@ class GroupExecutorTest implements Resident.Work {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
     ManualLoop(int index) {
-      groups = new GroupLoop(index, this, sender, null, null, lifecycle, () -> nanos);
+      groups =
+          new GroupLoop(
+              index, this, sender, null, new PeerFrames(null), null, lifecycle, () -> nanos);
     }
 
     void drain() {
@@ -256,12 +258,18 @@ class GroupExecutorTest implements Resident.Work {
     }
 
     @Override
-    public long busyNanos() {
-      return 0;
+    public void laterInTurn(Runnable task) {
+      execute(task);
     }
 
     @Override
-    public double busyShare() {
+    public void nudge() {}
+
+    @Override
+    public void setInterval(long nanos) {}
+
+    @Override
+    public long busyNanos() {
       return 0;
     }
 

@@ -59,8 +59,7 @@ class PeerNetworkTest {
   /** One node's network, and what it has heard. */
   private final class End implements Inbox {
     final EventLoopGroup threads = Transport.loops("peer-test", 4);
-    final PeerChannels channels =
-        new PeerChannels(List.of(threads.next(), threads.next()), threads.next(), threads.next());
+    final PeerChannels channels = new PeerChannels(threads.next(), threads.next(), threads.next());
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
     final BlockingQueue<Loss> losses = new LinkedBlockingQueue<>();

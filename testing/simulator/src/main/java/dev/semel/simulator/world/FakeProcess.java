@@ -24,7 +24,6 @@ public final class FakeProcess {
   private final Consumer<RuntimeException> onUncaught;
   private final long clockOriginNanos;
   private final long turnIntervalNanos;
-  private final double claimedBusyShare;
   private final long usualTaskNanos;
   private final List<FakeThread> threads = new ArrayList<>();
   private Runnable onStuck = () -> {};
@@ -49,8 +48,6 @@ public final class FakeProcess {
     // As with System.nanoTime, the origin means nothing and may be negative.
     this.clockOriginNanos = world.prng().nextLong() >> 8;
     this.turnIntervalNanos = world.prng().oneOf(0L, World.MILLI, 5 * World.MILLI);
-    // Tasks cost too little here to make a loop busy, so one with slow turns only says that it is.
-    this.claimedBusyShare = turnIntervalNanos == 0 ? 0 : world.prng().nextDouble(1);
     this.usualTaskNanos = world.prng().oneOf(0L, 5 * World.MICRO, 30 * World.MICRO);
   }
 
@@ -231,13 +228,19 @@ public final class FakeProcess {
     }
 
     @Override
-    public long busyNanos() {
-      return busyNanos;
+    public void laterInTurn(Runnable task) {
+      execute(task);
     }
 
     @Override
-    public double busyShare() {
-      return claimedBusyShare;
+    public void nudge() {}
+
+    @Override
+    public void setInterval(long nanos) {}
+
+    @Override
+    public long busyNanos() {
+      return busyNanos;
     }
 
     @Override

@@ -1,0 +1,38 @@
+package dev.semel.host.loop;
+
+import dev.semel.base.MovingAverage;
+import dev.semel.host.policy.Policy.Pace;
+import dev.semel.host.policy.Policy.Placement;
+
+/**
+ * Spaces the turns of all of a node's loops by the work of the whole node. More work makes turns
+ * longer, which makes the work less. A loop that went by its own work would turn faster whenever it
+ * was relieved, and fill itself again with the cost of its turns.
+ */
+final class NodePace {
+  /** How many loops' whole time the node's work takes. */
+  private final MovingAverage work = new MovingAverage(Placement.WORK_MEMORY_NANOS);
+
+  private boolean apart;
+
+  void review(long periodNanos, long busyNanos) {
+    work.add((double) busyNanos / periodNanos, periodNanos);
+    apart = work.value() > (apart ? Pace.TOGETHER_WORK : Pace.APART_WORK);
+  }
+
+  /** Whether primaries should leave the replication loop. */
+  boolean isApart() {
+    return apart;
+  }
+
+  /** For a loop that holds primaries. */
+  long intervalNanos() {
+    double nanos = (work.value() - Pace.PROMPT_WORK) * Pace.INTERVAL_A_LOOP_NANOS;
+    return Math.clamp((long) nanos, 0, Pace.LONGEST_INTERVAL_NANOS);
+  }
+
+  /** For the replication loop while it holds none. A commit passes through three of its turns. */
+  long replicationIntervalNanos() {
+    return intervalNanos() / Pace.REPLICATION_TURNS;
+  }
+}
