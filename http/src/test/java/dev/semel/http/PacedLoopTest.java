@@ -1,5 +1,6 @@
 package dev.semel.http;
 
+import io.netty.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +50,48 @@ class PacedLoopTest {
         });
 
     assertThat(done.join()).containsExactly("task", "end", "flush");
+  }
+
+  @Test
+  void aTurnGoesOnAfterTheTasksThatCameMeanwhileAndBeforeTheNextOneEnds() {
+    List<String> steps = new ArrayList<>();
+    CompletableFuture<List<String>> done = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            loop.atEndOfTurn(
+                () -> {
+                  loop.atEndOfTurn(() -> done.complete(List.copyOf(steps)));
+                  loop.laterInTurn(
+                      () -> {
+                        steps.add("first slice");
+                        loop.laterInTurn(() -> steps.add("second slice"));
+                        loop.execute(() -> steps.add("second answer"));
+                      });
+                  loop.execute(() -> steps.add("first answer"));
+                }));
+
+    assertThat(done.join())
+        .containsExactly("first answer", "first slice", "second answer", "second slice");
+  }
+
+  @Test
+  void aNudgeRunsASleepingLoopsTasksAndBeginsNoTurn() throws Exception {
+    Thread thread = loop.submit(Thread::currentThread).get();
+    loop.setInterval(SECONDS.toNanos(50));
+    while (thread.getState() != Thread.State.TIMED_WAITING) {
+      loop.execute(() -> {});
+      Thread.sleep(10);
+    }
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    Future<?> task = loop.submit(() -> loop.atEndOfTurn(() -> ended.complete(null)));
+    loop.nudge();
+    task.sync();
+    task = loop.submit(() -> {});
+    loop.nudge();
+    task.sync();
+
+    assertThat(ended).isNotDone();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.semel.simulator;
 
+import dev.semel.simulator.cluster.NodeProcess;
+import static dev.semel.simulator.world.World.SECOND;
 import static dev.semel.simulator.world.World.MILLI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -20,16 +22,43 @@ class LoopScriptsTest {
   private final Machine primary = semel.primary(0);
 
   @Test
-  void backupsFollowTheirPrimaryToItsLoopAndBackWhenTheLoadIsLight() {
-    semel.await(
-        "the backups have followed",
-        () -> {
-          hostOf(primary).move(0, 2);
-          semel.count(0);
-          return isEverywhereOn(2);
-        });
+  void backupsReturnToTheReplicationLoopAndSoDoesAPrimaryWhenTheLoadIsLight() {
+    semel.cluster.machines().forEach(it -> hostOf(it).move(0, 2));
+    semel.await("the group has moved", () -> hostOf(primary).loopOf(0) == 2);
+    semel.count(0);
 
     semel.await("the group is back on the first loop", () -> isEverywhereOn(0));
+  }
+
+  @Test
+  void noCommitWaitsForTheLoopsThatRunOtherNodesHandlers() {
+    long viewChanges = viewChanges();
+    long endNanos = semel.world.now() + 3 * SECOND;
+    semel.cluster.machines().stream()
+        .filter(it -> !it.equals(primary))
+        .forEach(it -> requireNonNull(it.process()).stallLoopsAfterTheFirst(3 * SECOND));
+
+    for (int command = 1; command <= 20; command++) {
+      hostOf(primary).move(0, 2);
+      assertThat(semel.count(0)).isEqualTo(command);
+    }
+
+    assertThat(semel.world.now()).isLessThan(endNanos);
+    assertThat(viewChanges()).isEqualTo(viewChanges);
+  }
+
+  @Test
+  void anIdlePrimaryWhoseLoopStallsIsReplacedThoughItsNodeStillSendsFrames() {
+    NodeProcess process = requireNonNull(primary.process());
+    process.feignWork(60 * SECOND);
+    semel.await("the primary has a loop of its own", () -> hostOf(primary).loopOf(0) > 0);
+    semel.run(20 * SECOND);
+    process.stallLoopsAfterTheFirst(30 * SECOND);
+    semel.run(10 * SECOND);
+
+    assertThat(semel.cluster.machines())
+        .filteredOn(it -> !it.equals(primary))
+        .allMatch(it -> ScriptedCluster.forwardsTo(it, 0) != primary.node());
   }
 
   @Test

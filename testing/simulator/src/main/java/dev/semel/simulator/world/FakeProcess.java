@@ -123,6 +123,13 @@ public final class FakeProcess {
         });
   }
 
+  /** For so long, all of a thread's time counts as work. Tasks cost too little here for that. */
+  public void feignWork(WorkerLoop thread, long nanos) {
+    for (long step = 0; step < nanos; step += 50 * World.MILLI) {
+      world.after(step, () -> ((FakeThread) thread).busyNanos += 50 * World.MILLI);
+    }
+  }
+
   /** For so long, each task takes its thread this much processor time. */
   public void slowDown(long taskNanos, long nanos) {
     slowTaskNanos = taskNanos;
