@@ -1,6 +1,6 @@
 # Sealing less often, and lighter runs
 
-Status: in force.
+Status: partly replaced by [a loop for replication](a-loop-for-replication.md).
 
 ## The problem
 

@@ -1,8 +1,7 @@
 package dev.semel.simulator;
 
-import dev.semel.simulator.cluster.NodeProcess;
-import static dev.semel.simulator.world.World.SECOND;
 import static dev.semel.simulator.world.World.MILLI;
+import static dev.semel.simulator.world.World.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.semel.host.port.HostSettings;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.cluster.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
