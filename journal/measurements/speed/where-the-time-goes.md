@@ -5,4 +5,69 @@ Status: latest.
 ## The question
 
 At 80,000 orders a second, how far is an order from the hardware's limit, what do the nodes do meanwhile, and why are the slowest orders slow? Where does the cluster break when it gets more?
-That needs all 32 cores of a machine that builds nothing, so these runs have one to themselves.
+That needs all 32 cores of a machine that builds nothing, so these runs had one to themselves. So did the trials of paces in other pages, which mean nothing at a smaller size.
+
+## Before the order's path was rebuilt
+
+This is `d16c5576` under `testing/trace.py`, with the headline's set-up but no preload, for 120 s. Five nodes and the lab shared 32 virtual cores and one disk. Each figure is of one run, with a clean audit.
+
+| | Measured | Limit | How the limit was counted |
+|---|---|---|---|
+| The nodes' CPU for an order | 227 µs | 44 µs | A model's estimate, layer by layer, of what the bytes and system calls must cost: the application's own code and JSON 8, compression 5, TLS 3, the kernel 5, the log and the store 9, all else 14 |
+| Orders a second | 80,000 settle; 88,700 of 110,000 | 540,000 | 32 cores at 44 µs and 15 for the lab. The disk would stop it sooner: its 1.25 GB/s hold 150,000 at today's bytes. |
+| Bytes to the disks for an order | 8,170, and 575 of the lab's | 4,000 | Five copies of an entry's 800 bytes |
+| A client's wait | 19.5 ms | 3.5 ms | A sync of 2 ms, half of the one before it, and four trips over loopback |
+
+| Phase | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| The load's own lag | 1.2 ms | 4.1 | 21 |
+| From the scheduled send to the answer, with that lag | 19.5 | 54.8 | 182 |
+| From the send to a call's arrival | 37.7 | 101.6 | |
+
+No node is a straggler: the five differ by under 4% in every column below. The figures are cores of one node.
+
+| Threads | Computing | In the kernel, mostly sending | Waiting for a processor | On the disk | Asleep |
+|---|---|---|---|---|---|
+| Four loops | 2.51 | 0.26 | 0.18 | 0 | 1.05, until their next turn |
+| The log's | 0.05 | 0.07 | 0.11 | 0.31 | The rest, mostly the lab's stretching of syncs to 2 ms |
+| The store's | 0.26 | 0.18 | 0.08 | 0.24 | |
+
+| Seconds, by their p99 | Median wait | p99 | Slow syncs | Withheld by the host, ms | Nodes' collectors at work, ms |
+|---|---|---|---|---|---|
+| The best half | 18.9 | 38.7 | 0.9 | 313 | 177 |
+| Up to 90% | 20.3 | 56.3 | 2.7 | 695 | 208 |
+| The last 10% | 24.0 | 83.1 | 6.2 | 815 | 262 |
+
+**The nodes are busy, and an order waits.** Its own work takes 0.2 ms of the 19.5. The rest is [five paced turns and a sync](where-a-wait-goes.md).
+The worst seconds have more slow syncs, withheld time and collecting, but even the best half misses 25 ms. So it is not only a tail.
+
+### Half of the loops' work is not for any order
+
+| Orders a second | Loops' cores | Median / p99, ms | All the nodes' µs an order |
+|---|---|---|---|
+| 45,000 | 10.8 | 13.1 / 20.6 | 322 |
+| 80,000 | 13.8 | 19.5 / 54.8 | 227 |
+
+One more order costs the loops 86 µs, and 6.9 cores do not depend on the rate. We had taken the profile for flat, but it is flat only by layer.
+Two more profiles, at 40,000 and 80,000, show where the fixed part is. They put it higher, at 106 µs, so take the parts as upper bounds.
+
+| µs an order at the peak | In all | Fixed |
+|---|---|---|
+| Outcome handlers | 40 | 4 |
+| Commands and queries | 44 | 11 |
+| Sealing entries, nearly all in zstd | 10 | 13 |
+| Sending to peers | 7 | 10 |
+| Reading sockets, and peers' frames | 31 | 38 |
+| Netty and the loop, outside those | 12 | 15 |
+| Ticks | 9 | 7 |
+
+A fixed part above the whole means that the work shrinks as the rate grows, because turns get longer. The kernel is a tenth of the loops, so this is Java that runs cold in every turn, and not system calls.
+
+### Past the limit
+
+Offered 110,000, the cluster settled 88,700 and refused 16%, with a median wait of 316 ms, and calls 10.8 s late at p99.
+The store's writers rose from 28 µs to 59 and the collectors from 8 to 31, while the loops fell to 143 and spent 1.3 cores a node waiting for a processor. **Late work takes the cores that would end the lateness.**
+
+The same state began at 80,000 in two other runs, on a host that withheld 2 to 4 cores during the warm-up. In one it outlasted that by 25 s.
+
+The store's writers took 2.6 cores until expiry began to free the page cache, and 1.8 afterwards. We put that down to pages that the virtual machine had never touched.
