@@ -95,8 +95,8 @@ public record CallState(
               mark.withAttempts(false, mark.firstRefusalMillis(), 0),
               null,
               isRepeat);
-      case EffectProgress.Unknown _ ->
-          ended(new Unknown(CallStep.Park.UNCODED), Doubt.UNANSWERED, isRepeat);
+      case EffectProgress.Unknown stored ->
+          ended(new Unknown(CallStep.Park.of(stored)), Doubt.UNANSWERED, isRepeat);
       case EffectProgress.Answered(ServiceAnswer answer) ->
           ended(new Answered(answer), answer.isWithdrawn() ? Doubt.NONE : unlogged, isRepeat);
     };
@@ -106,7 +106,7 @@ public record CallState(
   public EffectProgress progress(long dueMillis) {
     return switch (phase) {
       case Answered(ServiceAnswer answer) -> new EffectProgress.Answered(answer);
-      case Unknown(CallStep.Park reason) -> new EffectProgress.Unknown(reason.text());
+      case Unknown(CallStep.Park reason) -> reason.stored("");
       case Open open -> {
         HeldRefusal refusal = heldRefusal();
         if (mark == null) {

@@ -1,5 +1,7 @@
 package dev.semel.calls;
 
+import java.util.stream.Stream;
+import dev.semel.format.effect.EffectProgress;
 /**
  * What the rules allow next for a call. Every step is a constant, so deciding allocates nothing.
  */
@@ -42,37 +44,54 @@ public sealed interface CallStep {
    */
   enum Park implements CallStep {
     /** Its row has no code, and gives the reason in words. */
-    UNCODED(0, ""),
-    NO_KEY(1, "it may have been sent, and the service takes no idempotency key for this operation"),
-    KEY_MOVED(
-        2, "it was first tried at another address or account, and its key means nothing here"),
-    KEY_LAPSED(3, "the service may have forgotten the key before it gave an answer"),
-    REFUSED_IN_DOUBT(4, "it was refused after an attempt that may have acted"),
-    FOREIGN_DUPLICATE(5, "the service says that it was done before, perhaps by another action"),
-    NO_VERDICT(6, "the service's reply is no final answer, and a repeat would not get one"),
-    RECALLED(7, "it was cancelled before its repeat was sent, and may have acted earlier"),
-    ID_CLOSED(8, "the receiver has closed it, and forgotten its outcome"),
-    ID_TAKEN(9, "the receiver has taken its ID, which since a restore may be another action's"),
-    OTHER_ID(10, "the history that a restore gave up may have sent it under another ID"),
-    KEY_SHARED(11, "another call may have used its idempotency key"),
-    UNSENDABLE(12, "no request can be made of it"),
-    REFUSED_AFTER_RESTART(13, "it was refused after a restart that may have lost an attempt");
+    UNCODED("", ""),
+    NO_KEY("no-key", "it may have been sent, and the service takes no idempotency key for this operation"),
+    KEY_MOVED("key-moved", "it was first tried at another address or account, and its key means nothing here"),
+    KEY_LAPSED("key-lapsed", "the service may have forgotten the key before it gave an answer"),
+    REFUSED_IN_DOUBT("refused-in-doubt", "it was refused after an attempt that may have acted"),
+    FOREIGN_DUPLICATE("foreign-duplicate", "the service says that it was done before, perhaps by another action"),
+    NO_VERDICT("no-verdict", "the service's reply is no final answer, and a repeat would not get one"),
+    RECALLED("recalled", "it was cancelled before its repeat was sent, and may have acted earlier"),
+    ID_CLOSED("id-closed", "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused"),
+    ID_TAKEN("id-taken", "the receiver has taken its ID, which since a restore may be another action's"),
+    OTHER_ID("other-id", "the history that a restore gave up may have sent it under another ID, or used its ID for another action"),
+    KEY_SHARED("chosen-key", "another call may have used its idempotency key"),
+    UNSENDABLE("unsendable", "no request can be made of it"),
+    REFUSED_AFTER_RESTART("refused-after-restart", "it was refused after a restart that may have lost an attempt");
 
-    private final int code;
+    private static final String BEFORE_DETAIL = ": ";
+
+    private final String code;
     private final String text;
 
-    Park(int code, String text) {
+    Park(String code, String text) {
       this.code = code;
       this.text = text;
     }
 
-    public int code() {
-      return code;
+    /** The reason of a stored call. */
+    public static Park of(EffectProgress.Unknown stored) {
+      String code = stored.why().split(BEFORE_DETAIL, 2)[0];
+      return Stream.of(values()).filter(it -> it.code.equals(code)).findAny().orElse(UNCODED);
     }
 
-    /** The reason in words, for an operator. Nothing compares it. */
-    public String text() {
-      return text;
+    /** That reason in words, for an operator. Nothing compares them. */
+    public static String words(EffectProgress.Unknown stored) {
+      Park reason = of(stored);
+      if (reason == UNCODED) {
+        return stored.why();
+      }
+      String[] parts = stored.why().split(BEFORE_DETAIL, 2);
+      return parts.length == 1 ? reason.text : parts[1];
+    }
+
+    /**
+     * What a call's row says of it.
+     *
+     * @param detail what an operator is told in place of the usual words, or empty
+     */
+    public EffectProgress.Unknown stored(String detail) {
+      return new EffectProgress.Unknown(detail.isEmpty() ? code : code + BEFORE_DETAIL + detail);
     }
   }
 }

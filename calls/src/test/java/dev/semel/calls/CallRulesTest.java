@@ -3,6 +3,7 @@ package dev.semel.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.EnumSet;
 import com.sun.management.ThreadMXBean;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -277,7 +278,19 @@ class CallRulesTest {
   }
 
   @Test
-  void noTwoReasonsShareACode() {
-    assertThat(List.of(Park.values())).map(Park::code).doesNotHaveDuplicates();
+  void aReasonSurvivesItsRowWhateverItsWords() {
+    for (Park reason : EnumSet.complementOf(EnumSet.of(Park.UNCODED))) {
+      assertThat(Stream.of("", "HTTP 500: busy")).map(reason::stored).map(Park::of).containsOnly(reason);
+      assertThat(Park.words(reason.stored(""))).contains(" ");
+      assertThat(Park.words(reason.stored("HTTP 500: busy"))).isEqualTo("HTTP 500: busy");
+    }
+    assertThat(Park.KEY_SHARED.stored("")).isEqualTo(EffectProgress.CHOSEN_KEY);
+  }
+
+  @Test
+  void theWordsThatEarlierReleasesStoredAreShownAsTheyAre() {
+    EffectProgress.Unknown old = new EffectProgress.Unknown("HTTP 402: it is pending");
+    assertThat(Park.of(old)).isEqualTo(Park.UNCODED);
+    assertThat(Park.words(old)).isEqualTo(old.why());
   }
 }

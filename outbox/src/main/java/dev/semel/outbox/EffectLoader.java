@@ -387,11 +387,9 @@ final class EffectLoader {
     }
     switch (effect.state().phase()) {
       case CallState.Answered _ -> scheduler.backOff(effect, 0);
-      case CallState.Unknown(Park reason) -> {
+      case CallState.Unknown _ -> {
         if (!(found.progress() instanceof EffectProgress.Unknown)) {
-          progress.amend(
-              effect,
-              reason == Park.KEY_SHARED ? EffectProgress.CHOSEN_KEY : effect.state().progress(0));
+          progress.logUnknown(effect, "");
         }
         scheduler.park(effect);
       }

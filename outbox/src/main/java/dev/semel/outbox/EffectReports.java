@@ -2,6 +2,7 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.calls.CallStep.Park;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallState;
@@ -284,7 +285,7 @@ final class EffectReports {
       case EffectProgress.Unknown _ when known.underWay() ->
           known.shownAs(State.IN_FLIGHT, EffectReport.UNDER_WAY);
       case EffectProgress.Unknown unknown ->
-          known.shownAs(State.UNKNOWN, WORDS.getOrDefault(unknown, unknown.why()) + caution);
+          known.shownAs(State.UNKNOWN, WORDS.getOrDefault(unknown, Park.words(unknown)) + caution);
       case EffectProgress.Answered(ServiceAnswer answer) when row.isKeptRefusal() ->
           new Status(
               State.REFUSED,

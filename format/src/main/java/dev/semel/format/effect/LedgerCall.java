@@ -16,6 +16,8 @@ import java.util.List;
  * @param fate its answer, or why that is unknown
  */
 public record LedgerCall(String destination, String head, byte[] body, EffectProgress fate) {
+  // Releases have stored and compared the next three texts. They are codes, so never reword them.
+
   /** The fate of a call that was withdrawn for a reason which the restore has dropped. */
   public static final EffectProgress WITHDRAWAL_DROPPED =
       new EffectProgress.Unknown(

@@ -1,5 +1,8 @@
 package dev.semel.outbox.effect;
 
+import dev.semel.format.FeatureLevel;
+import dev.semel.calls.CallStep.Park;
+import dev.semel.calls.CallState;
 import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -59,6 +62,16 @@ public final class ProgressLog {
   public void amend(OpenEffect effect, EffectRow row) {
     log.sealIfFull();
     amendWithinDecision(effect, row);
+  }
+
+  /** Logs why the rules have made an effect unknown, and returns that in words. */
+  public String logUnknown(OpenEffect effect, String detail) {
+    EffectProgress.Unknown coded = ((CallState.Unknown) effect.state().phase()).reason().stored(detail);
+    String words = Park.words(coded);
+    boolean isReadEverywhere =
+        log.featureLevel() >= FeatureLevel.FEWER_CHOICES || coded.equals(EffectProgress.CHOSEN_KEY);
+    amend(effect, isReadEverywhere ? coded : new EffectProgress.Unknown(words));
+    return words;
   }
 
   /** Logs an effect's answer. That takes a tenth of the bytes that its row would. */

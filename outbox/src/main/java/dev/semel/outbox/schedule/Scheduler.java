@@ -15,7 +15,6 @@ import dev.semel.format.DueKind;
 import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.effect.EffectProgress;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
@@ -207,9 +206,9 @@ public final class Scheduler {
 
   /** Takes a step that makes an effect unknown. */
   public void makeUnknown(OpenEffect effect, Park reason) {
-    String why = reason == Park.KEY_MOVED ? whyMoved(effect) : reason.text();
+    String detail = reason == Park.KEY_MOVED ? whyMoved(effect) : "";
     effect.tell(new CallEvent.Parked(reason));
-    onUnknown(effect, why);
+    onUnknown(effect, detail);
   }
 
   private String whyMoved(OpenEffect effect) {
@@ -220,9 +219,8 @@ public final class Scheduler {
   }
 
   /** Logs that the rules have made an effect unknown, and parks it for an operator. */
-  public void onUnknown(OpenEffect effect, String why) {
-    Invariant.check(effect.isUnknown(), "only the rules make an effect unknown");
-    progress.amend(effect, new EffectProgress.Unknown(why));
+  public void onUnknown(OpenEffect effect, String detail) {
+    String why = progress.logUnknown(effect, detail);
     park(effect);
     String name = destinationState.record().name();
     ports.warn("effect " + effect + " for " + name + " is unknown: " + why, null);

@@ -329,11 +329,8 @@ public final class FencedProtocol implements CallProtocol {
       destinationState.haltForRollback(
           "the receiver says that an open effect is closed: " + effect);
     }
-    return Attempt.failed(
-        sequences.timesUncertain(effect.sequence) > 0
-            ? Park.ID_TAKEN.text()
-            : "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused",
-        0);
+    boolean mayBeAnothers = sequences.timesUncertain(effect.sequence) > 0;
+    return Attempt.failed(mayBeAnothers ? Park.words(Park.ID_TAKEN.stored("")) : "", 0);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.semel.outbox.send;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallState;
-import dev.semel.calls.CallStep.Park;
 import dev.semel.format.destination.RestoreRecord;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
@@ -222,7 +221,7 @@ public final class TakeOver {
       if (effect.stage() == Stage.CHECKING) { // If not, an operator has given it up.
         effect.tell(eventOf(effect, isTaken, answer));
         switch (effect.state().phase()) {
-          case CallState.Unknown(Park reason) -> scheduler.onUnknown(effect, reason.text());
+          case CallState.Unknown _ -> scheduler.onUnknown(effect, "");
           case CallState.Answered _ -> onFound.accept(effect);
           case CallState.Open.WAITING -> scheduler.queueInherited(effect);
           case CallState.Open _ -> {
