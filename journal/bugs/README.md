@@ -336,6 +336,7 @@
 | [An outage turned a clash into a success](effects/outage-turns-a-clash-into-success.md) | fixed |
 | [An outcome handler that failed slowly stopped its destination's calls](effects/slow-failing-outcomes-stop-calls.md) | fixed |
 | [An overdue call left just after its primary's clock was set back](effects/overdue-call-leaves-after-a-clock-jump.md) | fixed |
+| [An unknown call no longer waited for a lost history's attempt](effects/unknown-call-forgets-its-restart.md) | fixed |
 | [An unknown effect hid behind the backlog](effects/unknown-effect-hides-behind-backlog.md) | fixed |
 | [An update of a PayPal order was sent again and again](effects/paypal-update-is-sent-again-and-again.md) | fixed |
 | [An upgrade let a running call be repeated](effects/upgrade-lets-a-running-call-be-repeated.md) | fixed |

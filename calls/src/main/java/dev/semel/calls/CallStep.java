@@ -1,7 +1,8 @@
 package dev.semel.calls;
 
-import java.util.stream.Stream;
 import dev.semel.format.effect.EffectProgress;
+import java.util.stream.Stream;
+
 /**
  * What the rules allow next for a call. Every step is a constant, so deciding allocates nothing.
  */
@@ -45,19 +46,31 @@ public sealed interface CallStep {
   enum Park implements CallStep {
     /** Its row has no code, and gives the reason in words. */
     UNCODED("", ""),
-    NO_KEY("no-key", "it may have been sent, and the service takes no idempotency key for this operation"),
-    KEY_MOVED("key-moved", "it was first tried at another address or account, and its key means nothing here"),
+    NO_KEY(
+        "no-key",
+        "it may have been sent, and the service takes no idempotency key for this operation"),
+    KEY_MOVED(
+        "key-moved",
+        "it was first tried at another address or account, and its key means nothing here"),
     KEY_LAPSED("key-lapsed", "the service may have forgotten the key before it gave an answer"),
     REFUSED_IN_DOUBT("refused-in-doubt", "it was refused after an attempt that may have acted"),
-    FOREIGN_DUPLICATE("foreign-duplicate", "the service says that it was done before, perhaps by another action"),
-    NO_VERDICT("no-verdict", "the service's reply is no final answer, and a repeat would not get one"),
+    FOREIGN_DUPLICATE(
+        "foreign-duplicate", "the service says that it was done before, perhaps by another action"),
+    NO_VERDICT(
+        "no-verdict", "the service's reply is no final answer, and a repeat would not get one"),
     RECALLED("recalled", "it was cancelled before its repeat was sent, and may have acted earlier"),
-    ID_CLOSED("id-closed", "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused"),
-    ID_TAKEN("id-taken", "the receiver has taken its ID, which since a restore may be another action's"),
-    OTHER_ID("other-id", "the history that a restore gave up may have sent it under another ID, or used its ID for another action"),
+    ID_CLOSED(
+        "id-closed",
+        "the receiver has closed it, and forgotten its outcome; if it was withdrawn or given up, so that the records lack it, resolve it as refused"),
+    ID_TAKEN(
+        "id-taken", "the receiver has taken its ID, which since a restore may be another action's"),
+    OTHER_ID(
+        "other-id",
+        "the history that a restore gave up may have sent it under another ID, or used its ID for another action"),
     KEY_SHARED("chosen-key", "another call may have used its idempotency key"),
     UNSENDABLE("unsendable", "no request can be made of it"),
-    REFUSED_AFTER_RESTART("refused-after-restart", "it was refused after a restart that may have lost an attempt");
+    REFUSED_AFTER_RESTART(
+        "refused-after-restart", "it was refused after a restart that may have lost an attempt");
 
     private static final String BEFORE_DETAIL = ": ";
 

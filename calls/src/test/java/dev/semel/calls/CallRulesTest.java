@@ -3,7 +3,6 @@ package dev.semel.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.EnumSet;
 import com.sun.management.ThreadMXBean;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -21,6 +20,7 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.effect.Terms;
 import java.lang.management.ManagementFactory;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -280,7 +280,10 @@ class CallRulesTest {
   @Test
   void aReasonSurvivesItsRowWhateverItsWords() {
     for (Park reason : EnumSet.complementOf(EnumSet.of(Park.UNCODED))) {
-      assertThat(Stream.of("", "HTTP 500: busy")).map(reason::stored).map(Park::of).containsOnly(reason);
+      assertThat(Stream.of("", "HTTP 500: busy"))
+          .map(reason::stored)
+          .map(Park::of)
+          .containsOnly(reason);
       assertThat(Park.words(reason.stored(""))).contains(" ");
       assertThat(Park.words(reason.stored("HTTP 500: busy"))).isEqualTo("HTTP 500: busy");
     }

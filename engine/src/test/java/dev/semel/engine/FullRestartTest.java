@@ -9,6 +9,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.Result;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -345,6 +346,35 @@ class FullRestartTest {
 
     group.runSeconds(60);
     assertThat(pay.actions).containsExactly("o");
+    assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Effects.class);
+  }
+
+  @Test
+  void norCanATimersCallThatHasBecomeUnknownHere() {
+    Scripted app = new Scripted(group);
+    byte[] call =
+        app.command(
+                tx -> {
+                  tx.emit(Effect.call("pay", "", "text"));
+                  return 0;
+                })
+            .body();
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
+    app.run(tx -> tx.schedule("remind", Duration.ofSeconds(2), "run", call));
+    group.runSeconds(1);
+    group.restartAll(group.commit);
+    pay.instead = _ -> new Result.Unsent("its header is too long", true);
+    group.runSeconds(5);
+    var giveUp =
+        new GroupRequest.ResolveEffect(
+            EffectId.parse("000000c0ffee-0-1-1"),
+            new ServiceAnswer(false, 400, new byte[0]),
+            EffectReport.State.UNKNOWN,
+            0);
+    assertThat(group.report("pay").unknown()).isOne();
+    assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Failure.class);
+
+    group.runSeconds(40);
     assertThat(group.ask(giveUp)).isInstanceOf(GroupReply.Effects.class);
   }
 }

@@ -2,10 +2,10 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.calls.CallStep.Park;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallRules;
 import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep.Park;
 import dev.semel.format.CommandId;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.effect.EffectProgress;
@@ -166,7 +166,7 @@ final class EffectReports {
   /** Whether an earlier primary, even a lost history's, may still be making a call for it. */
   private boolean mayHaveEarlierCall(OpenEffect effect) {
     return (histories.isOfEarlierPrimary(effect.sequence, effect.row())
-            || effect.state().restart() != null)
+            || histories.mayHaveSent(effect.row()))
         && !protocol.haveEarlierCallsEnded(ports.nanos());
   }
 

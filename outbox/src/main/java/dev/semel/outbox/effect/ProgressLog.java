@@ -1,8 +1,8 @@
 package dev.semel.outbox.effect;
 
-import dev.semel.format.FeatureLevel;
-import dev.semel.calls.CallStep.Park;
 import dev.semel.calls.CallState;
+import dev.semel.calls.CallStep.Park;
+import dev.semel.format.FeatureLevel;
 import dev.semel.format.destination.DestinationRecord.Stuck;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -66,7 +66,8 @@ public final class ProgressLog {
 
   /** Logs why the rules have made an effect unknown, and returns that in words. */
   public String logUnknown(OpenEffect effect, String detail) {
-    EffectProgress.Unknown coded = ((CallState.Unknown) effect.state().phase()).reason().stored(detail);
+    EffectProgress.Unknown coded =
+        ((CallState.Unknown) effect.state().phase()).reason().stored(detail);
     String words = Park.words(coded);
     boolean isReadEverywhere =
         log.featureLevel() >= FeatureLevel.FEWER_CHOICES || coded.equals(EffectProgress.CHOSEN_KEY);
