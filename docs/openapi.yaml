@@ -248,6 +248,73 @@ paths:
                   records: { type: array, items: { $ref: "#/components/schemas/ShownRecord" } }
                   more: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/keys/{app}/{key}/history:
+    get:
+      operationId: readHistory
+      tags: [Records]
+      summary: A page of a key's history, oldest first
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
+      parameters:
+        - { name: app, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Key"
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: A linearizable read. The last page has no `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [runs]
+                properties:
+                  next: { type: string }
+                  runs:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, ran, cause, did]
+                      properties:
+                        at: { type: string, format: date-time }
+                        ran: { type: string, description: The command or the outcome handler. }
+                        cause: { type: string, enum: [client, event, timer, message, succeeded, refused, withdrawn, unreadable] }
+                        event: { type: string }
+                        context: { type: string }
+                        status: { type: integer }
+                        answer: { type: string }
+                        did: { type: array, items: { type: string }, description: Phrases for people. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/lists/{app}/{state}:
+    get:
+      operationId: listKeys
+      tags: [Records]
+      summary: A page of the keys in a listed state, oldest first
+      security: [{ operatorToken: [] }, { namedToken: [show] }]
+      parameters:
+        - { name: app, in: path, required: true, schema: { type: string } }
+        - { name: state, in: path, required: true, schema: { type: string } }
+        - { name: older-than, in: query, description: Such as 1h., schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: It lags the keys by one message. Any page may be short, and only the last has no `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  next: { type: string }
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, since]
+                      properties:
+                        key: { type: string }
+                        since: { type: string, format: date-time }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/groups/{group}/changes:
     get:
       operationId: readChanges

@@ -1,7 +1,12 @@
 import { inspect } from "node:util";
 import { messageOf, Refusal } from "./errors.js";
+import { History, type HistoryOptions } from "./history.js";
 import { parseJson, writeJson } from "./json.js";
-import { type Cause, type Records, Run, type Transaction } from "./transaction.js";
+import { applyChange, type Change, entriesOf, StateLists } from "./lists.js";
+import { Sequence } from "./sequence.js";
+import type { State } from "./state.js";
+import { TrackedRun } from "./tracked.js";
+import { type Cause, type Duration, type Outcome, type Records, Run, type Transaction } from "./transaction.js";
 
 export interface CommandOptions<I> {
   /** Checks the command's input, as a schema's `parse` does. If it throws, the command gets 400 with its message. */
@@ -11,23 +16,6 @@ export interface CommandOptions<I> {
    * itself, is over its backlog quota.
    */
   destinations?: readonly string[];
-}
-
-/** The final answer to a call or a message. */
-export interface Outcome {
-  /** A withdrawn call was cancelled, and has certainly never acted. */
-  state: "succeeded" | "refused" | "withdrawn";
-  /** What the effect was emitted with. */
-  context: string;
-  status?: number;
-  /** The answer, if it is JSON. */
-  body?: unknown;
-  /** The answer, if it is not. */
-  text?: string;
-  /** The answer's exact bytes, if they are not UTF-8. */
-  base64?: string;
-  /** The answer was cut at 64 KiB, or could not be decoded. */
-  truncated?: true;
 }
 
 type Kind = "command" | "query" | "outcome";
@@ -49,7 +37,7 @@ interface Question {
 }
 
 interface Handler {
-  run: (tx: Run, question: Question) => unknown;
+  run: (tx: Transaction, question: Question) => unknown;
   /** As JSON. */
   destinations: string;
 }
@@ -73,6 +61,8 @@ class Failure extends Error {
  */
 export class Application {
   readonly #handlers = new Map<`${Kind} ${string}`, Handler>();
+  #history: History | undefined;
+  #lists: StateLists | undefined;
 
   /** The name is that of its `[remote.NAME]` table in the cluster file. */
   constructor(readonly name: string) {}
@@ -111,9 +101,40 @@ export class Application {
 
   /** Adds the handler of the outcomes of the effects that name it. If it throws, it is tried again later. */
   outcome<R>(name: string, handler: (tx: Transaction, outcome: Outcome) => Immediate<R>): this {
-    return this.#add("outcome", name, [], (tx, { input, context }) => {
-      immediate(handler(tx, { ...(input as Outcome), context }));
+    return this.#add("outcome", name, [], (tx, question) => {
+      immediate(handler(tx, outcomeIn(question)));
     });
+  }
+
+  /** Keeps a line for each run that commits, for at least this long or until a purge. */
+  history(lifetime: Duration, options: HistoryOptions = {}): this {
+    this.#history = new History(lifetime, options);
+    return this;
+  }
+
+  /** Lists the keys that are in these states, each with the time at which it entered. */
+  list<S extends string>(flow: State<S>, ...states: NoInfer<S>[]): this {
+    if (this.#lists === undefined) {
+      const lists = new StateLists();
+      this.internal("~list", { input: (value) => value as Change }, applyChange);
+      this.command("~relist", { input: () => null }, (tx) => lists.update(tx, entriesOf(tx), false));
+      this.#lists = lists;
+    }
+    this.#lists.add(flow.name, states);
+    return this;
+  }
+
+  /**
+   * Declares a sequence, which must stay declared while it has effects. The handler gets each outcome, in order. A
+   * refusal does not hold up the next effect, unless the handler throws.
+   */
+  sequence<R>(name: string, handler: (tx: Transaction, outcome: Outcome) => Immediate<R>): Sequence {
+    const sequence = new Sequence(name);
+    this.outcome(sequence.name, (tx, outcome) => {
+      sequence.advance(tx);
+      return handler(tx, outcome);
+    });
+    return sequence;
   }
 
   /** Gives the answer to one line of a primary's request. `serve` calls it, and so can a test. */
@@ -140,8 +161,15 @@ export class Application {
     if (question.app !== this.name) throw new Error(`this worker runs ${this.name}, not ${question.app}`);
     const handler = this.#handlers.get(`${question.kind} ${question.name}`);
     if (handler === undefined) throw new Failure("missing", this.#lacks(question.kind, question.name));
-    const reply = writeJson(immediate(handler.run(tx, question)));
+    const tracked = this.#tracks(question) ? new TrackedRun(this.name, tx, this.#history, this.#lists) : undefined;
+    const reply = writeJson(immediate(handler.run(tracked ?? tx, question)));
+    tracked?.end(question.name, question.kind === "outcome" ? outcomeIn(question) : undefined);
     return `"reply":${reply},"destinations":${handler.destinations},"transact":${tx.transact()}`;
+  }
+
+  #tracks({ kind, name }: Question): boolean {
+    const isOfLists = kind === "command" && (name === "~list" || name === "~relist");
+    return kind !== "query" && !isOfLists && (this.#history ?? this.#lists) !== undefined;
   }
 
   #add(kind: Kind, name: string, destinations: readonly string[], run: Handler["run"]): this {
@@ -153,6 +181,10 @@ export class Application {
   #lacks(kind: Kind, name: string): string {
     return `${this.name} has no ${kind === "outcome" ? "outcome handler" : kind} named ${name}`;
   }
+}
+
+function outcomeIn({ input, context }: Question): Outcome {
+  return { ...(input as Outcome), context };
 }
 
 function immediate<T>(result: T): T {

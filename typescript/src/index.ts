@@ -1,6 +1,10 @@
-export { Application, type CommandOptions, type Outcome } from "./application.js";
+export { Application, type CommandOptions } from "./application.js";
 export { type Answer, type CallOptions, Client, type ClientOptions, type SendOptions } from "./client.js";
 export { Refusal, SemelError } from "./errors.js";
+export type { HistoryOptions } from "./history.js";
 export { ExactNumber, parseJson, writeJson } from "./json.js";
+export type { Sequence } from "./sequence.js";
 export { type ServeOptions, serve } from "./server.js";
-export type { Call, Cause, Duration, Message, Records, Transaction } from "./transaction.js";
+export { State } from "./state.js";
+export type { Call, Cause, Duration, Message, Outcome, Records, Transaction } from "./transaction.js";
+export type { Waiting } from "./waiting.js";

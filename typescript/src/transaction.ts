@@ -43,6 +43,23 @@ export interface Message extends Effect {
   input?: unknown;
 }
 
+/** The final answer to a call or a message. */
+export interface Outcome {
+  /** A withdrawn call was cancelled, and has certainly never acted. */
+  state: "succeeded" | "refused" | "withdrawn";
+  /** What the effect was emitted with. */
+  context: string;
+  status?: number;
+  /** The answer, if it is JSON. */
+  body?: unknown;
+  /** The answer, if it is not. */
+  text?: string;
+  /** The answer's exact bytes, if they are not UTF-8. */
+  base64?: string;
+  /** The answer was cut at 64 KiB, or could not be decoded. */
+  truncated?: true;
+}
+
 /** One key's named records. It is valid only until the handler returns. */
 export interface Records {
   readonly key: string;
@@ -80,6 +97,19 @@ export interface Transaction extends Records {
   unschedule(name: string): void;
   /** The time by the clocks of most of the group's nodes. It stays the same throughout one run. */
   now(): Date;
+  /** `now`, or the worker's own time while the group's clocks disagree. It is for notes, and not for decisions. */
+  roughNow(): Date;
+  /** Fails this run if the cluster could not send such an effect, and emits nothing. */
+  check(effect: Call | Message): void;
+}
+
+const UNIT_MILLIS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
+
+/** @internal */
+export function millisOf(duration: Duration): number {
+  const [, amount, unit] = /^(\d+)(ms|s|m|h|d)$/.exec(duration) ?? [];
+  if (unit === undefined) throw new TypeError(`a duration is such as 250ms, 30s, 5m, 12h or 7d, not ${duration}`);
+  return Number(amount) * UNIT_MILLIS[unit as keyof typeof UNIT_MILLIS];
 }
 
 const LONG_AGO = new Date(0);
@@ -97,6 +127,7 @@ export class Run implements Transaction {
   readonly #lifetimes = new Map<string, string>();
   readonly #timers = new Map<string, string | undefined>();
   readonly #effects: string[] = [];
+  readonly #checked: string[] = [];
   readonly #onceNames = new Set<string>();
   readonly #cancelled = new Set<string>();
   #purges = false;
@@ -195,6 +226,18 @@ export class Run implements Transaction {
     return new Date(this.nowMillis);
   }
 
+  roughNow(): Date {
+    return new Date(this.nowMillis ?? Date.now());
+  }
+
+  check(effect: Call | Message): void {
+    const count = this.#effects.length;
+    const { handler, context, ...call } = effect;
+    if ("destination" in call) this.#emit({ call, handler, context });
+    else this.send(effect as Message);
+    this.#checked.push(...this.#effects.splice(count));
+  }
+
   end(): void {
     this.#hasEnded = true;
   }
@@ -204,7 +247,8 @@ export class Run implements Transaction {
     return (
       `{"put":${objectOf(this.#writes)},"delete":${removedIn(this.#writes)},"lifetimes":${objectOf(this.#lifetimes)}` +
       `,"schedule":${objectOf(this.#timers)},"unschedule":${removedIn(this.#timers)}` +
-      `,"purge":${this.#purges},"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]}`
+      `,"purge":${this.#purges},"cancel":${JSON.stringify([...this.#cancelled])},"effects":[${this.#effects.join()}]` +
+      `${this.#checked.length === 0 ? "" : `,"check":[${this.#checked.join()}]`}}`
     );
   }
 

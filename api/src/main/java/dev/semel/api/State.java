@@ -9,6 +9,11 @@ import java.util.List;
  * @param initial the state of a key that lacks the record
  */
 public record State(String name, String initial) {
+  /** A transaction that notes changes of state. */
+  interface Watcher {
+    void onEntered(String flow, String state);
+  }
+
   /** The key's present state. */
   public String of(Records records) {
     return records.get(name, String.class).orElse(initial);
@@ -28,6 +33,9 @@ public record State(String name, String initial) {
   /** Stores a state and returns it, so that a command can reply with it. */
   public String enter(Transaction tx, String state) {
     tx.put(name, state);
+    if (tx instanceof Watcher watcher) {
+      watcher.onEntered(name, state);
+    }
     return state;
   }
 }

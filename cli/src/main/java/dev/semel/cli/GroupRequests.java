@@ -39,6 +39,8 @@ final class GroupRequests implements AutoCloseable {
   private static final String MAYBE = "; it may have been applied all the same";
   private static final Set<Integer> REFUSALS = Set.of(400, 404, 409, 413);
 
+  private static final int LARGEST_PAGE = 1000;
+
   /** Long enough for a view change on a busy cluster. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
@@ -184,6 +186,25 @@ final class GroupRequests implements AutoCloseable {
    */
   JsonNode ask(Request request) throws IOException {
     return read(send(request), request);
+  }
+
+  /**
+   * Reads up to so many items of a route whose pages name their {@code next}.
+   *
+   * @param target ends where a parameter may follow
+   */
+  List<JsonNode> pages(String target, String field, int limit) throws IOException {
+    List<JsonNode> items = new ArrayList<>();
+    for (String after = ""; items.size() < limit; ) {
+      int size = Math.min(limit - items.size(), LARGEST_PAGE);
+      JsonNode page = ask(Request.get(target + "limit=" + size + after));
+      page.path(field).forEach(items::add);
+      if (!page.has("next")) {
+        break;
+      }
+      after = "&after=" + escape(page.path("next").asText());
+    }
+    return items;
   }
 
   /** Sends one request for each key, all at once. Each is applied at most once. */

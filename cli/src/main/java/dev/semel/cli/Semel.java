@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       InspectCommand.class,
       KeyCommand.class,
+      SendCommand.class,
       ExportCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,

@@ -1,23 +1,21 @@
 package dev.semel.cli.system;
 
+import static dev.semel.cli.testing.Browser.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.cli.api.Harness;
 import dev.semel.cli.api.OnHarness;
+import dev.semel.cli.testing.Browser;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.map.MapChanges;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The status page in a real browser. */
 @Tag("external")
@@ -28,7 +26,7 @@ class StatusPageTest extends OnHarness {
     int victim = 2;
     leaveAllGroupsTo(3, List.of(node, victim));
     nodes.emit("%3Ci%3Ezo%C3%AB%2F1", "it", "/lost");
-    ChromeDriver page = browser();
+    ChromeDriver page = Browser.open();
     try {
       page.get(nodes.url(node) + "/");
       eventually(() -> assertThat(text(page, "#summary")).contains("asks for a token"));
@@ -67,7 +65,10 @@ class StatusPageTest extends OnHarness {
 
   private void findTheUnknownEffect(ChromeDriver page) throws Exception {
     page.findElement(By.id("list-stuck")).click();
-    eventually(() -> assertThat(text(page, "#stuck")).contains("needs the operator token"));
+    eventually(
+        () ->
+            assertThat(text(page, "#stuck"))
+                .contains("the monitor token lacks the right \"show *\""));
     page.findElement(By.id("operator-token")).sendKeys(nodes.credentials.operatorToken());
     page.findElement(By.id("list-stuck")).click();
     eventually(() -> assertThat(text(page, "#stuck")).contains("outbox/<i>zoë/1"));
@@ -89,34 +90,5 @@ class StatusPageTest extends OnHarness {
     }
     nodes.cluster.await(
         clusterStatus -> clusterStatus.healthy() && clusterStatus.ledBy(node) == Harness.GROUPS);
-  }
-
-  private static String text(ChromeDriver page, String selector) {
-    return page.findElement(By.cssSelector(selector)).getDomProperty("innerText");
-  }
-
-  private static ChromeDriver browser() {
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(onPath("chromium"))
-            .addArguments(
-                "--headless", "--window-size=1280,1500", "--disable-gpu", "--disable-dev-shm-usage")
-            .addArguments("--disable-quic", "--no-first-run", "--disable-sync")
-            .addArguments("--disable-background-networking", "--disable-component-update");
-    options.setAcceptInsecureCerts(true);
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
-        options);
-  }
-
-  private static File onPath(String program) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .map(folder -> new File(folder, program))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElseThrow(() -> new AssertionError(program + " is not on the PATH; see .ci/run"));
   }
 }

@@ -3,6 +3,7 @@ package dev.semel.server.monitor;
 import static java.util.stream.Collectors.joining;
 
 import dev.semel.format.timer.TimerPause;
+import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.report.TimerStatus;
 import dev.semel.server.admin.ClusterStatus;
@@ -34,6 +35,7 @@ public final class Advice {
   public static List<String> on(ClusterStatus clusterStatus) {
     List<String> advice = new ArrayList<>(clusterStatus.advice());
     advice.addAll(DestinationText.decisions(clusterStatus));
+    advice.addAll(onRefusals(clusterStatus.primaries()));
     advice.addAll(onTimers(clusterStatus));
     long pending =
         clusterStatus.primaries().stream().mapToLong(PrimaryReport::pendingOutcomes).sum();
@@ -62,6 +64,28 @@ public final class Advice {
               .formatted(moved, moved.stream().map(String::valueOf).collect(joining(" "))));
     }
     return advice;
+  }
+
+  /** These hold nothing up, but no handler has heard of them. */
+  private static List<String> onRefusals(List<PrimaryReport> primaries) {
+    long calls =
+        primaries.stream()
+            .flatMap(it -> it.destinations().stream())
+            .mapToLong(DestinationReport::refused)
+            .sum();
+    long messages = primaries.stream().mapToLong(it -> it.messages().refused()).sum();
+    List<String> lines = new ArrayList<>();
+    if (calls > 0) {
+      lines.add(
+          "Refused calls that no handler has heard of: %d. See `semel effects list --stuck`, and discard each that you have dealt with."
+              .formatted(calls));
+    }
+    if (messages > 0) {
+      lines.add(
+          "Refused messages that no handler has heard of: %d. See `semel messages list --state refused`, and discard each that you have dealt with."
+              .formatted(messages));
+    }
+    return lines;
   }
 
   /** A line for each reason why timers do not fire on time. */

@@ -1,10 +1,12 @@
 package dev.semel.server.monitor;
 
+import dev.semel.format.message.MessageState;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.NodeEntry;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,11 @@ public record ClusterSummary(
     List<Node> nodes,
     List<ClusterStatus.Group> groups,
     List<Integer> stuckGroups,
+    List<StuckMessages> stuckMessages,
     long timers) {
+  /** A group that has messages in a state from which they do not go on by themselves. */
+  public record StuckMessages(int group, String state) {}
+
   /**
    * A node of the map. It has no counters if it does not answer, and its one warning then says why.
    */
@@ -43,6 +49,7 @@ public record ClusterSummary(
             .map(PrimaryReport::group)
             .sorted()
             .toList(),
+        primaries.stream().flatMap(ClusterSummary::stuckMessages).toList(),
         primaries.stream().mapToLong(it -> it.timers().pending()).sum());
   }
 
@@ -52,6 +59,12 @@ public record ClusterSummary(
         ? new Node(
             entry, null, List.of("it does not answer: " + status.unreachable().get(entry.id())))
         : new Node(entry, answer.counters(), answer.warnings());
+  }
+
+  private static Stream<StuckMessages> stuckMessages(PrimaryReport group) {
+    return Stream.of(MessageState.values())
+        .filter(state -> state != MessageState.WAITING && group.messages().in(state) > 0)
+        .map(state -> new StuckMessages(group.group(), state.label()));
   }
 
   private static boolean hasStuckEffects(PrimaryReport group) {

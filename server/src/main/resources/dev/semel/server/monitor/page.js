@@ -50,8 +50,9 @@ export async function get(path, token) {
     headers: token ? { authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
-  if (response.status === 401 || (token && response.status === 403)) throw new TokenNeeded();
+  if (response.status === 401) throw new TokenNeeded("the node does not accept that token");
   const answer = await response.json();
+  if (token && response.status === 403) throw new TokenNeeded(answer.detail);
   if (!response.ok) throw new Error(answer.detail);
   return answer;
 }

@@ -1,6 +1,6 @@
 // @ts-check
 
-import { listStuck, lookUp } from "./key.js";
+import { listKeys, listStuck, lookUp } from "./key.js";
 import { byId, count, element, fill, get, input, TokenNeeded, tableRows } from "./page.js";
 
 /**
@@ -10,7 +10,8 @@ import { byId, count, element, fill, get, input, TokenNeeded, tableRows } from "
  * @typedef {{entry: {id: number, http: string, zone: string, state: string},
  *   counters?: Record<string, number>, warnings: string[]}} ClusterNode
  * @typedef {{cluster: string, summary: string, advice: string[], destinations: Backlog[],
- *   nodes: ClusterNode[], groups: Group[], stuckGroups: number[], timers: number}} Status
+ *   nodes: ClusterNode[], groups: Group[], stuckGroups: number[],
+ *   stuckMessages: {group: number, state: string}[], timers: number}} Status
  */
 
 const REFRESH_MILLIS = 1000;
@@ -119,8 +120,9 @@ function showAdvice(status) {
     ...status.nodes.flatMap((node) => node.warnings.map((warning) => `Node ${node.entry.id}: ${warning}.`)),
   ];
   fillList("advice", lines);
-  byId("all-well").hidden = lines.length + status.stuckGroups.length > 0;
-  byId("list-stuck").hidden = status.stuckGroups.length === 0;
+  const stuck = status.stuckGroups.length + status.stuckMessages.length;
+  byId("all-well").hidden = lines.length + stuck > 0;
+  byId("list-stuck").hidden = stuck === 0;
 }
 
 /** @param {Status} status */
@@ -163,5 +165,8 @@ function onSubmit(id, action) {
 
 onSubmit("sign-in", () => (token = input("token").value.trim()));
 onSubmit("look-up", lookUp);
-byId("list-stuck").addEventListener("click", () => listStuck(last?.status.stuckGroups ?? []));
+onSubmit("list-keys", listKeys);
+byId("list-stuck").addEventListener("click", () =>
+  listStuck(last?.status.stuckGroups ?? [], last?.status.stuckMessages ?? []),
+);
 refresh();

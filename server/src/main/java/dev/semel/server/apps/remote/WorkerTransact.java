@@ -29,6 +29,7 @@ record WorkerTransact(
     @Nullable Map<String, String> lifetimes,
     @Nullable List<String> delete,
     @Nullable List<Emitted> effects,
+    @Nullable List<Emitted> check,
     @Nullable Map<String, Timer> schedule,
     @Nullable List<String> unschedule,
     @Nullable List<String> cancel) {
@@ -85,7 +86,7 @@ record WorkerTransact(
 
   /** Why its worker may not emit these effects, or null if it may. */
   @Nullable String trespass(RemoteSettings.Reach reach) {
-    for (Emitted it : orNone(effects)) {
+    for (Emitted it : Stream.concat(orNone(effects).stream(), orNone(check).stream()).toList()) {
       if (it.call != null && !reach.destinations().contains(it.call.destination())) {
         return "it calls %s, which is not among its destinations in the cluster file"
             .formatted(it.call.destination());
@@ -113,6 +114,7 @@ record WorkerTransact(
                     new Scheduled(timer.after, timer.at, timer.input).due(tx),
                     timer.command,
                     timer.input.bytes()));
+    orNone(check).forEach(emitted -> tx.check(emitted.effect()));
     orNone(cancel).forEach(tx::cancel);
     orNone(effects).forEach(emitted -> tx.emit(emitted.effect()));
   }

@@ -1,0 +1,67 @@
+package dev.semel.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a key's history, as one record for each run. */
+record KeyHistory(Duration lifetime, Predicate<String> keys, int answerBytes) {
+  /** The number in the last line's name. Clocks can stand or go back, so time alone is no order. */
+  private static final String LAST = "~h";
+
+  private static final int LONGEST_TEXT = 200;
+
+  /** In both kinds of line, each item of {@code did} is a code and the names that go with it. */
+  record OfCommand(long at, String cause, String ran, String event, List<List<String>> did) {}
+
+  record OfOutcome(
+      long at,
+      String cause,
+      String ran,
+      String context,
+      int status,
+      String answer,
+      List<List<String>> did) {}
+
+  void add(Transaction tx, String handler, @Nullable Outcome outcome, List<List<String>> did) {
+    long millis = tx.roughNow().toEpochMilli();
+    long number = Math.max(millis, tx.get(LAST, Long.class).orElse(0L) + 1);
+    Object line =
+        outcome == null
+            ? new OfCommand(
+                millis,
+                tx.cause().name().toLowerCase(Locale.ROOT),
+                handler,
+                tx.eventId().orElse(""),
+                did)
+            : new OfOutcome(
+                millis,
+                outcome.withdrawn() ? "withdrawn" : outcome.succeeded() ? "succeeded" : "refused",
+                handler,
+                cut(outcome.context()),
+                outcome.status(),
+                answerOf(outcome),
+                did);
+    tx.put(LAST, number, lifetime);
+    tx.put(ReservedNames.HISTORY + ReservedNames.stamp(number), line, lifetime);
+  }
+
+  private String answerOf(Outcome outcome) {
+    byte[] body = answerBytes == 0 ? new byte[0] : outcome.body(byte[].class);
+    return body.length <= answerBytes
+        ? new String(body, UTF_8)
+        : new String(body, 0, answerBytes, UTF_8) + "…";
+  }
+
+  static String cut(String text) {
+    if (text.length() <= LONGEST_TEXT) {
+      return text;
+    }
+    int end = Character.isLowSurrogate(text.charAt(LONGEST_TEXT)) ? LONGEST_TEXT - 1 : LONGEST_TEXT;
+    return text.substring(0, end) + "…";
+  }
+}

@@ -1,0 +1,70 @@
+package dev.semel.api;
+
+/**
+ * Effects that leave a key in the order of their emission. Each is sent only once the one before it
+ * has its final answer, so an effect that is stuck holds up the later ones of its key, and no
+ * others.
+ */
+public final class Sequence {
+  /** It exists while an effect is open. Those from {@code next} to before {@code end} wait. */
+  record Queue(long next, long end) {}
+
+  /** That of its queue's record, and of its outcome handler. */
+  private final String name;
+
+  private Sequence(String name) {
+    this.name = "~sequence/" + name;
+  }
+
+  /**
+   * Declares a sequence, which must stay declared while it has effects.
+   *
+   * @param handler gets each outcome, in order. A refusal does not hold up the next effect, unless
+   *     the handler throws.
+   */
+  public static Sequence declare(Registry registry, String name, OutcomeHandler handler) {
+    if (name.contains("/")) {
+      throw new IllegalArgumentException("the name of the sequence " + name + " has a /");
+    }
+    Sequence sequence = new Sequence(name);
+    registry.outcome(
+        sequence.name,
+        (tx, outcome) -> {
+          sequence.advance(tx);
+          handler.handle(tx, outcome);
+        });
+    return sequence;
+  }
+
+  /**
+   * Emits a call or a message in its turn. It takes no {@code then}, {@code named} or {@code once}.
+   */
+  public void emit(Transaction tx, Effect effect) {
+    emit(tx, effect, "");
+  }
+
+  /** The same, with a {@linkplain Outcome#context context} for the sequence's handler. */
+  public void emit(Transaction tx, Effect effect, String context) {
+    WaitingEffect stored = WaitingEffect.of(tx, effect, context);
+    Queue queue = tx.get(name, Queue.class).orElse(null);
+    if (queue == null) {
+      tx.put(name, new Queue(0, 0));
+      tx.emit(stored.then(name));
+    } else {
+      tx.put(name, new Queue(queue.next, queue.end + 1));
+      tx.put(name + "/" + queue.end, stored);
+    }
+  }
+
+  private void advance(Transaction tx) {
+    Queue queue = tx.get(name, Queue.class).orElse(new Queue(0, 0));
+    if (queue.next == queue.end) {
+      tx.delete(name);
+      return;
+    }
+    String first = name + "/" + queue.next;
+    tx.emit(tx.get(first, WaitingEffect.class).orElseThrow().then(name));
+    tx.delete(first);
+    tx.put(name, new Queue(queue.next + 1, queue.end));
+  }
+}

@@ -1,0 +1,187 @@
+package dev.semel.api;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a run's decisions on, and notes those that its history and its lists need. */
+final class TrackedRun implements Transaction, State.Watcher {
+  private final Transaction tx;
+  private final @Nullable StateLists lists;
+  private final List<List<String>> did = new ArrayList<>();
+
+  /** Null if this run leaves no line. */
+  private @Nullable KeyHistory history;
+
+  /** The key's entries in lists when the run began. Null until the run may have changed them. */
+  private @Nullable Map<String, String> entries;
+
+  private boolean isPurged;
+
+  TrackedRun(Transaction tx, @Nullable KeyHistory history, @Nullable StateLists lists) {
+    if (lists != null && tx.key().startsWith(ReservedNames.LIST_KEY)) {
+      throw Refusal.invalid("keys that start with " + ReservedNames.LIST_KEY + " are reserved");
+    }
+    this.tx = tx;
+    this.history = history != null && history.keys().test(tx.key()) ? history : null;
+    this.lists = lists;
+  }
+
+  /** Call it once the handler has returned. */
+  void end(String handler, @Nullable Outcome outcome) {
+    if (lists != null && entries != null) {
+      lists.update(tx, entries, isPurged);
+    }
+    if (history != null) {
+      history.add(tx, handler, outcome, did);
+    }
+  }
+
+  @Override
+  public void onEntered(String flow, String state) {
+    note("state", flow, state);
+  }
+
+  @Override
+  public void put(String name, Object value) {
+    beforeWriting(name);
+    tx.put(name, value);
+  }
+
+  @Override
+  public void put(String name, Object value, Duration lifetime) {
+    if (lists != null && lists.watches(name)) {
+      throw new IllegalArgumentException(
+          "the record " + name + " holds a listed state, so it can have no lifetime");
+    }
+    tx.put(name, value, lifetime);
+  }
+
+  @Override
+  public void delete(String name) {
+    beforeWriting(name);
+    tx.delete(name);
+  }
+
+  @Override
+  public void purge() {
+    rememberEntries();
+    tx.purge();
+    isPurged = true;
+    history = null;
+  }
+
+  @Override
+  public void emit(Effect effect) {
+    tx.emit(effect);
+    String target = effect.targetKey();
+    if (target == null) {
+      note("call", effect.destination(), effect.path());
+    } else {
+      note("send", effect.destination(), target, effect.path());
+    }
+  }
+
+  @Override
+  public void cancel(String name) {
+    tx.cancel(name);
+    note("cancel", name);
+  }
+
+  @Override
+  public void schedule(String name, Instant due, String command, Object input) {
+    tx.schedule(name, due, command, input);
+    note("schedule", name, command, Long.toString(due.toEpochMilli()));
+  }
+
+  @Override
+  public void unschedule(String name) {
+    tx.unschedule(name);
+    note("unschedule", name);
+  }
+
+  private void note(String... words) {
+    if (history != null) {
+      for (int i = 1; i < words.length; i++) {
+        words[i] = KeyHistory.cut(words[i]);
+      }
+      did.add(List.of(words));
+    }
+  }
+
+  private void beforeWriting(String name) {
+    if (lists != null && lists.watches(name)) {
+      rememberEntries();
+    }
+  }
+
+  private void rememberEntries() {
+    if (lists != null && entries == null) {
+      entries = StateLists.entriesOf(tx);
+    }
+  }
+
+  @Override
+  public String key() {
+    return tx.key();
+  }
+
+  @Override
+  public <T> Optional<T> get(String name, Class<T> type) {
+    return tx.get(name, type);
+  }
+
+  @Override
+  public List<String> names(String prefix, @Nullable String after, int limit) {
+    return tx.names(prefix, after, limit);
+  }
+
+  @Override
+  public void keep(String name) {
+    tx.keep(name);
+  }
+
+  @Override
+  public boolean hasEmitted(String onceName) {
+    return tx.hasEmitted(onceName);
+  }
+
+  @Override
+  public void check(Effect effect) {
+    tx.check(effect);
+  }
+
+  @Override
+  public Instant now() {
+    return tx.now();
+  }
+
+  @Override
+  public Instant roughNow() {
+    return tx.roughNow();
+  }
+
+  @Override
+  public Cause cause() {
+    return tx.cause();
+  }
+
+  @Override
+  public byte[] rawInput() {
+    return tx.rawInput();
+  }
+
+  @Override
+  public Optional<String> eventId() {
+    return tx.eventId();
+  }
+
+  @Override
+  public byte[] toJson(Object value) {
+    return tx.toJson(value);
+  }
+}

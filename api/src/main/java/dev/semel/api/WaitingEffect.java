@@ -1,0 +1,61 @@
+package dev.semel.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An effect as a record, for a later run to emit. Nothing that it holds can fail that run. */
+record WaitingEffect(
+    String destination,
+    String path,
+    byte[] body,
+    String context,
+    @Nullable String targetKey,
+    @Nullable Instant deadline,
+    @Nullable String method,
+    Map<String, String> headers) {
+  private static final int MOST_BYTES = 256 << 10;
+  private static final int LONGEST_CONTEXT = 1024;
+
+  static WaitingEffect of(Transaction tx, Effect effect, String context) {
+    if (effect.handler() != null || effect.name() != null || effect.onceName() != null) {
+      throw new IllegalArgumentException(
+          "an effect that waits its turn takes no then, named or once");
+    } else if (context.length() > LONGEST_CONTEXT || !UTF_8.newEncoder().canEncode(context)) {
+      throw new IllegalArgumentException(
+          "its context must be text of at most " + LONGEST_CONTEXT + " characters");
+    }
+    tx.check(effect);
+    byte[] body = tx.toJson(effect.body());
+    if (body.length > MOST_BYTES) {
+      throw new IllegalArgumentException(
+          "an effect that waits its turn has a body of at most " + MOST_BYTES + " bytes");
+    }
+    return new WaitingEffect(
+        effect.destination(),
+        effect.path(),
+        body,
+        context,
+        effect.targetKey(),
+        effect.deadline(),
+        effect.method(),
+        effect.headers());
+  }
+
+  Effect then(String handler) {
+    return new Effect(
+        destination,
+        path,
+        body,
+        handler,
+        context,
+        targetKey,
+        null,
+        deadline,
+        method,
+        headers,
+        null);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.semel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.server.admin.ClusterStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Histories, lists and sequences on real nodes. */
+class LibrariesTest extends BazaarTest {
+  private static final List<String> STATES = List.of("held", "failed", "done");
+  private static final int ROUNDS = 9;
+
+  @Test
+  void historiesListsAndTheOrderOfEventsAreExactThroughKills() throws Exception {
+    Random random = new Random(1);
+    Map<String, List<String>> moves = new TreeMap<>();
+    for (int round = 0; round < ROUNDS; round++) {
+      List<CompletableFuture<?>> open = new ArrayList<>();
+      for (int number = 0; number < 150; number++) {
+        String state = STATES.get(random.nextInt(STATES.size()));
+        moves.computeIfAbsent("order-" + number, _ -> new ArrayList<>()).add(state);
+        open.add(run("order-" + number, "move", state));
+      }
+      if (round % 3 == 1) {
+        open.getFirst().join();
+        cluster.start(round / 3 + 1);
+      }
+      open.forEach(CompletableFuture::join);
+      if (round % 3 == 2) {
+        cluster.await(ClusterStatus::healthy);
+      }
+    }
+
+    List<String> events = IntStream.rangeClosed(1, ROUNDS).mapToObj(it -> "/events/" + it).toList();
+    eventually(() -> moves.keySet().forEach(key -> assertThat(actions.get(key)).hasSize(ROUNDS)));
+    assertThat(actions.values()).containsOnly(events);
+    for (String state : List.of("held", "failed")) {
+      List<String> keys =
+          moves.keySet().stream().filter(it -> moves.get(it).getLast().equals(state)).toList();
+      eventually(() -> assertThat(keysIn(state)).containsExactlyInAnyOrderElementsOf(keys));
+    }
+    for (String key : moves.keySet().stream().limit(20).toList()) {
+      eventually(() -> assertThat(history(key)).hasSize(2 * ROUNDS));
+      assertThat(history(key))
+          .filteredOn(it -> it.startsWith("move client"))
+          .extracting(it -> it.replaceFirst(".*order -> ", ""))
+          .isEqualTo(moves.get(key));
+    }
+  }
+
+  @Test
+  void aRepairRunsOnceOnEachListedKeyAndAPurgeErasesItsTraces() throws Exception {
+    List<String> keys = List.of("old", " two\nlines\" ", "zoë/😀", "@at");
+    for (String key : keys) {
+      run(key, "move", "failed").join();
+      Thread.sleep(20);
+    }
+    run("fine", "move", "held").join();
+    eventually(() -> assertThat(keysIn("failed")).isEqualTo(keys));
+    assertThat(
+            asSupport("keys", "list", "bazaar", "--state=failed", "--older-than=1h").path("keys"))
+        .isEmpty();
+    assertThat(
+            asSupport("keys", "list", "bazaar", "--state=failed", "--limit=3")
+                .path("more")
+                .asBoolean())
+        .isTrue();
+    Path file =
+        Files.writeString(
+            folder.resolve("keys"),
+            Run.on(cluster, "keys", "list", "bazaar", "--state=failed", "--keys")
+                .succeeded()
+                .out());
+
+    assertThat(
+            Run.on(cluster, "send", "bazaar", "capture", "@" + file, "--id=1", "--as=support")
+                .exitedWith(1)
+                .out())
+        .contains("lacks the right");
+    Run.on(cluster, "send", "bazaar", "capture", "old", "--id=1", "--as=ann").succeeded();
+    assertThat(
+            Run.on(cluster, "send", "bazaar", "capture", "@" + file, "fine", "--id=1", "--as=ann")
+                .exitedWith(3)
+                .out())
+        .contains("4 ran it, 1 refused", "the order is held");
+    eventually(() -> assertThat(keysIn("failed")).isEmpty());
+    run("late", "move", "failed").join();
+    eventually(() -> assertThat(keysIn("failed")).hasSize(1));
+    assertThat(
+            Run.on(cluster, "send", "bazaar", "capture", "--state=failed", "--id=1", "--as=ann")
+                .succeeded()
+                .out())
+        .contains("1 ran it");
+
+    for (String key : keys) {
+      eventually(() -> assertThat(history(key)).hasSize(5));
+      assertThat(actions.get(key)).containsExactlyInAnyOrder("/events/1", "/captures");
+    }
+    assertThat(history("old"))
+        .filteredOn(it -> !it.startsWith("~sequence"))
+        .extracting(it -> it.replaceFirst(" at .*", ""))
+        .containsExactly(
+            "move client calls bus /events/1; order -> failed",
+            "capture client calls bus /captures; order -> capturing",
+            "captured succeeded sets the timer close to run close",
+            "close timer order -> paid");
+    assertThat(Run.on(cluster, "key", "history", "bazaar", "old").succeeded().out())
+        .contains("captured \"again\"", "succeeded 200", "the answer was " + ANSWER);
+
+    run("fine", "forget", "").join();
+    assertThat(history("fine")).isEmpty();
+    eventually(() -> assertThat(keysIn("held")).isEmpty());
+  }
+
+  @Test
+  void theStatusNamesARefusedMessage() throws Exception {
+    run("subscription-1", "nag", "").join();
+
+    eventually(
+        () -> {
+          assertThat(Run.on(cluster, "status").out())
+              .contains("semel messages list --state refused");
+        });
+  }
+
+  private List<String> history(String key) {
+    return asSupport("key", "history", "bazaar", key)
+        .path("runs")
+        .valueStream()
+        .map(
+            run ->
+                String.join(
+                    " ",
+                    run.path("ran").asText(),
+                    run.path("cause").asText(),
+                    String.join(
+                        "; ", run.path("did").valueStream().map(JsonNode::asText).toList())))
+        .toList();
+  }
+}

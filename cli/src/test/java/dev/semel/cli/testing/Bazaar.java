@@ -1,0 +1,64 @@
+package dev.semel.cli.testing;
+
+import dev.semel.api.Application;
+import dev.semel.api.Effect;
+import dev.semel.api.Registry;
+import dev.semel.api.Sequence;
+import dev.semel.api.Settings;
+import dev.semel.api.State;
+import dev.semel.api.Tracking;
+import java.time.Duration;
+import java.util.Set;
+
+/** Uses the libraries on the API. {@code typescript/test/bazaar.ts} does the same as a worker. */
+public final class Bazaar implements Application {
+  private static final State ORDER = new State("order", "new");
+
+  @Override
+  public String name() {
+    return "bazaar";
+  }
+
+  @Override
+  public void register(Registry plain, Settings settings) {
+    Registry registry =
+        Tracking.of(this).history(Duration.ofDays(90)).list(ORDER, "held", "failed").on(plain);
+    Sequence events = Sequence.declare(registry, "events", (_, _) -> {});
+    registry.command(
+        "move",
+        String.class,
+        Set.of("bus"),
+        (tx, state) -> {
+          int number = tx.get("moves", Integer.class).orElse(0) + 1;
+          tx.put("moves", number);
+          events.emit(tx, Effect.call("bus", "/events/" + number, tx.key()));
+          return ORDER.enter(tx, state);
+        });
+    registry.command(
+        "capture",
+        byte[].class,
+        Set.of("bus"),
+        (tx, _) -> {
+          ORDER.expect(tx, "failed");
+          tx.emit(Effect.call("bus", "/captures", tx.key()).then("captured", "again"));
+          return ORDER.enter(tx, "capturing");
+        });
+    registry.outcome("captured", (tx, _) -> tx.schedule("close", Duration.ZERO, "close", "paid"));
+    registry.internal("close", String.class, ORDER::enter);
+    registry.command(
+        "nag",
+        byte[].class,
+        (tx, _) -> {
+          tx.emit(Effect.send("bazaar", tx.key(), "capture", 0));
+          tx.schedule("nag", Duration.ZERO, "capture", 0);
+          return true;
+        });
+    registry.command(
+        "forget",
+        byte[].class,
+        (tx, _) -> {
+          tx.purge();
+          return true;
+        });
+  }
+}

@@ -1,0 +1,91 @@
+package dev.semel.server.api;
+
+import static dev.semel.api.ReservedNames.STAMP_LENGTH;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.semel.api.ReservedNames;
+import dev.semel.api.Settings;
+import dev.semel.http.server.Responder;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The keys in a state, oldest first, merged from the keys that hold an application's lists. */
+record ListRoutes(RecordPages pages) {
+  private static final List<String> KEYS =
+      IntStream.range(0, ReservedNames.LIST_KEYS)
+          .mapToObj(it -> ReservedNames.LIST_KEY + it)
+          .toList();
+
+  /** What follows the state in an entry's name. */
+  private static final Pattern ENTRY = Pattern.compile("(?s)[0-9a-z]{" + STAMP_LENGTH + "}/.+");
+
+  /** That of records' names. */
+  private static final Comparator<String> ORDER =
+      Comparator.comparing(name -> name.getBytes(UTF_8), Arrays::compareUnsigned);
+
+  void addTo(Router router) {
+    router.add("GET", "/v1/lists/{app}/{state}", Access.SHOW, this::read);
+  }
+
+  private void read(RouteRequest request, Responder out) {
+    Map<String, String> parameters =
+        request.parametersAmong(List.of("older-than", "after", "limit"));
+    String age = parameters.get("older-than");
+    long latestMillis =
+        age == null
+            ? Long.MAX_VALUE
+            : System.currentTimeMillis()
+                - RouteRequest.parsed(() -> Settings.parseDuration("older-than", age)).toMillis();
+    int limit = RecordPages.limitOf(request);
+    String prefix = request.variable(1) + "/";
+    // Keys spread evenly, so this nearly always fills the page. If not, the page is only shorter.
+    int eachLimit = Math.min(limit, 2 * limit / KEYS.size() + 8);
+    pages.answer(
+        request,
+        KEYS,
+        prefix,
+        parameters.get("after"),
+        eachLimit,
+        all -> merge(all, prefix, limit, latestMillis),
+        out);
+  }
+
+  static JsonNode merge(List<JsonNode> parts, String prefix, int limit, long latestMillis) {
+    List<String> entries = new ArrayList<>();
+    // Beyond the first place at which a part was cut off, an entry may be missing.
+    List<String> ends = new ArrayList<>();
+    for (JsonNode part : parts) {
+      part.path("records")
+          .forEach(it -> entries.add(it.path("name").asText().substring(prefix.length())));
+      if (part.path("more").asBoolean()) {
+        ends.add(entries.getLast());
+      }
+    }
+    entries.sort(ORDER);
+    int known = ends.stream().min(ORDER).map(it -> entries.indexOf(it) + 1).orElse(entries.size());
+    List<String> taken = entries.subList(0, Math.min(known, limit));
+    ObjectNode document = ReplyJson.JSON.createObjectNode();
+    ArrayNode keys = document.putArray("keys");
+    for (String entry : taken.stream().filter(ENTRY.asMatchPredicate()).toList()) {
+      long millis = Long.parseLong(entry, 0, STAMP_LENGTH, ReservedNames.STAMP_RADIX);
+      if (millis > latestMillis) {
+        return document;
+      }
+      keys.addObject()
+          .put("key", entry.substring(STAMP_LENGTH + 1))
+          .put("since", Instant.ofEpochMilli(millis).toString());
+    }
+    return ends.isEmpty() && taken.size() == entries.size()
+        ? document
+        : document.put("next", taken.getLast());
+  }
+}

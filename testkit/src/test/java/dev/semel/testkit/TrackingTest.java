@@ -1,0 +1,175 @@
+package dev.semel.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.api.Application;
+import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.ReservedNames;
+import dev.semel.api.Sequence;
+import dev.semel.api.Settings;
+import dev.semel.api.State;
+import dev.semel.api.Tracking;
+import dev.semel.api.Transaction;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TrackingTest implements Application {
+  private static final State ORDER = new State("order", "new");
+
+  private final List<String> heard = new ArrayList<>();
+  private final List<Class<?>> wrappers = new ArrayList<>();
+  private final Sandbox shop = new Sandbox(this, "bus");
+
+  @Override
+  public String name() {
+    return "shop";
+  }
+
+  @Override
+  public void register(Registry plain, Settings settings) {
+    Registry registry =
+        Tracking.of(this)
+            .history(Duration.ofDays(9), key -> !key.equals("busy"))
+            .list(ORDER, "held", "paid")
+            .on(plain);
+    wrappers.add(registry.getClass());
+    Sequence events =
+        Sequence.declare(registry, "events", (_, it) -> heard.add(it.context() + it.status()));
+    plain.command("untracked", String.class, ORDER::enter);
+    registry.command("enter", String.class, ORDER::enter);
+    registry.command("peek", byte[].class, (tx, _) -> wrappers.add(tx.getClass()));
+    registry.command(
+        "forget",
+        String.class,
+        (tx, next) -> {
+          tx.purge();
+          return next.isEmpty() ? next : ORDER.enter(tx, next);
+        });
+    registry.command(
+        "publish",
+        String.class,
+        Set.of("bus"),
+        (tx, name) -> {
+          events.emit(
+              tx,
+              Effect.call(name.equals("lost") ? "buss" : "bus", "/" + name, List.of(name)),
+              name);
+          return name;
+        });
+    registry.query("names", (key, given) -> key.names(given.get("prefix"), null, 1000));
+  }
+
+  @Test
+  void listsAreExactWhateverTheOrderOfTheirMessages() {
+    Random random = new Random(1);
+    List<String> states = List.of("held", "paid", "done");
+    for (int round = 0; round < 200; round++) {
+      String last = "";
+      for (int step = 0; step < 6; step++) {
+        last = states.get(random.nextInt(states.size()));
+        shop.command("k", random.nextInt(5) == 0 ? "forget" : "enter", '"' + last + '"');
+        shop.advance(Duration.ofMillis(random.nextInt(2)));
+      }
+      while (!shop.calls().isEmpty()) {
+        shop.calls().get(random.nextInt(shop.calls().size())).deliver();
+      }
+      assertThat(listed()).isEqualTo(last.equals("done") ? List.of() : List.of(last + " k"));
+    }
+  }
+
+  @Test
+  void aPurgeLeavesNoLineAndNoEntry() {
+    shop.command("k", "enter", "\"held\"");
+    shop.deliverMessages();
+    assertThat(names("k", ReservedNames.HISTORY)).hasSize(1);
+
+    shop.command("k", "forget", "\"\"");
+    shop.deliverMessages();
+
+    assertThat(names("k", "")).isEmpty();
+    assertThat(listed()).isEmpty();
+    assertThatThrownBy(() -> shop.command("~list/1", "forget", "\"\"")).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void relistingAddsAKeyFromBeforeItsListOnce() {
+    shop.command("old", "untracked", "\"paid\"");
+    shop.command("old", "~relist", "{}");
+    shop.advance(Duration.ofSeconds(1));
+    shop.command("old", "~relist", "{}");
+    shop.deliverMessages();
+
+    assertThat(listed()).containsExactly("paid old");
+  }
+
+  @Test
+  void runsInOneMillisecondEachHaveALineUntilItsLifetimeEnds() {
+    for (String key : List.of("k", "k", "k", "busy")) {
+      shop.command(key, "enter", "\"done\"");
+    }
+    assertThat(names("k", ReservedNames.HISTORY)).hasSize(3);
+    assertThat(names("busy", "")).containsExactly("order");
+
+    shop.advance(Duration.ofDays(10));
+
+    assertThat(names("k", "")).containsExactly("order");
+  }
+
+  @Test
+  void aSequenceHasOneOpenEffectAndLeavesNothing() {
+    for (String name : List.of("a", "b", "c")) {
+      shop.command("busy", "publish", '"' + name + '"');
+    }
+    assertThatThrownBy(() -> shop.command("busy", "publish", "\"lost\""))
+        .hasMessageContaining("no destination named buss");
+
+    assertThat(shop.calls()).hasSize(1);
+    shop.call("bus", "/a").succeed();
+    assertThat(shop.call("bus", "/b").body(String[].class)).containsExactly("b");
+    shop.call("bus", "/b").refuse(402, "{}");
+    assertThat(shop.calls()).hasSize(1);
+    shop.call("bus", "/c").succeed();
+
+    assertThat(heard).containsExactly("a200", "b402", "c200");
+    assertThat(names("busy", "")).isEmpty();
+  }
+
+  /** A method that was left to its default would throw, or would escape the tracking. */
+  @Test
+  void theWrappersPassEveryMethodOn() {
+    shop.command("k", "peek", "{}");
+    Set<String> derived = Set.of("command3", "internal3", "internal4", "schedule4");
+
+    for (Class<?> api : List.of(Registry.class, Transaction.class)) {
+      Class<?> wrapper = wrappers.stream().filter(api::isAssignableFrom).findAny().orElseThrow();
+      assertThat(Stream.of(wrapper.getMethods()))
+          .filteredOn(Method::isDefault)
+          .extracting(it -> it.getName() + it.getParameterCount())
+          .isSubsetOf(derived);
+    }
+  }
+
+  private List<String> names(String key, String prefix) {
+    return List.of(shop.query(key, "names", Map.of("prefix", prefix)).as(String[].class));
+  }
+
+  /** With any debt that is left. */
+  private List<String> listed() {
+    return IntStream.range(0, ReservedNames.LIST_KEYS)
+        .mapToObj(part -> names(ReservedNames.LIST_KEY + part, ""))
+        .flatMap(List::stream)
+        .map(name -> name.replaceFirst("/\\w+/", " "))
+        .toList();
+  }
+}

@@ -1,0 +1,71 @@
+import { writeJson } from "./json.js";
+import type { Duration, Outcome, Transaction } from "./transaction.js";
+
+export interface HistoryOptions {
+  /** Which keys have one, so that a busy key such as an item's stock can be left out. By default all do. */
+  keys?: (key: string) => boolean;
+  /** How much of each answer is kept, from 0 to 4096. By default 200. */
+  answerBytes?: number;
+}
+
+/** The number in the last line's name. Clocks can stand or go back, so time alone is no order. */
+const LAST = "~h";
+const LONGEST_TEXT = 200;
+
+/** @internal Milliseconds since 1970, as short text that sorts as they do. */
+export function stamp(millis: number): string {
+  return Math.max(0, millis).toString(36).padStart(9, "0");
+}
+
+/** @internal */
+export function cut(text: string): string {
+  return text.length <= LONGEST_TEXT ? text : `${text.slice(0, LONGEST_TEXT).replace(/[\ud800-\udbff]$/, "")}…`;
+}
+
+/** @internal Writes a key's history, as one record for each run. The records are those of Java's `KeyHistory`. */
+export class History {
+  readonly keys: (key: string) => boolean;
+  readonly #answerBytes: number;
+
+  constructor(
+    private readonly lifetime: Duration,
+    { keys = () => true, answerBytes = 200 }: HistoryOptions,
+  ) {
+    if (!/^0*[1-9]\d*(ms|s|m|h|d)$/.test(lifetime)) {
+      throw new TypeError(`a history's lifetime must be a duration above zero, such as "90d", not ${lifetime}`);
+    }
+    if (!(Number.isInteger(answerBytes) && answerBytes >= 0 && answerBytes <= 4096)) {
+      throw new RangeError("answerBytes must be from 0 to 4096");
+    }
+    this.keys = keys;
+    this.#answerBytes = answerBytes;
+  }
+
+  add(tx: Transaction, ran: string, outcome: Outcome | undefined, did: string[][]): void {
+    const at = +tx.roughNow();
+    const number = Math.max(at, (tx.get<number>(LAST) ?? 0) + 1);
+    const line =
+      outcome === undefined
+        ? { at, cause: tx.cause, ran, event: tx.eventId ?? "", did }
+        : {
+            at,
+            cause: outcome.state,
+            ran,
+            context: cut(outcome.context),
+            status: outcome.status ?? 0,
+            answer: this.#answerOf(outcome),
+            did,
+          };
+    tx.put(LAST, number, this.lifetime);
+    tx.put(`~h/${stamp(number)}`, line, this.lifetime);
+  }
+
+  #answerOf({ body, text, base64 }: Outcome): string {
+    if (this.#answerBytes === 0) return "";
+    const bytes =
+      base64 === undefined
+        ? Buffer.from(text ?? (body === undefined ? "" : writeJson(body)))
+        : Buffer.from(base64, "base64");
+    return bytes.toString("utf8", 0, this.#answerBytes) + (bytes.length > this.#answerBytes ? "…" : "");
+  }
+}

@@ -1,0 +1,123 @@
+import { Refusal } from "./errors.js";
+import { cut, type History } from "./history.js";
+import { type Entries, entriesOf, LIST_KEY, type StateLists } from "./lists.js";
+import { ENTERED } from "./state.js";
+import {
+  type Call,
+  type Cause,
+  type Duration,
+  type Message,
+  millisOf,
+  type Outcome,
+  type Transaction,
+} from "./transaction.js";
+
+/** @internal Passes a run's decisions on, and notes those that its history and its lists need. */
+export class TrackedRun implements Transaction {
+  readonly key: string;
+  readonly eventId: string | undefined;
+  readonly cause: Cause;
+  readonly #did: string[][] = [];
+  /** Undefined if this run leaves no line. */
+  #history: History | undefined;
+  /** The key's entries in lists when the run began. Undefined until the run may have changed them. */
+  #entries: Entries | undefined;
+  #isPurged = false;
+
+  constructor(
+    private readonly app: string,
+    private readonly tx: Transaction,
+    history: History | undefined,
+    private readonly lists: StateLists | undefined,
+  ) {
+    if (lists && tx.key.startsWith(LIST_KEY)) throw Refusal.invalid(`keys that start with ${LIST_KEY} are reserved`);
+    this.key = tx.key;
+    this.eventId = tx.eventId;
+    this.cause = tx.cause;
+    this.#history = history?.keys(tx.key) ? history : undefined;
+  }
+
+  /** Call it once the handler has returned. */
+  end(handler: string, outcome: Outcome | undefined): void {
+    if (this.#entries) this.lists?.update(this.tx, this.#entries, this.#isPurged);
+    this.#history?.add(this.tx, handler, outcome, this.#did);
+  }
+
+  [ENTERED](flow: string, state: string): void {
+    this.#note("state", flow, state);
+  }
+
+  put(name: string, value: NonNullable<unknown>, lifetime?: Duration): void {
+    if (this.lists?.watches(name)) {
+      if (lifetime !== undefined)
+        throw new TypeError(`the record ${name} holds a listed state, so it can have no lifetime`);
+      this.#entries ??= entriesOf(this.tx);
+    }
+    this.tx.put(name, value, lifetime);
+  }
+
+  delete(name: string): void {
+    if (this.lists?.watches(name)) this.#entries ??= entriesOf(this.tx);
+    this.tx.delete(name);
+  }
+
+  purge(): void {
+    if (this.lists) this.#entries ??= entriesOf(this.tx);
+    this.tx.purge();
+    this.#isPurged = true;
+    this.#history = undefined;
+  }
+
+  call(call: Call): void {
+    this.tx.call(call);
+    this.#note("call", call.destination, call.path ?? "");
+  }
+
+  send(message: Message): void {
+    this.tx.send(message);
+    this.#note("send", message.app ?? this.app, message.key, message.command);
+  }
+
+  cancel(name: string): void {
+    this.tx.cancel(name);
+    this.#note("cancel", name);
+  }
+
+  schedule(name: string, due: Date | Duration, command: string, input?: unknown): void {
+    this.tx.schedule(name, due, command, input);
+    this.#note("schedule", name, command, `${typeof due === "string" ? +this.tx.roughNow() + millisOf(due) : +due}`);
+  }
+
+  unschedule(name: string): void {
+    this.tx.unschedule(name);
+    this.#note("unschedule", name);
+  }
+
+  get<T>(name: string): T | undefined {
+    return this.tx.get<T>(name);
+  }
+
+  keep(name: string): void {
+    this.tx.keep(name);
+  }
+
+  hasEmitted(once: string): boolean {
+    return this.tx.hasEmitted(once);
+  }
+
+  check(effect: Call | Message): void {
+    this.tx.check(effect);
+  }
+
+  now(): Date {
+    return this.tx.now();
+  }
+
+  roughNow(): Date {
+    return this.tx.roughNow();
+  }
+
+  #note(...words: string[]): void {
+    if (this.#history) this.#did.push(words.map((word) => cut(String(word))));
+  }
+}

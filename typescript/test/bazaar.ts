@@ -1,0 +1,31 @@
+// The worker of LibrariesTest, which does what Bazaar.java does: node bazaar.js PORT TOKEN
+import { Application, State, serve } from "../src/index.js";
+
+const ORDER = new State("order", "new");
+const text = { input: String };
+const any = { input: () => null };
+
+const app = new Application("bazaar").history("90d").list(ORDER, "held", "failed");
+const events = app.sequence("events", () => {});
+
+app
+  .command("move", text, (tx, state) => {
+    const number = (tx.get<number>("moves") ?? 0) + 1;
+    tx.put("moves", number);
+    events.emit(tx, { destination: "bus", path: `/events/${number}`, body: tx.key });
+    return ORDER.enter(tx, state);
+  })
+  .command("capture", any, (tx) => {
+    ORDER.expect(tx, "failed");
+    tx.call({ destination: "bus", path: "/captures", body: tx.key, handler: "captured", context: "again" });
+    return ORDER.enter(tx, "capturing");
+  })
+  .outcome("captured", (tx) => tx.schedule("close", "0s", "close", "paid"))
+  .internal("close", text, (tx, state) => ORDER.enter(tx, state))
+  .command("nag", any, (tx) => {
+    tx.send({ key: tx.key, command: "capture" });
+    tx.schedule("nag", "0s", "capture");
+  })
+  .command("forget", any, (tx) => tx.purge());
+
+await serve(app, { port: Number(process.argv[2]), token: process.argv[3] ?? "" });
