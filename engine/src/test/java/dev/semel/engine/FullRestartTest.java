@@ -362,8 +362,9 @@ class FullRestartTest {
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     app.run(tx -> tx.schedule("remind", Duration.ofSeconds(2), "run", call));
     group.runSeconds(1);
-    group.restartAll(group.commit);
+    group.freeze(Duration.ofSeconds(5)); // A lost history may have run the timer meanwhile.
     pay.instead = _ -> new Result.Unsent("its header is too long", true);
+    group.restartAll(group.commit);
     group.runSeconds(5);
     var giveUp =
         new GroupRequest.ResolveEffect(
