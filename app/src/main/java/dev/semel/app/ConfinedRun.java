@@ -2,7 +2,7 @@ package dev.semel.app;
 
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.Unicode;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,10 @@ public abstract class ConfinedRun {
   private static final int IN_OWNER = 1;
   private static final int LEFT_BEHIND = 2;
 
-  private final AtomicInteger place = new AtomicInteger(IN_HANDLER);
+  private static final AtomicIntegerFieldUpdater<ConfinedRun> PLACE =
+      AtomicIntegerFieldUpdater.newUpdater(ConfinedRun.class, "place");
+
+  private volatile int place;
 
   private long decidedBytes;
   private int mostBytes = HandlerLimits.DECISION_BYTES;
@@ -44,7 +47,7 @@ public abstract class ConfinedRun {
 
   /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
   public final boolean isInTheStore() {
-    return place.get() == IN_OWNER;
+    return place == IN_OWNER;
   }
 
   /** From any thread: voids whatever the run decides, because it has gone on for too long. */
@@ -61,21 +64,21 @@ public abstract class ConfinedRun {
    * in the owner's code just now.
    */
   public final boolean tryLeaveBehind() {
-    return place.compareAndSet(IN_HANDLER, LEFT_BEHIND);
+    return PLACE.compareAndSet(this, IN_HANDLER, LEFT_BEHIND);
   }
 
-  protected final boolean isLeftBehind() {
-    return place.get() == LEFT_BEHIND;
+  public final boolean isLeftBehind() {
+    return place == LEFT_BEHIND;
   }
 
   final void enterOwner() {
-    if (!place.compareAndSet(IN_HANDLER, IN_OWNER)) {
+    if (!PLACE.compareAndSet(this, IN_HANDLER, IN_OWNER)) {
       throw new IllegalStateException("a handler that was left behind cannot use its records");
     }
   }
 
   final void leaveOwner() {
-    place.setRelease(IN_HANDLER);
+    PLACE.lazySet(this, IN_HANDLER);
   }
 
   final <T extends @Nullable Object> T askOwner(Supplier<T> question) {
@@ -129,7 +132,7 @@ public abstract class ConfinedRun {
   }
 
   /** Returns what to throw. The handler gets a wrapper, so it can add nothing to what is logged. */
-  protected final RuntimeException violated(RuntimeException rule) {
+  final RuntimeException violated(RuntimeException rule) {
     if (violation == null) {
       violation = rule;
     }

@@ -1,28 +1,26 @@
 package dev.semel.app;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Intent;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that one run of a handler has decided, as bytes. It holds none of the application's objects,
- * so a primary or the test kit applies it without running the application's code.
+ * so a primary or the test kit applies it without running the application's code. It serves one run
+ * after another, so nothing may keep it, or its lists, past {@link #clear}.
  *
  * @param <R> how the one that applies it finds a record again
- * @param records those that the run has read or written, in the order of their first use
- * @param timers the last change to each name
- * @param cancelled the names under which it cancels the effects of earlier runs
- * @param purges whether all that the key had before this run goes
  */
-public record Decision<R>(
-    List<Touched<R>> records,
-    byte[] reply,
-    List<Emitted> effects,
-    List<TimerChange<R>> timers,
-    List<String> cancelled,
-    boolean purges) {
+public final class Decision<R> {
+  private static final byte[] NO_REPLY = {};
+  private static final int FIRST_VALUE_BYTES = 256;
+  private static final int MOST_KEPT_VALUE_BYTES = 32 << 10;
+
   /**
    * An effect that the handler has emitted.
    *
@@ -33,18 +31,73 @@ public record Decision<R>(
   public record Emitted(
       String destination, Intent intent, @Nullable AppKey target, @Nullable String onceName) {}
 
-  /**
-   * A record that the handler has read or written.
-   *
-   * @param value what was written; null for a delete
-   * @param lifetime null if what was written never expires
-   */
-  public record Touched<R>(
-      String name,
-      R row,
-      boolean isWritten,
-      byte @Nullable [] value,
-      @Nullable Duration lifetime) {}
+  /** A record that the handler has read or written. */
+  public static final class Touched<R> {
+    private final String name;
+    private final R row;
+
+    /** What holds the value that was written; null for a read or a delete. */
+    private @Nullable ByteWriter values;
+
+    private boolean isWritten;
+    private int start;
+    private int length;
+    private @Nullable Duration lifetime;
+
+    Touched(String name, R row) {
+      this.name = name;
+      this.row = row;
+    }
+
+    public String name() {
+      return name;
+    }
+
+    public R row() {
+      return row;
+    }
+
+    public boolean isWritten() {
+      return isWritten;
+    }
+
+    /** Whether it was written, and not by a delete. */
+    public boolean hasValue() {
+      return values != null;
+    }
+
+    /** A copy of what was written, or null unless it {@link #hasValue}. */
+    public byte @Nullable [] value() {
+      return values == null ? null : Arrays.copyOfRange(values.array(), start, start + length);
+    }
+
+    /** Where the value starts in {@link Decision#values}. */
+    public int start() {
+      return start;
+    }
+
+    public int length() {
+      return length;
+    }
+
+    /** Null if what was written never expires. */
+    public @Nullable Duration lifetime() {
+      return lifetime;
+    }
+
+    void write(@Nullable ByteWriter from, int at, int bytes, @Nullable Duration lasts) {
+      isWritten = true;
+      values = from;
+      start = at;
+      length = bytes;
+      lifetime = lasts;
+    }
+
+    void forgetWrite() {
+      write(null, 0, 0, null);
+      isWritten = false;
+    }
+  }
 
   /**
    * A timer that the handler has scheduled or unscheduled.
@@ -57,16 +110,73 @@ public record Decision<R>(
     }
   }
 
+  /** The values that the run has written, end to end, and then any that it is reading. */
+  ByteWriter values = new ByteWriter(FIRST_VALUE_BYTES);
+
+  final ArrayList<Touched<R>> records = new ArrayList<>();
+  final ArrayList<Emitted> effects = new ArrayList<>();
+  final ArrayList<TimerChange<R>> timers = new ArrayList<>();
+  final ArrayList<String> cancelled = new ArrayList<>();
+  byte[] reply = NO_REPLY;
+  boolean purges;
+
+  /** Those that the run has read or written, in the order of their first use. */
+  public List<Touched<R>> records() {
+    return records;
+  }
+
+  /** The array in which each written record has its value. */
+  public byte[] values() {
+    return values.array();
+  }
+
+  public byte[] reply() {
+    return reply;
+  }
+
+  public List<Emitted> effects() {
+    return effects;
+  }
+
+  /** The last change to each name, in order of name. */
+  public List<TimerChange<R>> timers() {
+    return timers;
+  }
+
+  /** The names under which it cancels the effects of earlier runs. */
+  public List<String> cancelled() {
+    return cancelled;
+  }
+
+  /** Whether all that the key had before this run goes. */
+  public boolean purges() {
+    return purges;
+  }
+
   /** Whether it begins anything from which a call can follow. */
   public boolean needsKeys() {
-    boolean needs = hasEffects();
+    boolean needs = !effects.isEmpty();
     for (int i = 0; !needs && i < timers.size(); i++) {
       needs = timers.get(i).schedules();
     }
     return needs;
   }
 
-  public boolean hasEffects() {
-    return !effects.isEmpty();
+  /** Makes it ready for another run. The last one must have ended on this thread. */
+  public void clear() {
+    values.truncate(0);
+    if (values.array().length > MOST_KEPT_VALUE_BYTES) {
+      values = new ByteWriter(FIRST_VALUE_BYTES);
+    }
+    boolean wasLarge = records.size() > HandlerLimits.EFFECTS_PER_HANDLER;
+    records.clear();
+    if (wasLarge) {
+      records.trimToSize();
+    }
+    effects.clear();
+    timers.clear();
+    cancelled.clear();
+    reply = NO_REPLY;
+    purges = false;
   }
 }

@@ -10,7 +10,6 @@ import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.Shape;
 import dev.semel.format.effect.Terms;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -18,24 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The effects that one run has emitted and cancelled so far, and the limits on them. */
 final class EmittedEffects {
-  private static final int USUAL_EFFECTS = 6;
-
   private final ConfinedRun run;
   private final AppKey appKey;
-  private final List<Emitted> emitted = new ArrayList<>(USUAL_EFFECTS);
-  private List<String> cancelled = List.of();
+  private final List<Emitted> emitted;
+  private final List<String> cancelled;
 
-  EmittedEffects(ConfinedRun run, AppKey appKey) {
+  EmittedEffects(ConfinedRun run, AppKey appKey, Decision<?> into) {
     this.run = run;
     this.appKey = appKey;
-  }
-
-  List<Emitted> emitted() {
-    return emitted;
-  }
-
-  List<String> cancelled() {
-    return cancelled;
+    emitted = into.effects;
+    cancelled = into.cancelled;
   }
 
   boolean has(String onceName) {
@@ -89,7 +80,6 @@ final class EmittedEffects {
       throw run.violated(
           new OverLimit("a handler may cancel at most " + cancelled.size() + " names"));
     }
-    cancelled = cancelled.isEmpty() ? new ArrayList<>() : cancelled;
     cancelled.add(name);
   }
 

@@ -9,7 +9,6 @@ import dev.semel.api.Records;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
-import dev.semel.app.codec.Codecs;
 import dev.semel.app.codec.InputShapes;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
@@ -36,16 +35,18 @@ public final class Handlers {
   /** A command's declaration. Its destinations are sorted. */
   public record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
     public Object run(Transaction transaction) {
-      return Handlers.run(handler, input, transaction);
+      return handler instanceof Binding own
+          ? own.handler.apply(transaction)
+          : Handlers.run(handler, input, transaction);
     }
   }
 
   /** A handler that is registered for bytes, and binds them to {@code input} itself. */
-  public record Binding(Class<?> input, CommandHandler<byte[]> handler)
+  public record Binding(Class<?> input, Function<Transaction, Object> handler)
       implements CommandHandler<byte[]> {
     @Override
     public Object handle(Transaction transaction, byte[] json) {
-      return handler.handle(transaction, json);
+      return handler.apply(transaction);
     }
   }
 
@@ -176,13 +177,18 @@ public final class Handlers {
 
   /** Binds a command's input, and gives it to its handler. */
   public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
-    byte[] json = transaction.rawInput();
     if (transaction.eventId().isPresent()) {
-      return handler.handle(transaction, ValueJson.readEvent(json, input));
+      return handler.handle(transaction, ValueJson.readEvent(transaction.rawInput(), input));
     }
-    return handler.handle(
-        transaction,
-        isCarried(transaction) ? Codecs.readCarried(json, input) : Codecs.readInput(json, input));
+    I bound = transaction instanceof InputOrigin run ? run.ordinaryInput(input) : null;
+    if (bound == null) {
+      byte[] json = transaction.rawInput();
+      bound =
+          isCarried(transaction)
+              ? ValueJson.readCarried(json, input)
+              : ValueJson.readInput(json, input);
+    }
+    return handler.handle(transaction, bound);
   }
 
   private static boolean isCarried(Transaction transaction) {

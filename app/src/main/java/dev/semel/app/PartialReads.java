@@ -3,6 +3,7 @@ package dev.semel.app;
 import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.WriterNotes;
+import dev.semel.base.ByteWriter;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -50,11 +51,13 @@ final class PartialReads {
     }
   }
 
-  byte[] toRecord(String name, Object value) {
+  /** As {@link Codecs#write(Object, ByteWriter)}. */
+  int write(String name, Object value, ByteWriter out) {
     if (value instanceof byte[] && jsonSources.containsKey(value)) {
-      var _ = Codecs.write(jsonSources.get(value), narrowClasses, WriterNotes.NONE);
+      var _ =
+          Codecs.write(jsonSources.get(value), narrowClasses, WriterNotes.NONE, new ByteWriter());
     }
-    return Codecs.write(value, narrowClasses, notes.getOrDefault(name, WriterNotes.NONE));
+    return Codecs.write(value, narrowClasses, notes.getOrDefault(name, WriterNotes.NONE), out);
   }
 
   void checkReplacing(String name) {

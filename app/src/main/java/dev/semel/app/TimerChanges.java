@@ -3,7 +3,6 @@ package dev.semel.app;
 import dev.semel.app.Decision.TimerChange;
 import dev.semel.app.json.MalformedInput;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -12,17 +11,17 @@ import java.util.function.Function;
 final class TimerChanges<R> {
 
   private final Function<String, R> find;
-  private final List<TimerChange<R>> changes = new ArrayList<>(2);
+  private final List<TimerChange<R>> changes;
 
   /** {@code find} is called once for each name. */
-  TimerChanges(Function<String, R> find) {
+  TimerChanges(List<TimerChange<R>> changes, Function<String, R> find) {
+    this.changes = changes;
     this.find = find;
   }
 
-  /** In order of name, since their calls' keys follow this order, and a handler's may vary. */
-  List<TimerChange<R>> all() {
+  /** Orders them by name, since their calls' keys follow this order, and a handler's may vary. */
+  void sort() {
     changes.sort(Comparator.comparing(TimerChange::name));
-    return changes;
   }
 
   /** Rounds up, so that no timer is early. */

@@ -3,8 +3,6 @@ package dev.semel.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.app.Decision.Touched;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,51 +13,37 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The records that one run has read or written, in the order of their first use. */
+/** Finds the records that one run has read or written by their names. */
 final class TouchedRecords<R> {
-  static final int UNTOUCHED = -1;
   private static final int USUAL_RECORDS = 6;
 
-  private final List<Touched<R>> records = new ArrayList<>(USUAL_RECORDS);
+  private final List<Touched<R>> records;
 
-  /** The places of the records after the usual few, which are searched in order. */
-  private @Nullable Map<String, Integer> laterPlaces;
+  /** The records after the usual few, which are searched in order. */
+  private @Nullable Map<String, Touched<R>> later;
 
-  List<Touched<R>> all() {
-    return records;
+  /** It adds to {@code records}, which must be empty. */
+  TouchedRecords(List<Touched<R>> records) {
+    this.records = records;
   }
 
-  Touched<R> get(int place) {
-    return records.get(place);
-  }
-
-  int placeOf(String name) {
+  @Nullable Touched<R> get(String name) {
     for (int i = 0; i < Math.min(records.size(), USUAL_RECORDS); i++) {
       if (records.get(i).name().equals(name)) {
-        return i;
+        return records.get(i);
       }
     }
-    return laterPlaces == null ? UNTOUCHED : laterPlaces.getOrDefault(name, UNTOUCHED);
+    return later == null ? null : later.get(name);
   }
 
-  /** Returns the new record's place. */
-  int add(String name, R row) {
-    int place = records.size();
-    records.add(new Touched<>(name, row, false, null, null));
-    if (place >= USUAL_RECORDS) {
-      laterPlaces = Objects.requireNonNullElseGet(laterPlaces, HashMap::new);
-      laterPlaces.put(name, place);
+  Touched<R> add(String name, R row) {
+    Touched<R> record = new Touched<>(name, row);
+    records.add(record);
+    if (records.size() > USUAL_RECORDS) {
+      later = Objects.requireNonNullElseGet(later, HashMap::new);
+      later.put(name, record);
     }
-    return place;
-  }
-
-  void write(int place, byte @Nullable [] value, @Nullable Duration lifetime) {
-    Touched<R> before = records.get(place);
-    records.set(place, new Touched<>(before.name(), before.row(), true, value, lifetime));
-  }
-
-  void forgetWrites() {
-    records.replaceAll(it -> new Touched<>(it.name(), it.row(), false, null, null));
+    return record;
   }
 
   /** Lays the run's writes over the stored names, of which {@code stored} gives so many. */
@@ -72,7 +56,7 @@ final class TouchedRecords<R> {
             Comparator.comparing((String name) -> name.getBytes(UTF_8), Arrays::compareUnsigned));
     names.addAll(stored.apply(limit + written.size()));
     for (Touched<R> record : written) {
-      if (record.value() == null) {
+      if (!record.hasValue()) {
         names.remove(record.name());
       } else {
         names.add(record.name());

@@ -12,10 +12,12 @@ import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.stack.HandlerStack;
+import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.format.effect.Shape;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -29,9 +31,13 @@ import org.jspecify.annotations.Nullable;
  * What one run of a handler has decided so far, and the rules that it is held to. A primary and the
  * test kit each lay it over their own records, so a handler meets the same rules in both.
  *
+ * <p>A handler may keep this object, so it is never used for another run. Its owner and its {@link
+ * Decision} are, so every way to them begins with {@link #checkRunning}.
+ *
  * @param <R> how the owner finds a record again, when it applies the writes
  */
-public abstract class WriteSet<R> extends ConfinedRun implements Transaction, InputOrigin {
+public final class WriteSet<R> extends ConfinedRun
+    implements Transaction, InputOrigin, Worker.Caller {
   public static final byte[] NO_INPUT = new byte[0];
 
   /**
@@ -39,11 +45,13 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
    */
   record RefusalReply(String detail) {}
 
-  public final AppKey appKey;
+  private final RunOwner<R> owner;
+  private final Decision<R> decision;
+  private final AppKey appKey;
   private final byte[] input;
   private @Nullable Collection<String> allowedDestinations;
 
-  private final TouchedRecords<R> records = new TouchedRecords<>();
+  private final TouchedRecords<R> records;
 
   // Most runs need few of these, so each is made at its first use.
   private @Nullable PartialReads partialReads;
@@ -59,128 +67,106 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   private boolean isReplyCarried;
 
   private int listedNames;
-  private boolean purges;
 
   /** The handler's own copy of the input, which it may change. */
   private volatile byte @Nullable [] rawInput;
 
   /**
-   * Begins a run. This object is never used for another, because a handler may keep it.
+   * Begins a run.
    *
+   * @param decision an empty one. If the run is left behind, no other may ever get it.
    * @param allowedDestinations null allows all
    */
-  protected WriteSet(
-      AppKey appKey, byte[] input, @Nullable Collection<String> allowedDestinations) {
+  public WriteSet(
+      RunOwner<R> owner,
+      Decision<R> decision,
+      AppKey appKey,
+      byte[] input,
+      @Nullable Collection<String> allowedDestinations) {
+    this.owner = owner;
+    this.decision = decision;
     this.appKey = appKey;
     this.input = input;
     this.allowedDestinations = allowedDestinations;
+    records = new TouchedRecords<>(decision.records);
   }
 
-  /** For a handler that declares its destinations only as it runs. */
-  protected final void allowEveryDestination() {
-    allowedDestinations = null;
-  }
-
-  /** Called once for each name that the handler uses. */
-  protected abstract R find(String name);
-
-  /** A copy of the value from before this run, or null. */
-  protected abstract byte @Nullable [] read(R row);
-
-  /** At least what {@link #names} would have given before this run, in any order. */
-  protected abstract List<String> storedNames(String prefix, @Nullable String after, int limit);
-
-  protected abstract boolean hasDestination(String name);
-
-  /** Called once for each timer's name that the handler uses. */
-  protected abstract R findTimer(String name);
-
-  /** Whether this key's application has such a command. */
-  protected abstract boolean hasCommand(String name);
-
-  /** As {@link Handlers#inputOf}, of any application. It is null if the owner lacks that one. */
-  protected abstract @Nullable Class<?> inputOf(String app, String command);
-
-  protected abstract long wallMillis();
-
-  /** As {@link #wallMillis}, but it always answers. */
-  protected long roughMillis() {
-    return wallMillis();
-  }
-
-  /** As {@link Handlers#isJar}, of any application. One that is yet to be deployed is a jar's. */
-  protected boolean isJar(String app) {
-    return !app.equals(Handlers.OUTBOX);
-  }
-
-  /** Applies the owner's own rules to a call's method and headers. */
-  protected void admitShape(String destination, Shape shape) {}
-
-  /** Fails unless the owner can store the names of actions that are emitted once. */
-  protected void admitOnce() {}
-
-  /** Whether an earlier run has emitted this name. */
-  protected abstract boolean isTaken(String onceName);
-
-  /** Runs the handler, and returns what it has decided. */
-  public final Decision<R> decide(Function<Transaction, Object> handler) {
+  /** Runs the handler. If this returns, the decision is whole. */
+  public void decide(Function<Transaction, Object> handler) {
     try {
       byte[] reply = toReply(handler.apply(this));
       spend(reply.length);
-      return new Decision<>(
-          records.all(),
-          reply,
-          effects == null ? List.of() : effects.emitted(),
-          timers == null ? List.of() : timers.all(),
-          effects == null ? List.of() : effects.cancelled(),
-          purges);
+      decision.reply = reply;
+      if (timers != null) {
+        timers.sort();
+      }
     } finally {
       endAndCheck();
     }
   }
 
+  /** A worker's handler declares its destinations only as it runs. */
+  @Override
+  public Object runAt(Worker worker, Worker.Task task) {
+    checkRunning();
+    allowedDestinations = null;
+    return owner.runAt(worker, task, this);
+  }
+
   /** What the handler has returned, as JSON for whoever will read it. */
-  public final byte[] toReply(@Nullable Object value) {
+  public byte[] toReply(@Nullable Object value) {
     return isReplyCarried ? Codecs.writeReply(value) : Codecs.writeMessage(value);
   }
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
-  public final byte[] replyTo(Refusal refusal) {
+  public byte[] replyTo(Refusal refusal) {
     byte[] reply = Codecs.writeMessage(new RefusalReply(refusal.detail()));
     checkWithinLimit(reply.length);
     return reply;
   }
 
-  protected final List<Touched<R>> records() {
-    return records.all();
-  }
-
   @Override
-  public final String key() {
+  public String key() {
     return appKey.key();
   }
 
   @Override
-  public final <T> Optional<T> get(String name, Class<T> type) {
+  public <T> Optional<T> get(String name, Class<T> type) {
     HandlerStack.requireSomeRoom();
-    byte[] stored = copyOf(name);
-    if (stored == null) {
+    Touched<R> record = touch(name);
+    ByteWriter values = decision.values;
+    int start = values.size();
+    if (!append(record, values)) {
       return Optional.empty();
     }
-    if (type == byte[].class) {
-      return Optional.of(type.cast(stored));
+    int end = values.size();
+    byte[] bytes = values.int8(0).array();
+    try {
+      T value = Codecs.readIfOrdinary(bytes, start, end, type, true);
+      return Optional.of(
+          value != null ? value : bind(name, Arrays.copyOfRange(bytes, start, end), type));
+    } finally {
+      // A constructor of the application's may have written a record meanwhile.
+      values.truncate(values.size() == end + 1 ? start : values.size());
     }
-    StoredJson.Bound<T> record = Codecs.read(stored, type);
+  }
+
+  private <T> T bind(String name, byte[] stored, Class<T> type) {
+    if (type == byte[].class) {
+      return type.cast(stored);
+    }
+    StoredJson.Bound<T> record = StoredJson.read(stored, type);
     if (record.bindsWrites()) {
       partialReads = Objects.requireNonNullElseGet(partialReads, PartialReads::new);
       partialReads.add(name, record);
     }
-    return Optional.of(record.value());
+    return record.value();
   }
 
   @Override
-  public final List<String> names(String prefix, @Nullable String after, int limit) {
+  public List<String> names(String prefix, @Nullable String after, int limit) {
     HandlerStack.requireRoom();
+    checkRunning();
     if (limit < 1 || limit > MOST_NAMES) {
       throw new MalformedInput("the limit of a list of names must be from 1 to " + MOST_NAMES);
     }
@@ -192,7 +178,10 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
             prefix,
             after,
             limit,
-            wanted -> purges ? List.of() : askOwner(() -> storedNames(prefix, after, wanted)));
+            wanted ->
+                decision.purges
+                    ? List.of()
+                    : askOwner(() -> owner.storedNames(prefix, after, wanted)));
     listedNames += names.size();
     if (listedNames > HandlerLimits.LISTED_NAMES) {
       throw violated(
@@ -202,26 +191,26 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   }
 
   @Override
-  public final void put(String name, Object value) {
-    write(name, toRecord(name, value), null);
+  public void put(String name, Object value) {
+    write(name, value, null);
   }
 
   @Override
-  public final void put(String name, Object value, Duration lifetime) {
+  public void put(String name, Object value, Duration lifetime) {
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("a record's lifetime must be above zero");
     }
-    write(name, toRecord(name, value), lifetime);
+    write(name, value, lifetime);
   }
 
   @Override
-  public final void delete(String name) {
+  public void delete(String name) {
     HandlerStack.requireSomeRoom();
-    write(name, null, null);
+    replace(name, 0).write(null, 0, 0, null);
   }
 
   @Override
-  public final void emit(Effect effect) {
+  public void emit(Effect effect) {
     emit(effect, "");
   }
 
@@ -229,7 +218,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
    * Emits a call that an earlier release accepted, with the key that was chosen for it then. It is
    * left to an operator, unless {@code chosenKey} is empty.
    */
-  public final void emit(Effect effect, String chosenKey) {
+  public void emit(Effect effect, String chosenKey) {
     HandlerStack.requireSomeRoom();
     byte[] json =
         effect.body() instanceof byte[] own && effect.targetKey() == null ? own : bodyOf(effect);
@@ -242,7 +231,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   }
 
   @Override
-  public final boolean hasEmitted(String onceName) {
+  public boolean hasEmitted(String onceName) {
     HandlerStack.requireSomeRoom();
     checkRunning();
     OnceRules.checkName(onceName);
@@ -252,30 +241,30 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     if (askedNames.add(onceName)) {
       spend(OnceRules.BYTES_A_NAME + onceName.length());
     }
-    return (effects != null && effects.has(onceName)) || askOwner(() -> isTaken(onceName));
+    return (effects != null && effects.has(onceName)) || askOwner(() -> owner.isTaken(onceName));
   }
 
   private byte[] bodyOf(Effect effect) {
-    return effect.targetKey() != null && askOwner(() -> isJar(effect.destination()))
+    return effect.targetKey() != null && askOwner(() -> owner.isJar(effect.destination()))
         ? Codecs.writeInput(
-            effect.body(), askOwner(() -> inputOf(effect.destination(), effect.path())))
+            effect.body(), askOwner(() -> owner.inputOf(effect.destination(), effect.path())))
         : Codecs.writeMessage(effect.body());
   }
 
   @Override
-  public final void purge() {
+  public void purge() {
     HandlerStack.requireSomeRoom();
     checkRunning();
-    purges = true;
-    timers = null;
-    records.forgetWrites();
+    decision.purges = true;
+    decision.timers.clear();
+    decision.records.forEach(Touched::forgetWrite);
     if (partialReads != null) {
       partialReads.onPurged();
     }
   }
 
   @Override
-  public final void cancel(String name) {
+  public void cancel(String name) {
     HandlerStack.requireSomeRoom();
     checkRunning();
     effects().cancel(name);
@@ -283,13 +272,13 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   private EmittedEffects effects() {
     if (effects == null) {
-      effects = new EmittedEffects(this, appKey);
+      effects = new EmittedEffects(this, appKey, decision);
     }
     return effects;
   }
 
   @Override
-  public final void check(Effect effect) {
+  public void check(Effect effect) {
     HandlerStack.requireSomeRoom();
     checkEffect(effect);
   }
@@ -306,11 +295,13 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
       checkWithOwner(effect);
       if (effect.onceName() != null) {
         OnceRules.checkName(effect.onceName());
-        admitOnce();
+        RuntimeException whyNot = owner.whyNoOnce();
+        if (whyNot != null) {
+          throw violated(whyNot);
+        }
       }
       if (shape != null) {
-
-        admitShape(effect.destination(), shape);
+        owner.admitShape(effect.destination(), shape);
       }
     } finally {
       leaveOwner();
@@ -320,7 +311,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
 
   private void checkWithOwner(Effect effect) {
     String destination = effect.destination();
-    if (!hasDestination(destination)) {
+    if (!owner.hasDestination(destination)) {
       throw new IllegalArgumentException("the cluster has no destination named " + destination);
     }
     if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
@@ -330,21 +321,21 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   }
 
   @Override
-  public final void schedule(String name, Instant due, String command, Object input) {
+  public void schedule(String name, Instant due, String command, Object input) {
     HandlerStack.requireSomeRoom();
     requireNonNull(input, "a timer's input");
     byte[] json =
-        input instanceof byte[] own && !askOwner(() -> isJar(appKey.app()))
+        input instanceof byte[] own && !askOwner(() -> owner.isJar(appKey.app()))
             ? own.clone()
-            : Codecs.writeInput(input, askOwner(() -> inputOf(appKey.app(), command)));
-    if (!askOwner(() -> hasCommand(command))) {
+            : Codecs.writeInput(input, askOwner(() -> owner.inputOf(appKey.app(), command)));
+    if (!askOwner(() -> owner.hasCommand(command))) {
       throw new IllegalArgumentException(appKey.app() + " has no command named " + command);
     }
     changeTimer(name, TimerChanges.millisOf(due), command, ValueJson.normalize(json));
   }
 
   @Override
-  public final void unschedule(String name) {
+  public void unschedule(String name) {
     HandlerStack.requireSomeRoom();
     changeTimer(name, 0, "", NO_INPUT);
   }
@@ -353,64 +344,69 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     checkRunning();
     spend(appKey.prefix().length + utf8Length("a timer's name", name) + json.length);
     if (timers == null) {
-      timers = new TimerChanges<>(timer -> askOwner(() -> findTimer(timer)));
+      timers = new TimerChanges<>(decision.timers, timer -> askOwner(() -> owner.findTimer(timer)));
     }
     timers.set(name, dueMillis, command, json);
   }
 
   @Override
-  public final Instant now() {
+  public Instant now() {
     if (now == null) {
       HandlerStack.requireSomeRoom();
-      now = Instant.ofEpochMilli(askOwner(this::wallMillis));
+      now = Instant.ofEpochMilli(askOwner(owner::wallMillis));
     }
     return now;
   }
 
   @Override
-  public final Instant roughNow() {
-    return now != null ? now : Instant.ofEpochMilli(askOwner(this::roughMillis));
+  public Instant roughNow() {
+    return now != null ? now : Instant.ofEpochMilli(askOwner(owner::roughMillis));
   }
 
   /** Makes this the run of a timer's command. */
-  public final void handlesTimer() {
+  public void handlesTimer() {
     cause = Cause.TIMER;
   }
 
   /** Makes this the run of an outcome handler. */
-  public final void handlesOutcome() {
+  public void handlesOutcome() {
     cause = Cause.OUTCOME;
   }
 
   /** Makes this the run of a message's command. */
-  public final void handlesMessage(boolean jarReadsReply) {
+  public void handlesMessage(boolean jarReadsReply) {
     cause = Cause.MESSAGE;
     isReplyCarried = jarReadsReply;
   }
 
   @Override
-  public final boolean isInputCarried() {
+  public boolean isInputCarried() {
     return cause == Cause.TIMER || cause == Cause.MESSAGE;
   }
 
   @Override
-  public final Cause cause() {
+  public <I> @Nullable I ordinaryInput(Class<I> type) {
+    return Codecs.readIfOrdinary(rawInput == null ? input : rawInput, type, false);
+  }
+
+  @Override
+  public Cause cause() {
     return cause;
   }
 
   /** Makes this the run of a webhook's event. */
-  public final void handlesEvent(String id) {
+  public void handlesEvent(String id) {
     cause = Cause.EVENT;
     eventId = id;
   }
 
   @Override
-  public final Optional<String> eventId() {
+  public Optional<String> eventId() {
     return Optional.ofNullable(eventId);
   }
 
   @Override
-  public final byte[] rawInput() {
+  public byte[] rawInput() {
     if (rawInput == null) {
       rawInput = input.clone();
     }
@@ -418,7 +414,7 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
   }
 
   @Override
-  public final byte[] toJson(Object value) {
+  public byte[] toJson(Object value) {
     HandlerStack.requireSomeRoom();
     byte[] json = Codecs.writeMessage(value);
     if (partialReads != null) {
@@ -427,47 +423,54 @@ public abstract class WriteSet<R> extends ConfinedRun implements Transaction, In
     return json;
   }
 
-  private byte[] toRecord(String name, Object value) {
+  private void write(String name, Object value, @Nullable Duration lifetime) {
     HandlerStack.requireSomeRoom();
     checkRunning();
-    return partialReads == null ? Codecs.write(value) : partialReads.toRecord(name, value);
+    ByteWriter values = decision.values;
+    int length =
+        partialReads == null
+            ? Codecs.write(value, values)
+            : partialReads.write(name, value, values);
+    int start = values.size() - length;
+    // The value counts only once every rule has allowed it.
+    values.truncate(start);
+    replace(name, length).write(values, start, length, lifetime);
+    values.truncate(start + length);
   }
 
-  private byte @Nullable [] copyOf(String name) {
-    Touched<R> record = records.get(touch(name));
-    if (record.isWritten()) {
-      return record.value() == null ? null : record.value().clone();
-    } else if (purges) {
-      return null;
+  /** Appends a record's value as this run sees it, or returns false if it has none. */
+  private boolean append(Touched<R> record, ByteWriter values) {
+    if (record.isWritten() || decision.purges) {
+      values.raw(values.array(), record.start(), record.length());
+      return record.hasValue();
     }
     enterOwner();
     try {
-      return read(record.row());
+      return owner.read(record.row(), values);
     } finally {
       leaveOwner();
     }
   }
 
-  private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
-    int index = touch(name);
+  private Touched<R> replace(String name, int valueBytes) {
+    Touched<R> record = touch(name);
     if (partialReads != null) {
       partialReads.checkReplacing(name);
     }
-    spend(value == null ? 0 : value.length);
-    records.write(index, value, lifetime);
+    spend(valueBytes);
+    return record;
   }
 
-  /** Returns the record's place in {@link #records}. */
-  private int touch(String name) {
+  private Touched<R> touch(String name) {
     checkRunning();
-    int index = records.placeOf(name);
-    if (index != TouchedRecords.UNTOUCHED) {
-      return index;
+    Touched<R> record = records.get(name);
+    if (record != null) {
+      return record;
     }
     spend(appKey.prefix().length + utf8Length("a record's name", name));
     enterOwner();
     try {
-      return records.add(name, find(name));
+      return records.add(name, owner.find(name));
     } finally {
       leaveOwner();
     }

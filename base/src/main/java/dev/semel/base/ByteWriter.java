@@ -107,7 +107,10 @@ public final class ByteWriter {
     return size;
   }
 
-  /** Forgets everything after the first {@code newSize} bytes. */
+  /**
+   * Forgets everything after the first {@code newSize} bytes. Until the next write, it can undo
+   * that.
+   */
   public void truncate(int newSize) {
     size = newSize;
   }

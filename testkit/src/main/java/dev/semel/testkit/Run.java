@@ -1,14 +1,20 @@
 package dev.semel.testkit;
 
+import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
+import dev.semel.app.RunOwner;
 import dev.semel.app.WriteSet;
+import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a handler over the sandbox's records. */
-final class Run extends WriteSet<Store.Name> {
+final class Run implements RunOwner<Store.Name> {
+  final Decision<Store.Name> decision = new Decision<>();
+  final WriteSet<Store.Name> transaction;
+  private final AppKey appKey;
   private final Store store;
   private final Handlers handlers;
   private final Set<String> destinations;
@@ -20,57 +26,61 @@ final class Run extends WriteSet<Store.Name> {
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
-    super(appKey, input, allowedDestinations);
+    transaction = new WriteSet<>(this, decision, appKey, input, allowedDestinations);
+    this.appKey = appKey;
     this.store = store;
     this.handlers = handlers;
     this.destinations = destinations;
     Thread own = Thread.currentThread();
-    confine(() -> own.equals(Thread.currentThread()));
+    transaction.confine(() -> own.equals(Thread.currentThread()));
   }
 
   @Override
-  protected Store.Name find(String name) {
-    return new Store.Name(key(), name);
+  public Store.Name find(String name) {
+    return new Store.Name(appKey.key(), name);
   }
 
   @Override
-  protected byte @Nullable [] read(Store.Name name) {
+  public boolean read(Store.Name name, ByteWriter out) {
     byte[] value = store.get(name);
-    return value == null ? null : value.clone();
+    if (value != null) {
+      out.raw(value, 0, value.length);
+    }
+    return value != null;
   }
 
   @Override
-  protected List<String> storedNames(String prefix, @Nullable String after, int limit) {
-    return store.namesOf(key());
+  public List<String> storedNames(String prefix, @Nullable String after, int limit) {
+    return store.namesOf(appKey.key());
   }
 
   @Override
-  protected Store.Name findTimer(String name) {
+  public Store.Name findTimer(String name) {
     return find(name);
   }
 
   @Override
-  protected boolean hasCommand(String name) {
+  public boolean hasCommand(String name) {
     return handlers.command(name) != null;
   }
 
   @Override
-  protected @Nullable Class<?> inputOf(String app, String command) {
+  public @Nullable Class<?> inputOf(String app, String command) {
     return app.equals(appKey.app()) ? handlers.inputOf(command) : null;
   }
 
   @Override
-  protected long wallMillis() {
+  public long wallMillis() {
     return store.now().toEpochMilli();
   }
 
   @Override
-  protected boolean hasDestination(String name) {
+  public boolean hasDestination(String name) {
     return destinations.contains(name);
   }
 
   @Override
-  protected boolean isTaken(String onceName) {
+  public boolean isTaken(String onceName) {
     return store.onceNames.contains(find(onceName));
   }
 }

@@ -89,7 +89,7 @@ public final class Sandbox {
     Handlers.Command<?> command = found(handlers.command(name), "command", name);
     Run run = start(key, ValueJson.normalize(body), command.destinations());
     if (eventId != null) {
-      run.handlesEvent(eventId);
+      run.transaction.handlesEvent(eventId);
     }
     try {
       Decision<Store.Name> decision = decide(run, command::run);
@@ -205,7 +205,7 @@ public final class Sandbox {
         found(handlers.command(timer.command()), "command", timer.command());
     try {
       Run run = start(timer.key(), timer.change.input(), command.destinations());
-      run.handlesTimer();
+      run.transaction.handlesTimer();
       apply(timer.key(), Chain.begin(0), decide(run, command::run));
     } catch (Refusal refusal) {
       // As on a node, a refusal changes nothing and uses the timer up.
@@ -234,7 +234,7 @@ public final class Sandbox {
     Intent intent = call.effect.intent();
     if (call.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
-      run.handlesOutcome();
+      run.transaction.handlesOutcome();
       apply(
           call.key(),
           call.chain,
@@ -264,7 +264,7 @@ public final class Sandbox {
       try {
         Run run =
             start(key, ValueJson.normalize(message.body(byte[].class)), command.destinations());
-        run.handlesMessage(message.hasHandler());
+        run.transaction.handlesMessage(message.hasHandler());
         Decision<Store.Name> decision = decide(run, command::run);
         apply(key, Chain.begin(hops), decision);
         message.delivered = ServiceAnswer.ofStatus(200, decision.reply(), false);
@@ -307,9 +307,12 @@ public final class Sandbox {
 
   private static Decision<Store.Name> decide(Run run, Function<Transaction, Object> handler) {
     try {
-      return run.decide(handler);
+      run.transaction.decide(handler);
+      return run.decision;
     } catch (Refusal refusal) {
-      var _ = run.replyTo(refusal); // It throws if the refusal is too long for a node to keep.
+      var _ =
+          run.transaction.replyTo(
+              refusal); // It throws if the refusal is too long for a node to keep.
       throw refusal;
     }
   }

@@ -11,6 +11,7 @@ import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
 import dev.semel.app.json.WriterNotes;
+import dev.semel.base.ByteWriter;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.time.ZoneId;
@@ -116,7 +117,14 @@ public final class Codecs {
    * @throws IllegalArgumentException if the value would not read back as it is
    */
   public static byte[] write(Object value) {
-    return write(value, Map.of(), WriterNotes.NONE);
+    ByteWriter out = new ByteWriter();
+    write(value, out);
+    return out.toArray();
+  }
+
+  /** Appends those bytes once they are whole, and returns their count. */
+  public static int write(Object value, ByteWriter into) {
+    return write(value, Map.of(), WriterNotes.NONE, into);
   }
 
   /**
@@ -124,9 +132,11 @@ public final class Codecs {
    *
    * @param kept the notes of the record that it replaces
    */
-  public static byte[] write(Object value, Map<Class<?>, String> refused, WriterNotes kept) {
+  public static int write(
+      Object value, Map<Class<?>, String> refused, WriterNotes kept, ByteWriter into) {
     if (requireNonNull(value, "value") instanceof byte[] bytes) {
-      return bytes.clone();
+      into.raw(bytes, 0, bytes.length);
+      return bytes.length;
     }
     try {
       JsonOutput out = JsonOutput.toStore(refused);
@@ -135,7 +145,7 @@ public final class Codecs {
       if (!kept.renames().isEmpty() && PLAIN.get(value.getClass()).isEmpty()) {
         kept.renames().forEach(out::addRename);
       }
-      return out.toStored();
+      return out.appendStored(into);
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
     }
@@ -253,16 +263,23 @@ public final class Codecs {
     }
   }
 
+  /** Null if Jackson must decide what the JSON means. */
+  public static <T> @Nullable T readIfOrdinary(byte[] json, Class<T> type, boolean isRecord) {
+    return readIfOrdinary(json, 0, json.length, type, isRecord);
+  }
+
+  /** The same within an array, which must end with the JSON or have a zero byte after it. */
   @SuppressWarnings("unchecked") // Class.cast refuses a primitive's box.
-  static <T> @Nullable T readIfOrdinary(byte[] json, Class<T> type, boolean isRecord) {
+  public static <T> @Nullable T readIfOrdinary(
+      byte[] json, int start, int end, Class<T> type, boolean isRecord) {
     Optional<ValueCodec> codec = PLAIN.get(type);
     if (codec.isEmpty()) {
       return null;
     }
     try {
-      JsonInput in = new JsonInput(json, isRecord);
+      JsonInput in = new JsonInput(json, start, isRecord);
       Object value = codec.get().read(in);
-      in.end();
+      in.end(end);
       return (T) value;
     } catch (Exception forJacksonToWord) {
       return null;

@@ -32,7 +32,8 @@ final class JsonInput {
   private int at;
   private int depth;
 
-  JsonInput(byte[] bytes, boolean isRecord) {
+  JsonInput(byte[] bytes, int start, boolean isRecord) {
+    at = start;
     this.bytes = bytes;
     this.isRecord = isRecord;
   }
@@ -64,8 +65,8 @@ final class JsonInput {
     return more;
   }
 
-  void end() {
-    while (at < bytes.length) {
+  void end(int end) {
+    while (at < end) {
       require(isSpace(bytes[at++]));
     }
   }

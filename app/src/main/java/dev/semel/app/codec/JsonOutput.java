@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.semel.app.json.Regions;
 import dev.semel.app.json.WriterNotes;
+import dev.semel.base.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -78,16 +79,27 @@ final class JsonOutput {
 
   /** Ends the document. */
   byte[] toArray() {
-    spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
+    release();
     return Arrays.copyOf(bytes, size - 1);
   }
 
-  /** Ends the document with its notes. */
-  byte[] toStored() {
+  /** Ends the document with its notes, appends it, and returns its length. */
+  int appendStored(ByteWriter into) {
     if (omitsGetters) {
       bytes[size++ - 1] = ' ';
     }
-    return renames.isEmpty() ? toArray() : WriterNotes.appendRenames(toArray(), renames);
+    if (!renames.isEmpty()) {
+      byte[] noted = WriterNotes.appendRenames(toArray(), renames);
+      into.raw(noted, 0, noted.length);
+      return noted.length;
+    }
+    release();
+    into.raw(bytes, 0, size - 1);
+    return size - 1;
+  }
+
+  private void release() {
+    spare.bytes = bytes.length <= MOST_SPARE_BYTES ? bytes : NO_BYTES;
   }
 
   /** Call it for each value that may be a time. Only a reader of the same class gets a region. */

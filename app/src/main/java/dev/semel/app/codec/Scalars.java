@@ -81,7 +81,7 @@ final class Scalars {
     }
     Map<String, Object> byText = new HashMap<>();
     for (int i = 0; i < texts.length; i++) {
-      byText.put(new JsonInput(texts[i], true).text(), constants[i]);
+      byText.put(new JsonInput(texts[i], 0, true).text(), constants[i]);
     }
     return new ValueCodec.WithReader(
         writer,

@@ -239,6 +239,10 @@ final class ActionKeys {
             .with(true, NO_HASHES, Lineage.NO_CALL);
   }
 
+  boolean hasRows() {
+    return !counts.isEmpty() && counts.getFirst().row != null;
+  }
+
   /** The rows that must be loaded before {@link #commit}. */
   void addRowsTo(List<RowRef> rows) {
     for (Count count : counts) {

@@ -1,15 +1,18 @@
 package dev.semel.engine.command;
 
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
+import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.ValueJson;
 import dev.semel.engine.purge.Purge;
+import dev.semel.engine.purge.Purges;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.Lineage;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
@@ -25,7 +28,10 @@ import dev.semel.rows.Row;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each command once: its idempotency record commits with its decisions, and answers every
@@ -45,8 +51,9 @@ final class Commands {
   private final GroupClock clock;
   private final PendingState pending;
   private final Outbox outbox;
-  private final HandlerRun.Factory runs;
-  private final DecisionWriter writer;
+  private final Runner runner;
+  private final Twins twins;
+  private final Purges purges;
   private final SettlementWaits settlements;
   private final Answers answers;
   private final HandlerFailures failures;
@@ -61,8 +68,9 @@ final class Commands {
       GroupClock clock,
       PendingState pending,
       Outbox outbox,
-      HandlerRun.Factory runs,
-      DecisionWriter writer,
+      Runner runner,
+      Twins twins,
+      Purges purges,
       SettlementWaits settlements,
       Answers answers,
       HandlerFailures failures) {
@@ -75,8 +83,9 @@ final class Commands {
     this.clock = clock;
     this.pending = pending;
     this.outbox = outbox;
-    this.runs = runs;
-    this.writer = writer;
+    this.runner = runner;
+    this.twins = twins;
+    this.purges = purges;
     this.settlements = settlements;
     this.answers = answers;
     this.failures = failures;
@@ -93,7 +102,7 @@ final class Commands {
   /**
    * One request. It starts afresh after each fetch, since other commands may have run meanwhile.
    */
-  private final class Attempt implements Runnable {
+  private final class Attempt implements Trigger.OfCommand, Runnable {
     private final GroupRequest.Command request;
     private final GroupApplications apps;
     private final Consumer<GroupReply> then;
@@ -105,6 +114,12 @@ final class Commands {
 
     /** The command that last ran under this idempotency key, if only its keys are still in use. */
     private long earlierCommandId;
+
+    /** Its idempotency record's row under each spelling, as the present run has found them. */
+    private List<RowRef> recordRefs = List.of();
+
+    private Handlers.@Nullable Command<?> declared;
+    private Fingerprint fingerprint = Fingerprint.NONE;
 
     Attempt(GroupRequest.Command request, GroupApplications apps, Consumer<GroupReply> then) {
       this.request = request;
@@ -134,8 +149,10 @@ final class Commands {
       if (!request.eventParts().isEmpty() && !tryChooseEventId()) {
         return;
       }
-      List<RowRef> recordRefs = new ArrayList<>(spellings.size());
-      spellings.forEach(name -> recordRefs.add(pending.find(appKey.idempotencyRecord(name))));
+      recordRefs =
+          spellings.size() == 1
+              ? List.of(findRecord(spellings.getFirst()))
+              : spellings.stream().map(this::findRecord).toList();
       byte[] idempotencyRecord = null;
       for (int i = 0; i < recordRefs.size(); i++) {
         RowRef ref = recordRefs.get(i);
@@ -155,7 +172,7 @@ final class Commands {
               ? null
               : IdempotencyRecord.decode(idempotencyRecord, outbox.destinations()::effectId);
       if (stored != null && !clock.hasExpired(stored.answerBucket())) {
-        Purge purge = runs.purgeOf(appKey);
+        Purge purge = purges.of(appKey);
         repeat(purge != null && purge.hides(recordRefs.getFirst().key) ? stored.purged() : stored);
         return;
       }
@@ -163,7 +180,7 @@ final class Commands {
 
       // Only now, since the command may have run under an earlier jar.
       Handlers app = apps.get(request.app());
-      Handlers.Command<?> declared = app == null ? null : app.command(request.name());
+      declared = app == null ? null : app.command(request.name());
       if (declared == null) {
         GroupReply.Failure lack = apps.lacks(request.app(), "command", request.name());
         fail(lack.problem(), lack.detail());
@@ -171,10 +188,14 @@ final class Commands {
       }
       String overload = admission.whyNotRun(declared);
       if (overload == null) {
-        execute(declared, recordRefs);
+        execute(declared);
       } else {
         answers.refuse(overload, then);
       }
+    }
+
+    private RowRef findRecord(String name) {
+      return pending.find(appKey.idempotencyRecord(name));
     }
 
     /**
@@ -185,9 +206,7 @@ final class Commands {
       List<String> ids =
           List.of(request.idempotencyKey(), request.idempotencyKey() + "#" + request.eventParts());
       List<RowRef> rows =
-          ids.stream()
-              .map(id -> pending.find(appKey.idempotencyRecord(IdempotencyKeys.nameOfEvent(id))))
-              .toList();
+          ids.stream().map(id -> findRecord(IdempotencyKeys.nameOfEvent(id))).toList();
       for (RowRef row : rows) {
         if (!row.isLoaded()) {
           pending.whenLoaded(row, rows, this, then);
@@ -227,85 +246,101 @@ final class Commands {
       log.await(Waiter.ofRead(new GroupReply.Failure(problem, detail), then));
     }
 
-    private void failRun(Throwable cause) {
+    private void execute(Handlers.Command<?> command) {
+      fingerprint = request.isEvent() ? Fingerprint.NONE : Fingerprint.of(request.name(), body);
+      HandlerRun run = runner.begin(appKey, body, command.destinations(), restarts);
+      run.continuesTrace(request.trace());
+      run.answersIn(recordRefs.getFirst());
+      if (request.isEvent()) {
+        run.transaction().handlesEvent(eventId);
+      }
+      runner.run(run, this);
+    }
+
+    @Override
+    public Object apply(Transaction transaction) {
+      return Objects.requireNonNull(declared).run(transaction);
+    }
+
+    @Override
+    public String handlerName() {
+      return request.name();
+    }
+
+    @Override
+    public void onNeedsRow(RowRef row, List<RowRef> keep) {
+      pending.whenLoaded(
+          row, Stream.concat(recordRefs.stream(), keep.stream()).toList(), this, then);
+    }
+
+    @Override
+    public void onMalformed(MalformedInput malformed) {
+      fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
+    }
+
+    @Override
+    public void onFailed(Throwable cause) {
       log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
     }
 
-    private void execute(Handlers.Command<?> declared, List<RowRef> recordRefs) {
-      RowRef recordRef = recordRefs.getFirst();
-      Fingerprint fingerprint =
-          request.isEvent() ? Fingerprint.NONE : Fingerprint.of(request.name(), body);
-      HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
-      run.continuesTrace(request.trace());
-      run.answersIn(recordRef);
+    @Override
+    public void onRefused(Refusal refusal, byte[] reply) {
       if (request.isEvent()) {
-        run.handlesEvent(eventId);
-      }
-      switch (run.run("command", request.name(), declared::run, this::failRun)) {
-        case HandlerRun.NeedsRow(RowRef ref) ->
-            pending.whenLoaded(ref, run.rowsWith(recordRefs), this, then);
-        case HandlerRun.Threw(MalformedInput malformed) ->
-            fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
-        case HandlerRun.Threw(Throwable cause) -> failRun(cause);
         // An event may have come early, so its next delivery must run the handler again.
-        case HandlerRun.Refused(var refusal, byte[] reply) when request.isEvent() ->
-            answers.toQuery(refusal.status(), reply, then);
-        case HandlerRun.Refused _
-            when !admission.hasRoomForRefusal(DecisionAdmission.Source.of(request)) ->
-            answers.refuse(DecisionAdmission.SHORT_OF_ROOM, then);
-        case HandlerRun.Refused(var refusal, byte[] reply) ->
-            decide(
-                recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
-        case HandlerRun.Returned(var decision) -> {
-          String overload = admission.whyNot(DecisionAdmission.Source.of(request), decision);
-          if (overload != null) {
-            answers.refuse(overload, then);
-            return;
-          }
-          long commandId = nextCommandId(decision.needsKeys());
-          ActionKeys keys = null;
-          FollowOns followOns = null;
-          if (decision.needsKeys()) {
-            Lineage root =
-                ActionKeys.rootOf(
-                    log.secret(),
-                    recordRef.key,
-                    fingerprint,
-                    earlierCommandId,
-                    TimerRoots.periodSeconds(limits, outbox),
-                    clock.seconds());
-            followOns = runs.twins().ofCommand();
-            if (followOns != null && runs.twins().mayPeriodDiffer()) {
-              // No key of a forked chain is trusted to recur.
-              root = root.with(true, root.earlier(), root.call());
-            }
-            keys = runs.keysOf(appKey, root, new LiveChain(), false, decision);
-          }
-          List<EffectId> ids = new ArrayList<>();
-          writer
-              .write(run, decision, commandId, keys, followOns)
-              .forEach(effect -> ids.add(effect.id()));
-          decide(recordRef, fingerprint, commandId, OK, ids, decision.reply());
-        }
+        answers.toQuery(refusal.status(), reply, then);
+      } else if (admission.hasRoomForRefusal(DecisionAdmission.Source.of(request))) {
+        decide(
+            needsId() ? clock.nextCommandId() : CommandId.NONE, refusal.status(), List.of(), reply);
+      } else {
+        onHeldBack(DecisionAdmission.SHORT_OF_ROOM);
       }
+    }
+
+    @Override
+    public @Nullable String whyNot(Decision<RowRef> decision) {
+      return admission.whyNot(DecisionAdmission.Source.of(request), decision);
+    }
+
+    @Override
+    public void onHeldBack(String why) {
+      answers.refuse(why, then);
     }
 
     /**
      * A later run of a command gets an ID even with no effects, to keep the next one's keys new.
      */
-    private long nextCommandId(boolean hasEffects) {
-      return hasEffects || earlierCommandId != CommandId.NONE
-          ? clock.nextCommandId()
-          : CommandId.NONE;
+    @Override
+    public boolean needsId() {
+      return earlierCommandId != CommandId.NONE;
     }
 
-    private void decide(
-        RowRef recordRef,
-        Fingerprint fingerprint,
-        long commandId,
-        int status,
-        List<EffectId> effects,
-        byte[] reply) {
+    @Override
+    public Lineage rootOf(HandlerRun run) {
+      Lineage root =
+          ActionKeys.rootOf(
+              log.secret(),
+              recordRefs.getFirst().key,
+              fingerprint,
+              earlierCommandId,
+              TimerRoots.periodSeconds(limits, outbox),
+              clock.seconds());
+      run.mayHaveTwin(twins.ofCommand());
+      // No key of a forked chain is trusted to recur.
+      return run.followOns() != null && twins.mayPeriodDiffer()
+          ? root.with(true, root.earlier(), root.call())
+          : root;
+    }
+
+    @Override
+    public void onDecided(HandlerRun run) {
+      List<EffectId> ids = new ArrayList<>(run.calls().size());
+      for (int i = 0; i < run.calls().size(); i++) {
+        ids.add(run.calls().get(i).id());
+      }
+      decide(run.commandId(), OK, ids, run.decision().reply());
+    }
+
+    private void decide(long commandId, int status, List<EffectId> effects, byte[] reply) {
       long op = primaryLog.lastOp() + 1;
       long answerBucket = clock.bucketFor(limits.idempotencyRetention());
       // The command may run again after its retention. If a provider still knew its keys, it would
@@ -323,7 +358,7 @@ final class Commands {
               effects,
               reply,
               outlasts ? answerBucket : Row.PERMANENT);
-      pending.write(recordRef, stored.encode(), bucket);
+      pending.write(recordRefs.getFirst(), stored.encode(), bucket);
       count++;
       counters.count(Event.COMMAND);
       answers.toCommand(stored, false, request.settleMillis(), then);

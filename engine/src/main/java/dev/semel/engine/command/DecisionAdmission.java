@@ -131,9 +131,8 @@ record DecisionAdmission(
     for (Touched<RowRef> record : decision.records()) {
       if (record.isWritten()) {
         byte[] before = pending.read(record.row());
-        byte[] after = record.value();
-        deletes |= before != null && after == null;
-        lastingBytes += (after == null ? 0 : after.length) - (before == null ? 0 : before.length);
+        deletes |= before != null && !record.hasValue();
+        lastingBytes += record.length() - (before == null ? 0 : before.length);
       }
     }
     long unscheduledBytes = 0;

@@ -3,14 +3,17 @@ package dev.semel.engine.command;
 import dev.semel.app.Decision;
 import dev.semel.app.Decision.Emitted;
 import dev.semel.app.Decision.Touched;
+import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
+import dev.semel.engine.purge.Purges;
+import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.Fields;
 import dev.semel.format.effect.EffectField;
-import dev.semel.format.effect.EffectId;
 import dev.semel.format.effect.EffectName;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
+import dev.semel.format.effect.Nonce;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.expiry.ExpiryWatermark;
@@ -21,7 +24,6 @@ import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,89 +34,109 @@ record DecisionWriter(
     GroupClock clock,
     PendingState pending,
     Outbox outbox,
-    GroupMessages messages) {
+    GroupMessages messages,
+    Purges purges,
+    TimerWriter timers) {
   /** Outcome handlers mostly read the records that the run before them used: its first few. */
   private static final int MOST_EXPECTED_ROWS = 4;
 
-  record EmittedCall(DestinationQueue queue, long sequence, EffectRow row) {
-    EffectId id() {
-      return queue.effectId(sequence);
-    }
-  }
-
   /**
-   * Adds the writes and effects to the open entry, and returns the effects that are calls. It may
-   * seal that entry first, so nothing that must commit with them may have been added yet.
+   * Adds the writes and effects to the open entry, and the calls to the run. It may seal that entry
+   * first, so nothing that must commit with them may have been added yet.
    */
-  List<EmittedCall> write(
-      HandlerRun run,
-      Decision<RowRef> decision,
-      long commandId,
-      @Nullable ActionKeys keys,
-      @Nullable FollowOns followOns) {
+  void write(HandlerRun run, long commandId) {
+    run.writeUnder(commandId);
+    Decision<RowRef> decision = run.decision();
     Pins pins = run.pins();
     if (pins != null) {
       pins.write();
     }
     boolean continues = false;
-    for (Emitted effect : decision.effects()) {
-      continues |= effect.intent().hasHandler();
+    for (int i = 0; i < decision.effects().size(); i++) {
+      continues |= decision.effects().get(i).intent().hasHandler();
     }
     KeptNames kept = continues ? run.keptNames() : KeptNames.NONE;
     if (continues) {
       extendOverdue(decision, commandId);
-      if (!run.beginsChain()) {
-        outbox.watermark().onContinued(new Waiting.Chain(run.appKey, kept));
+      if (run.parent() != null) {
+        outbox.watermark().onContinued(new Waiting.Chain(run.appKey(), kept));
       }
     }
-    for (Touched<RowRef> record : decision.records()) {
-      if (record.isWritten()) {
-        Duration lifetime = record.lifetime();
-        long least = pins == null ? 0 : pins.leastBucket(record.row());
-        long bucket = lifetime == null ? Row.PERMANENT : Math.max(least, clock.bucketFor(lifetime));
-        pending.write(record.row(), record.value(), bucket);
-      }
-    }
+    writeRecords(decision, pins);
     for (int i = 0; i < decision.cancelled().size(); i++) {
-      outbox.cancellations().add(EffectName.of(run.appKey, decision.cancelled().get(i)));
+      outbox.cancellations().add(EffectName.of(run.appKey(), decision.cancelled().get(i)));
     }
     if (decision.purges()) {
-      run.writePurge(decision);
+      run.onPurged(purges.add(run.appKey(), decision, run.answerRow()));
     }
-    if (!decision.needsKeys()) {
-      run.writeTimers(decision, null, null);
-      return List.of();
+    ActionKeys keys = run.keys();
+    if (keys == null) {
+      writeTimers(run);
+      return;
     }
     int[] rowHashes =
         new int[continues ? Math.min(decision.records().size(), MOST_EXPECTED_ROWS) : 0];
     for (int i = 0; i < rowHashes.length; i++) {
       rowHashes[i] = pending.expect(decision.records().get(i).row());
     }
-    List<Fields<EffectField>> fields =
-        Objects.requireNonNull(keys).commit(outbox.watermark().bucketOfRetention());
-    run.writeTimers(decision, keys, followOns);
-    List<EmittedCall> effects = new ArrayList<>(decision.effects().size());
+    List<Fields<EffectField>> fields = keys.commit(outbox.watermark().bucketOfRetention());
+    writeTimers(run);
+    FollowOns followOns = run.followOns();
     for (int i = 0; i < fields.size(); i++) {
       Emitted effect = decision.effects().get(i);
       Fields<EffectField> own = run.withOrigin(fields.get(i));
       if (kept.isWholeKey() && !run.followsUnknownNames()) {
         own = own.with(EffectField.MANY_NAMES, 1);
       }
+      if (effect.intent().hasHandler()) {
+        own = own.with(EffectField.KEPT, kept.encode());
+      }
       EffectRow row =
-          new EffectRow(commandId, run.appKey, effect.intent(), EffectProgress.PLAIN)
-              .withFields(
-                  effect.intent().hasHandler() ? own.with(EffectField.KEPT, kept.encode()) : own);
+          new EffectRow(
+              commandId, run.appKey(), effect.intent(), EffectProgress.PLAIN, Nonce.NONE, 0, own);
       if (effect.target() != null) {
         messages.send(
             effect.target(), followOns == null ? row : followOns.beginMessage(row), keys.chain());
-        continue;
+      } else {
+        DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
+        EffectRow call = rowOfCall(run, effect, queue, row, followOns);
+        run.calls().add(new EmittedCall(queue, queue.emit(call, rowHashes, keys.chain()), call));
       }
-
-      DestinationQueue queue = Objects.requireNonNull(outbox.queue(effect.destination()));
-      EffectRow call = rowOfCall(run, effect, queue, row, followOns);
-      effects.add(new EmittedCall(queue, queue.emit(call, rowHashes, keys.chain()), call));
     }
-    return effects;
+  }
+
+  private void writeRecords(Decision<RowRef> decision, @Nullable Pins pins) {
+    for (int i = 0; i < decision.records().size(); i++) {
+      Touched<RowRef> record = decision.records().get(i);
+      if (record.hasValue()) {
+        Duration lifetime = record.lifetime();
+        long least = pins == null ? 0 : pins.leastBucket(record.row());
+        long bucket = lifetime == null ? Row.PERMANENT : Math.max(least, clock.bucketFor(lifetime));
+        pending.write(record.row(), decision.values(), record.start(), record.length(), bucket);
+      } else if (record.isWritten()) {
+        pending.write(record.row(), null, Row.PERMANENT);
+      }
+    }
+  }
+
+  /** The run's keys must have been committed. */
+  private void writeTimers(HandlerRun run) {
+    FollowOns followOns = run.followOns();
+    for (int i = 0; i < run.decision().timers().size(); i++) {
+      Decision.TimerChange<RowRef> change = run.decision().timers().get(i);
+      if (change.schedules()) {
+        ActionKeys keys = Objects.requireNonNull(run.keys());
+        timers.schedule(
+            change,
+            keys.drawForTimer(i, followOns != null && followOns.mayNamesDiffer()),
+            run.keptNames(),
+            followOns == null ? 0 : followOns.earliestMillis(),
+            run.restartMillis(),
+            keys.mayTimersDiffer());
+      } else {
+        timers.unschedule(change);
+      }
+    }
   }
 
   private EffectRow rowOfCall(

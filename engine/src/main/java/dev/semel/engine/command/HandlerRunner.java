@@ -1,16 +1,13 @@
 package dev.semel.engine.command;
 
-import dev.semel.api.Transaction;
 import dev.semel.app.Handlers;
 import dev.semel.app.Worker;
-import dev.semel.app.WriteSet;
 import dev.semel.engine.bars.Bars;
 import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.DueChains;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
-import dev.semel.format.AppKey;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.GroupId;
@@ -25,12 +22,9 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
-import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
-import dev.semel.primary.state.Waiter;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,14 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class HandlerRunner {
   private final Counters counters;
   private final DecisionLog log;
-  private final PendingState pending;
   private final Outbox outbox;
   private final GroupApplications apps;
-  private final HandlerRun.Factory runs;
+  private final Bars bars;
   private final SettlementWaits settlements;
-  private final HandlerFailures failures;
-  private final Answers answers;
   private final Commands commands;
+  private final Queries queries;
   private final Outcomes outcomes;
   private final MessageRuns messageRuns;
   private final Timers timers;
@@ -73,10 +65,10 @@ public final class HandlerRunner {
       GroupApplications apps) {
     this.counters = counters;
     this.log = log;
-    this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
     this.purges = purges;
+    this.bars = bars;
     TimerWriter timerWriter =
         new TimerWriter(ports, limits, log, clock, pending, outbox, timerTable);
     Map<Worker, WorkerRuns> atWorkers = new HashMap<>();
@@ -84,26 +76,26 @@ public final class HandlerRunner {
         worker ->
             atWorkers.computeIfAbsent(
                 worker, it -> new WorkerRuns(it, ports, counters, pending, outbox));
-    runs =
-        new HandlerRun.Factory(
+    Twins twins = new Twins(ports, limits, log, clock, pending, outbox);
+    Runner runner =
+        new Runner(
             log,
             clock,
             pending,
             outbox,
             turn,
             bars,
-            apps,
-            workers,
             purges,
             timerWriter,
-            new Twins(ports, limits, log, clock, pending, outbox));
+            new DecisionWriter(log, clock, pending, outbox, messages, purges, timerWriter),
+            () -> new HandlerRun(log, pending, outbox, apps, timerWriter, workers));
     settlements = new SettlementWaits(ports, log, outbox, messages);
-    DecisionWriter writer = new DecisionWriter(log, clock, pending, outbox, messages);
     DecisionAdmission admission =
         new DecisionAdmission(ports, log, pending, outbox, messages, timerWriter);
-    failures = new HandlerFailures(group, ports, counters);
-    answers =
+    HandlerFailures failures = new HandlerFailures(group, ports, counters);
+    Answers answers =
         new Answers(group.group(), primaryLog.view(), limits, counters, memory, log, settlements);
+    queries = new Queries(log, pending, apps, runner, answers, failures);
     commands =
         new Commands(
             primaryLog,
@@ -114,27 +106,37 @@ public final class HandlerRunner {
             clock,
             pending,
             outbox,
-            runs,
-            writer,
+            runner,
+            twins,
+            purges,
             settlements,
             answers,
             failures);
     outcomes =
         new Outcomes(
-            log, pending, outbox, messages, turn, apps, runs, writer, settlements, failures);
+            log,
+            pending,
+            outbox,
+            messages,
+            turn,
+            apps,
+            runner,
+            twins,
+            purges,
+            settlements,
+            failures);
     messageRuns =
         new MessageRuns(
             group,
             log,
-            clock,
             pending,
             outbox,
             messages,
             apps,
-            runs,
-            writer,
+            runner,
+            twins,
+            purges,
             admission,
-            outcomes,
             settlements,
             failures);
     timers =
@@ -147,8 +149,9 @@ public final class HandlerRunner {
             outbox,
             apps,
             timerWriter,
-            runs,
-            writer,
+            runner,
+            twins,
+            purges,
             admission,
             failures,
             timerTable);
@@ -168,7 +171,7 @@ public final class HandlerRunner {
     GroupReply.Failure malformed = check(request.key(), 0);
     if (malformed == null) {
       counters.count(Event.QUERY);
-      run(request, new Restarts(), then);
+      queries.submit(request, then);
     } else {
       then.accept(malformed);
     }
@@ -201,7 +204,7 @@ public final class HandlerRunner {
   }
 
   public Bars bars() {
-    return runs.bars();
+    return bars;
   }
 
   public void tick() {
@@ -224,30 +227,6 @@ public final class HandlerRunner {
 
   public long commandCount() {
     return commands.count();
-  }
-
-  private void run(GroupRequest.Query request, Restarts restarts, Consumer<GroupReply> then) {
-    Handlers app = apps.get(request.app());
-    Function<Transaction, Object> handler =
-        app == null ? null : app.query(request.name(), request.parameters());
-    if (handler == null) {
-      log.await(Waiter.ofRead(apps.lacks(request.app(), "query", request.name()), then));
-      return;
-    }
-    HandlerRun run =
-        runs.begin(AppKey.of(request.app(), request.key()), WriteSet.NO_INPUT, List.of(), restarts);
-    Consumer<Throwable> fail =
-        cause ->
-            log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
-    switch (run.run("query", request.name(), handler, fail)) {
-      case HandlerRun.NeedsRow(RowRef ref) ->
-          pending.whenLoaded(
-              ref, run.rowsWith(List.of()), () -> run(request, restarts, then), then);
-      case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
-      case HandlerRun.Refused(var refusal, byte[] reply) ->
-          answers.toQuery(refusal.status(), reply, then);
-      case HandlerRun.Returned(var decision) -> answers.toQuery(200, decision.reply(), then);
-    }
   }
 
   private static GroupReply.@Nullable Failure check(String key, int bodyBytes) {

@@ -1,5 +1,7 @@
 package dev.semel.engine.command;
 
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.HandlerLimits;
 import dev.semel.app.Handlers;
@@ -10,44 +12,65 @@ import dev.semel.engine.message.GroupMessages;
 import dev.semel.engine.message.IncomingMessages;
 import dev.semel.engine.message.Notice;
 import dev.semel.engine.message.OpenMessage;
-import dev.semel.format.CommandId;
+import dev.semel.engine.purge.Purges;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.state.DecisionLog;
-import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the commands of the messages that come to a group, and the outcome handlers of those that it
  * has sent.
  */
-record MessageRuns(
-    GroupId group,
-    DecisionLog log,
-    GroupClock clock,
-    PendingState pending,
-    Outbox outbox,
-    GroupMessages messages,
-    GroupApplications apps,
-    HandlerRun.Factory runs,
-    DecisionWriter writer,
-    DecisionAdmission admission,
-    Outcomes outcomes,
-    SettlementWaits settlements,
-    HandlerFailures failures) {
-
+final class MessageRuns {
   private static final ServiceAnswer CANCELLED =
       MessageRules.refusal(410, "an operator has cancelled this message");
 
-  MessageRuns {
+  private final GroupId group;
+  private final DecisionLog log;
+  private final PendingState pending;
+  private final Outbox outbox;
+  private final GroupMessages messages;
+  private final GroupApplications apps;
+  private final Runner runner;
+  private final Twins twins;
+  private final Purges purges;
+  private final DecisionAdmission admission;
+  private final SettlementWaits settlements;
+  private final HandlerFailures failures;
+
+  MessageRuns(
+      GroupId group,
+      DecisionLog log,
+      PendingState pending,
+      Outbox outbox,
+      GroupMessages messages,
+      GroupApplications apps,
+      Runner runner,
+      Twins twins,
+      Purges purges,
+      DecisionAdmission admission,
+      SettlementWaits settlements,
+      HandlerFailures failures) {
+    this.group = group;
+    this.log = log;
+    this.pending = pending;
+    this.outbox = outbox;
+    this.messages = messages;
+    this.apps = apps;
+    this.runner = runner;
+    this.twins = twins;
+    this.purges = purges;
+    this.admission = admission;
+    this.settlements = settlements;
+    this.failures = failures;
     messages.outgoing().tellJarsBy(apps::isJar);
   }
 
@@ -103,60 +126,83 @@ record MessageRuns(
       incoming.fail(message, overload);
       return;
     }
-    Consumer<Throwable> fail =
-        cause -> {
-          failures.failed(appName, message.command(), cause);
-          incoming.fail(message, "the command" + HandlerFailures.describe(cause));
-        };
-    HandlerRun run =
-        runs.begin(
-            message.target(),
-            ValueJson.normalize(message.input()),
-            declared.destinations(),
-            restarts);
-    run.handlesMessage(message.jarReadsReply());
+    byte[] input = ValueJson.normalize(message.input());
+    HandlerRun run = runner.begin(message.target(), input, declared.destinations(), restarts);
     run.continuesTrace(message.trace());
-    run.receives(message.hops(), message.restartLead());
+    run.receives(message.hops(), message.restartLead(), message.jarReadsReply());
     if (message.handling() != Notice.Handling.RUN) {
-      run.mayHaveTwin(runs.twins().since(outbox.doubts().partingMillis(), rootOf(message)));
+      run.mayHaveTwin(twins.since(outbox.doubts().partingMillis(), chainOf(message)));
     }
-    switch (run.run("command", message.command(), declared::run, fail)) {
-      case HandlerRun.NeedsRow(RowRef ref) ->
-          pending.whenLoaded(
-              ref, run.rowsWith(List.of()), () -> runCommand(message, restarts), null);
-      // The next jar may know the field, so this is no refusal.
-      case HandlerRun.Threw(MalformedInput malformed) ->
-          incoming.fail(message, "the input does not fit: " + malformed.getMessage());
-      case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
-      case HandlerRun.Refused(var refusal, byte[] reply) ->
-          answer(message, ServiceAnswer.ofStatus(refusal.status(), reply, false));
-      case HandlerRun.Returned(var decision) -> decide(message, run, decision);
+    runner.run(run, new Delivery(message, declared, restarts));
+  }
+
+  /** One run of a message's command. */
+  private final class Delivery implements Trigger.OfCommand {
+    private final Notice.Message message;
+    private final Handlers.Command<?> declared;
+    private final Restarts restarts;
+
+    Delivery(Notice.Message message, Handlers.Command<?> declared, Restarts restarts) {
+      this.message = message;
+      this.declared = declared;
+      this.restarts = restarts;
+    }
+
+    @Override
+    public Object apply(Transaction transaction) {
+      return declared.run(transaction);
+    }
+
+    @Override
+    public String handlerName() {
+      return message.command();
+    }
+
+    @Override
+    public void onNeedsRow(RowRef row, List<RowRef> keep) {
+      pending.whenLoaded(row, keep, () -> runCommand(message, restarts), null);
+    }
+
+    /** The next jar may know the field, so this is no refusal. */
+    @Override
+    public void onMalformed(MalformedInput malformed) {
+      onHeldBack("the input does not fit: " + malformed.getMessage());
+    }
+
+    @Override
+    public void onFailed(Throwable cause) {
+      failures.failed(message.target().app(), message.command(), cause);
+      onHeldBack("the command" + HandlerFailures.describe(cause));
+    }
+
+    @Override
+    public void onRefused(Refusal refusal, byte[] reply) {
+      answer(message, ServiceAnswer.ofStatus(refusal.status(), reply, false));
+    }
+
+    @Override
+    public @Nullable String whyNot(Decision<RowRef> decision) {
+      boolean isOwn = message.ticket().group() == group.group();
+      return admission.whyNot(DecisionAdmission.Source.of(message, isOwn), decision);
+    }
+
+    @Override
+    public void onHeldBack(String why) {
+      messages.incoming().fail(message, why);
+    }
+
+    @Override
+    public Lineage rootOf(HandlerRun run) {
+      return chainOf(message);
+    }
+
+    @Override
+    public void onDecided(HandlerRun run) {
+      answer(message, ServiceAnswer.ofStatus(200, run.decision().reply(), false));
     }
   }
 
-  private void decide(Notice.Message message, HandlerRun run, Decision<RowRef> decision) {
-    boolean isOwn = message.ticket().group() == group.group();
-    String whyNot = admission.whyNot(DecisionAdmission.Source.of(message, isOwn), decision);
-    if (whyNot != null) {
-      messages.incoming().fail(message, whyNot);
-      return;
-    }
-    if (decision.needsKeys()) {
-      long commandId = clock.nextCommandId();
-
-      writer.write(
-          run,
-          decision,
-          commandId,
-          runs.keysOf(run.appKey, rootOf(message), new LiveChain(), false, decision),
-          run.followOns());
-    } else {
-      writer.write(run, decision, CommandId.NONE, null, null);
-    }
-    answer(message, ServiceAnswer.ofStatus(200, decision.reply(), false));
-  }
-
-  private static Lineage rootOf(Notice.Message message) {
+  private static Lineage chainOf(Notice.Message message) {
     return ActionKeys.rootOfMessage(message.root(), message.ticket().call(), message.forked());
   }
 
@@ -174,34 +220,34 @@ record MessageRuns(
       return;
     }
     // The handler may purge the key itself, and has heard the answer then.
-    boolean isOrphan = runs.isOrphan(row);
+    boolean isOrphan = purges.orphans(row);
     if (!row.intent().hasHandler()) {
       close(message, isOrphan);
       return;
     }
-    outcomes.runHandler(
-        row,
-        message.answer(),
-        true,
-        message.chain(),
-        restarts,
-        new Outcomes.Ending() {
+    OutcomeRun run =
+        new OutcomeRun(row, message.chain(), failures) {
           @Override
-          public void onMissing(RowRef missing, List<RowRef> keep) {
+          public void onNeedsRow(RowRef missing, List<RowRef> keep) {
             pending.whenLoaded(missing, keep, () -> runOutcome(message, restarts), null);
           }
 
           @Override
-          public void onFailed(String why) {
+          void postpone(String why) {
             messages.outgoing().postpone(message, why);
             log.sealIfFull();
           }
 
           @Override
-          public void onDecided(List<DecisionWriter.EmittedCall> calls) {
-            close(message, isOrphan);
+          void close(List<HandlerRun.EmittedCall> calls) {
+            MessageRuns.this.close(message, isOrphan);
           }
-        });
+        };
+    if (isOrphan) {
+      run.skip();
+    } else {
+      run.start(runner, apps, twins, message.answer(), true, restarts);
+    }
   }
 
   private void close(OpenMessage message, boolean isOrphan) {

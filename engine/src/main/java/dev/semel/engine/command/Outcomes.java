@@ -1,15 +1,11 @@
 package dev.semel.engine.command;
 
-import dev.semel.api.Transaction;
-import dev.semel.app.Handlers;
-import dev.semel.app.WriteSet;
-import dev.semel.engine.command.DecisionWriter.EmittedCall;
+import dev.semel.engine.command.HandlerRun.EmittedCall;
 import dev.semel.engine.message.GroupMessages;
+import dev.semel.engine.purge.Purges;
 import dev.semel.format.destination.DestinationKind;
-import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.KeptNames;
 import dev.semel.format.effect.OnceName;
-import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.close.HeldNames;
@@ -17,16 +13,12 @@ import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.Stage;
-import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes outcomes from the outbox and runs their handlers. A handler's decisions and its effect's
@@ -36,25 +28,15 @@ final class Outcomes {
   /** What more outcomes than this need would not stay in the cache. */
   private static final int MOST_READ_AHEAD = 512;
 
-  /** Hears how a run of an outcome handler has ended. */
-  interface Ending {
-    /** The run must be repeated when this row has come, and the others kept until then. */
-    void onMissing(RowRef row, List<RowRef> keep);
-
-    void onFailed(String why);
-
-    /** The entry with the decision is still open. */
-    void onDecided(List<EmittedCall> calls);
-  }
-
   private final DecisionLog log;
   private final PendingState pending;
   private final Outbox outbox;
   private final GroupMessages messages;
   private final Turn turn;
   private final GroupApplications apps;
-  private final HandlerRun.Factory runs;
-  private final DecisionWriter writer;
+  private final Runner runner;
+  private final Twins twins;
+  private final Purges purges;
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
 
@@ -68,8 +50,9 @@ final class Outcomes {
       GroupMessages messages,
       Turn turn,
       GroupApplications apps,
-      HandlerRun.Factory runs,
-      DecisionWriter writer,
+      Runner runner,
+      Twins twins,
+      Purges purges,
       SettlementWaits settlements,
       HandlerFailures failures) {
     this.log = log;
@@ -78,8 +61,9 @@ final class Outcomes {
     this.messages = messages;
     this.turn = turn;
     this.apps = apps;
-    this.runs = runs;
-    this.writer = writer;
+    this.runner = runner;
+    this.twins = twins;
+    this.purges = purges;
     this.settlements = settlements;
     this.failures = failures;
   }
@@ -152,95 +136,52 @@ final class Outcomes {
   }
 
   private void run(Outcome outcome, Restarts restarts) {
-    if (runs.isOrphan(outcome.row()) && !outcome.answer().isWithdrawn()) {
+    OfCall run = new OfCall(outcome, restarts);
+    if (!purges.orphans(outcome.row())) {
+      run.start(runner, apps, twins, outcome.answer(), false, restarts);
+      return;
+    }
+    if (!outcome.answer().isWithdrawn()) {
       keepUnheard(outbox.effectOf(outcome));
     }
-    runHandler(
-        outcome.row(),
-        outcome.answer(),
-        false,
-        outcome.chain(),
-        restarts,
-        new Ending() {
-          @Override
-          public void onMissing(RowRef row, List<RowRef> keep) {
-            await(row, keep, outbox.effectOf(outcome), restarts);
-          }
-
-          @Override
-          public void onFailed(String why) {
-            outbox.queueOf(outcome).postpone(outbox.effectOf(outcome), why);
-            log.sealIfFull();
-          }
-
-          @Override
-          public void onDecided(List<EmittedCall> calls) {
-            DestinationQueue queue = outbox.queueOf(outcome);
-            OnceName freed = HeldNames.freedBy(outcome.row());
-            if (freed != null && calls.stream().anyMatch(it -> freed.equals(it.row().onceName()))) {
-              queue.handOnName(outbox.effectOf(outcome));
-            }
-            if (queue.isDraining()) {
-              calls.forEach(each -> queue.feeds(each.queue()));
-            }
-            close(outcome);
-          }
-        });
+    run.skip();
   }
 
-  /** Runs the outcome handler of a call or a message. */
-  void runHandler(
-      EffectRow row,
-      ServiceAnswer answer,
-      boolean isOfMessage,
-      @Nullable LiveChain chain,
-      Restarts restarts,
-      Ending ending) {
-    if (runs.isOrphan(row)) {
-      if (chain != null) {
-        chain.onHandled();
-      }
-      ending.onDecided(List.of());
-      return;
-    }
-    Consumer<Throwable> fail =
-        cause -> {
-          failures.failed(row.appKey().app(), row.intent().handler(), cause);
-          ending.onFailed(
-              "the outcome handler " + row.intent().handler() + HandlerFailures.describe(cause));
-        };
-    Handlers app = apps.get(row.appKey().app());
-    Function<Transaction, Object> handler =
-        app == null ? null : app.outcome(row.intent(), answer, isOfMessage);
-    if (handler == null) {
-      var lack = apps.lacks(row.appKey().app(), "outcome handler", row.intent().handler());
-      boolean awaitsJars = lack.problem() == GroupReply.Problem.OVERLOADED;
-      fail.accept(
-          awaitsJars ? new NotReady(lack.detail()) : new IllegalStateException(lack.detail()));
-      return;
-    }
-    HandlerRun run =
-        runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
-    run.follows(row, chain);
-    run.mayHaveTwin(runs.twins().ofOutcome(row));
-    switch (run.run("outcome handler", row.intent().handler(), handler, fail)) {
-      case HandlerRun.NeedsRow(RowRef ref) -> ending.onMissing(ref, run.rowsWith(List.of()));
-      case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
-      case HandlerRun.Refused(var refusal, _) -> fail.accept(refusal);
-      case HandlerRun.Returned(var decision) -> {
-        List<EmittedCall> next =
-            writer.write(run, decision, row.commandId(), run.keys(), run.followOns());
-        if (chain != null) {
-          chain.onHandled();
-        }
-        ending.onDecided(next);
-      }
-    }
-  }
+  private final class OfCall extends OutcomeRun {
+    private final Outcome outcome;
+    private final Restarts restarts;
 
-  private void await(RowRef row, List<RowRef> keep, OpenEffect effect, Restarts restarts) {
-    outbox.onFetching(effect);
-    pending.whenLoaded(row, keep, () -> resume(effect, restarts), null);
+    OfCall(Outcome outcome, Restarts restarts) {
+      super(outcome.row(), outcome.chain(), failures);
+      this.outcome = outcome;
+      this.restarts = restarts;
+    }
+
+    @Override
+    public void onNeedsRow(RowRef row, List<RowRef> keep) {
+      OpenEffect effect = outbox.effectOf(outcome);
+      outbox.onFetching(effect);
+      pending.whenLoaded(row, keep, () -> resume(effect, restarts), null);
+    }
+
+    @Override
+    void postpone(String why) {
+      outbox.queueOf(outcome).postpone(outbox.effectOf(outcome), why);
+      log.sealIfFull();
+    }
+
+    @Override
+    void close(List<EmittedCall> calls) {
+      DestinationQueue queue = outbox.queueOf(outcome);
+      OnceName freed = HeldNames.freedBy(outcome.row());
+      if (freed != null && calls.stream().anyMatch(it -> freed.equals(it.row().onceName()))) {
+        queue.handOnName(outbox.effectOf(outcome));
+      }
+      if (queue.isDraining()) {
+        calls.forEach(each -> queue.feeds(each.queue()));
+      }
+      Outcomes.this.close(outcome);
+    }
   }
 
   /** Runs an outcome that has been taken, or queues it again if it cannot run now. */

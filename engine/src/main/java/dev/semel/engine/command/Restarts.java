@@ -83,6 +83,10 @@ final class Restarts {
         && waitedNanos < Math.min(workedNanos, MOST_WAITED_NANOS);
   }
 
+  boolean hasFetched() {
+    return fetches > 0;
+  }
+
   /** Whether it can end only by reading them all, however long that holds up the loop. */
   boolean isLastResort() {
     return wasted >= WASTED_BEFORE_LAST_RESORT;

@@ -1,6 +1,7 @@
 package dev.semel.engine.command;
 
 import dev.semel.app.stack.HandlerStack;
+import dev.semel.base.ByteWriter;
 import dev.semel.format.AppKey;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowListings;
@@ -10,7 +11,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and reads one run's rows, and decides between waiting for the disk and starting afresh. */
+/**
+ * Finds and reads the rows of one run after another, and decides between waiting for the disk and
+ * starting afresh.
+ */
 final class RunRows {
   /**
    * Thrown to unwind a handler whose run cannot go on. The handler might catch it, so its run
@@ -25,11 +29,13 @@ final class RunRows {
   }
 
   private final PendingState pending;
-  private final Restarts restarts;
-  private final long beganNanos;
+  private Restarts restarts = new Restarts();
+
+  /** Only a run that follows a fetch needs it, and so reads the clock. */
+  private long beganNanos;
 
   /** How long earlier runs of this tick had waited for the disk. No tick comes during a run. */
-  private final long waitedBeforeNanos;
+  private long waitedBeforeNanos;
 
   /** Those of its timers, and those that stand for its lists of names. */
   private List<RowRef> otherRows = List.of();
@@ -39,13 +45,32 @@ final class RunRows {
 
   private int rowsReadInPlace;
   private boolean wasAbandoned;
+  private boolean mayLackAny;
   private @Nullable RuntimeException storeFailure;
 
-  RunRows(PendingState pending, Restarts restarts) {
+  RunRows(PendingState pending) {
     this.pending = pending;
-    this.restarts = restarts;
-    beganNanos = pending.nanosLessWaits();
+  }
+
+  void begin(Restarts ofRun) {
+    restarts = ofRun;
+    beganNanos = ofRun.hasFetched() ? pending.nanosLessWaits() : 0;
     waitedBeforeNanos = pending.waitedNanos();
+    otherRows = List.of();
+    loadedBytes = 0;
+    rowsReadInPlace = 0;
+    wasAbandoned = false;
+    mayLackAny = false;
+    storeFailure = null;
+  }
+
+  Restarts restarts() {
+    return restarts;
+  }
+
+  /** False if every row that it has found was in memory. */
+  boolean mayLackAny() {
+    return mayLackAny;
   }
 
   boolean areTooLarge() {
@@ -81,6 +106,18 @@ final class RunRows {
     return otherRows.getLast();
   }
 
+  /** Appends the value, or returns false if there is none. */
+  boolean read(RowRef ref, ByteWriter out) {
+    if (ref.isLoaded()) {
+      return pending.read(ref, out);
+    }
+    byte[] value = read(ref);
+    if (value != null) {
+      out.raw(value, 0, value.length);
+    }
+    return value != null;
+  }
+
   byte @Nullable [] read(RowRef ref) {
     if (ref.isLoaded()) {
       return pending.read(ref);
@@ -102,6 +139,7 @@ final class RunRows {
         fromStore(() -> pending.listings().records(appKey, prefix, after, limit));
     otherRows = otherRows.isEmpty() ? new ArrayList<>(2) : otherRows;
     otherRows.addAll(listed.sources());
+    mayLackAny = true;
     if (!listed.isComplete()) {
       wasAbandoned = true;
       throw new Abandoned();
@@ -113,7 +151,7 @@ final class RunRows {
     RowRef ref = pending.refOf(key);
     if (!fromStore(() -> pending.findInIndex(ref))) {
       HandlerStack.requireRoom();
-      fromStore(() -> pending.load(ref));
+      mayLackAny |= !fromStore(() -> pending.load(ref)).isLoaded();
     }
     loadedBytes += ref.valueBytes();
     return ref;

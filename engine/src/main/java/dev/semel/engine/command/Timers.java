@@ -1,22 +1,24 @@
 package dev.semel.engine.command;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
 import dev.semel.app.Decision;
 import dev.semel.app.Handlers;
 import dev.semel.base.Backoff;
 import dev.semel.engine.purge.Purge;
+import dev.semel.engine.purge.Purges;
 import dev.semel.engine.timer.TimerTable;
 import dev.semel.engine.timer.TimerWriter;
 import dev.semel.format.AppKey;
-import dev.semel.format.CommandId;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.Lineage;
 import dev.semel.format.timer.StoredTimer;
 import dev.semel.format.timer.TimerId;
 import dev.semel.format.timer.TimerPause;
 import dev.semel.outbox.Outbox;
-import dev.semel.outbox.effect.LiveChain;
 import dev.semel.primary.due.DeferringQueue;
 import dev.semel.primary.due.DueQueue;
 import dev.semel.primary.due.DueRow;
@@ -72,7 +74,9 @@ public final class Timers {
 
   private final PrimaryPorts ports;
   private final Counters counters;
-  private final HandlerRun.Factory runs;
+  private final Runner runner;
+  private final Twins twins;
+  private final Purges purges;
   private final DecisionLog log;
   private final GroupClock clock;
   private final PendingState pending;
@@ -81,7 +85,6 @@ public final class Timers {
   private final GroupApplications apps;
   private final HandlerFailures failures;
   private final TimerTable table;
-  private final DecisionWriter writer;
 
   private final DecisionAdmission admission;
 
@@ -107,14 +110,17 @@ public final class Timers {
       Outbox outbox,
       GroupApplications apps,
       TimerWriter timers,
-      HandlerRun.Factory runs,
-      DecisionWriter writer,
+      Runner runner,
+      Twins twins,
+      Purges purges,
       DecisionAdmission admission,
       HandlerFailures failures,
       TimerTable table) {
     this.ports = ports;
     this.counters = counters;
-    this.runs = runs;
+    this.runner = runner;
+    this.twins = twins;
+    this.purges = purges;
     this.failures = failures;
     this.table = table;
     this.log = log;
@@ -123,7 +129,6 @@ public final class Timers {
     this.outbox = outbox;
     this.apps = apps;
     this.timers = timers;
-    this.writer = writer;
     this.admission = admission;
   }
 
@@ -233,12 +238,13 @@ public final class Timers {
   }
 
   /** One timer that has been taken from its queue. */
-  private final class Firing {
+  private final class Firing implements Trigger.OfCommand {
     private final DeferringQueue queue;
     private final DueRow row;
     private final AppKey appKey;
     private final StoredTimer timer;
     private Restarts restarts = new Restarts();
+    private Handlers.@Nullable Command<?> declared;
     private boolean hasPlace;
     private boolean isParked;
 
@@ -255,7 +261,7 @@ public final class Timers {
 
     void run() {
       Handlers app = apps.get(appKey.app());
-      Handlers.Command<?> declared = app == null ? null : app.command(timer.command());
+      declared = app == null ? null : app.command(timer.command());
       if (declared == null) {
         GroupReply.Failure lack = apps.lacks(appKey.app(), "command", timer.command());
         if (lack.problem() == GroupReply.Problem.OVERLOADED) {
@@ -265,35 +271,70 @@ public final class Timers {
         }
         return;
       }
-      HandlerRun run = runs.begin(appKey, timer.input(), declared.destinations(), restarts);
+      HandlerRun run = runner.begin(appKey, timer.input(), declared.destinations(), restarts);
       run.fires(timers.restartMillis(timer, row.due()));
       long twinMillis = timers.twinMillis(timer, row.due());
-      run.mayHaveTwin(twinMillis == 0 ? null : runs.twins().since(twinMillis, root()));
-      switch (run.run("command", timer.command(), declared::run, this::fail)) {
-        case HandlerRun.NeedsRow(RowRef ref) -> {
-          waiting.putIfAbsent(key(), new ArrayDeque<>(List.of(this)));
-          Purge purge = runs.purgeOf(appKey);
-          if (purge == null || purge.isSwept() || !park()) {
-            takePlace();
-          }
-          pending.whenLoaded(ref, run.rowsWith(List.of()), this::resume, null);
-        }
-        case HandlerRun.Threw(NotReady notNow) -> defer(String.valueOf(notNow.getMessage()));
-        case HandlerRun.Threw(Throwable cause) -> fail(cause);
-        case HandlerRun.Refused _ -> consume(Event.TIMER_REFUSED);
-        case HandlerRun.Returned(var decision) -> {
-          String whyNot = admission.whyNot(DecisionAdmission.Source.of(timer), decision);
-          if (whyNot == null && BacklogQuotas.mayGrowBy(decision)) {
-            whyNot = BacklogQuotas.overQuota(outbox, declared.destinations());
-          }
-          if (whyNot != null) {
-            defer(whyNot);
-          } else {
-            write(run, decision);
-            consume(Event.TIMER_FIRED);
-          }
-        }
+      run.mayHaveTwin(twinMillis == 0 ? null : twins.since(twinMillis, root()));
+      runner.run(run, this);
+    }
+
+    @Override
+    public Object apply(Transaction transaction) {
+      return requireNonNull(declared).run(transaction);
+    }
+
+    @Override
+    public String handlerName() {
+      return timer.command();
+    }
+
+    @Override
+    public void onNeedsRow(RowRef ref, List<RowRef> keep) {
+      waiting.putIfAbsent(key(), new ArrayDeque<>(List.of(this)));
+      Purge purge = purges.of(appKey);
+      if (purge == null || purge.isSwept() || !park()) {
+        takePlace();
       }
+      pending.whenLoaded(ref, keep, this::resume, null);
+    }
+
+    @Override
+    public void onNotReady(NotReady why) {
+      defer(String.valueOf(why.getMessage()));
+    }
+
+    @Override
+    public void onFailed(Throwable cause) {
+      failures.failed(appKey.app(), timer.command(), cause);
+      postpone("the command failed: " + cause);
+    }
+
+    @Override
+    public void onRefused(Refusal refusal, byte[] reply) {
+      consume(Event.TIMER_REFUSED);
+    }
+
+    @Override
+    public @Nullable String whyNot(Decision<RowRef> decision) {
+      String why = admission.whyNot(DecisionAdmission.Source.of(timer), decision);
+      return why == null && BacklogQuotas.mayGrowBy(decision)
+          ? BacklogQuotas.overQuota(outbox, requireNonNull(declared).destinations())
+          : why;
+    }
+
+    @Override
+    public void onHeldBack(String why) {
+      defer(why);
+    }
+
+    @Override
+    public Lineage rootOf(HandlerRun run) {
+      return root();
+    }
+
+    @Override
+    public void onDecided(HandlerRun run) {
+      consume(Event.TIMER_FIRED);
     }
 
     /**
@@ -311,20 +352,6 @@ public final class Timers {
       }
     }
 
-    private void write(HandlerRun run, Decision<RowRef> decision) {
-      if (!decision.needsKeys()) {
-        writer.write(run, decision, CommandId.NONE, null, null);
-        return;
-      }
-
-      writer.write(
-          run,
-          decision,
-          clock.nextCommandId(),
-          runs.keysOf(appKey, root(), new LiveChain(), false, decision),
-          run.followOns());
-    }
-
     private Lineage root() {
       return ActionKeys.rootOfTimer(log.secret(), appKey, row.id(), timer);
     }
@@ -333,11 +360,6 @@ public final class Timers {
       table.consume(queue, row);
       counters.count(event);
       end();
-    }
-
-    private void fail(Throwable cause) {
-      failures.failed(appKey.app(), timer.command(), cause);
-      postpone("the command failed: " + cause);
     }
 
     private void postpone(String whole) {

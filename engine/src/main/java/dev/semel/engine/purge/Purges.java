@@ -146,7 +146,7 @@ public final class Purges {
   public Purge add(AppKey appKey, Decision<RowRef> decision, @Nullable RowRef answerRow) {
     Set<RowKey> kept = new LinkedHashSet<>();
     Stream.of(
-            decision.records().stream().filter(it -> it.value() != null).map(Touched::row),
+            decision.records().stream().filter(Touched::hasValue).map(Touched::row),
             decision.timers().stream().map(TimerChange::row),
             Stream.ofNullable(answerRow))
         .flatMap(own -> own)

@@ -80,13 +80,18 @@ public final class EntryWriter implements Version1.Target {
   /** Writes a row that bucket {@code replaces} has held so far, or {@link Change#NOTHING} has. */
   @Override
   public void put(byte[] key, byte[] value, long bucket, long replaces) {
+    put(key, value, 0, value.length, bucket, replaces);
+  }
+
+  /** The same for a value that lies inside an array. */
+  public void put(byte[] key, byte[] values, int start, int length, long bucket, long replaces) {
     if (replaces != bucket && replaces != Change.NOTHING) {
       delete(key, replaces);
     }
     if (bucket == Row.PERMANENT) {
-      permanentKey(Step.PUT, key).bytes(value);
+      permanentKey(Step.PUT, key).varint(length).raw(values, start, length);
     } else {
-      blocks.add(bucket, key, value);
+      blocks.add(bucket, key, values, start, length);
     }
   }
 
@@ -103,7 +108,7 @@ public final class EntryWriter implements Version1.Target {
     if (bucket == Row.PERMANENT) {
       permanentKey(Step.DELETE, key);
     } else {
-      blocks.add(bucket, key, null);
+      blocks.add(bucket, key, null, 0, 0);
     }
   }
 

@@ -51,16 +51,20 @@ final class OpenBlocks {
     open.add(new Open(rowHash));
   }
 
-  /** Adds a value to a bucket, or a tombstone if the value is null. */
-  void add(long bucket, byte[] key, byte @Nullable [] value) {
+  /** Adds a value to a bucket, or a tombstone if the array is null. */
+  void add(long bucket, byte[] key, byte @Nullable [] values, int start, int valueLength) {
     Open block = blockOf(bucket);
-    int length = key.length + (value == null ? 0 : value.length);
+    int length = key.length + valueLength;
     // A block usually ends between two decisions. This limit is for a large decision or row.
     if (block.size() > 0 && block.size() + length > BlockWriter.FULL_BYTES * 4 / 3) {
       block.writer.seal(bucket, NO_TAIL, compressor, sealed);
     }
     int before = block.size();
-    block.writer.add(key, value);
+    if (values == null) {
+      block.writer.add(key, null);
+    } else {
+      block.writer.add(key, 0, key.length, values, start, valueLength);
+    }
     plainBytes += block.size() - before + RowHash.BYTES;
   }
 

@@ -1,6 +1,7 @@
 package dev.semel.primary.state;
 
 import dev.semel.app.HandlerLimits;
+import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.format.RowKey;
 import dev.semel.format.entry.InheritedRows;
@@ -12,6 +13,7 @@ import dev.semel.rows.Change;
 import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -160,6 +162,12 @@ public final class PendingState {
     return clock.hasExpired(ref.bucket) ? null : ref.copyValue();
   }
 
+  /** Appends the value, or returns false if the row is absent or has expired. */
+  public boolean read(RowRef ref, ByteWriter out) {
+    Invariant.check(ref.isLoaded(), "a row is loaded before it is read");
+    return !clock.hasExpired(ref.bucket) && ref.appendValue(out);
+  }
+
   /** As {@link #read}, for a row that is not loaded. It waits for the disk. */
   public byte @Nullable [] readFromStore(RowRef ref) {
     Invariant.check(!ref.isLoaded(), "a row that the index holds may differ from the store");
@@ -196,21 +204,30 @@ public final class PendingState {
 
   /** Decides a row's next value; null deletes it. */
   public void write(RowRef ref, byte @Nullable [] value, long bucket) {
-    Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
-    listings.onWritten(ref.key, value == null ? Change.NOTHING : bucket);
     if (value != null) {
-      if (bucket == Row.PERMANENT && ref.bucket == Change.NOTHING && ref.key[0] == RowKey.SYSTEM) {
-        log.entry().insert(ref.key, value);
-      } else {
-        log.entry().put(ref.key, value, bucket, ref.bucket);
-      }
-      index.put(ref, value, bucket, log.tipOp());
-      // An absent row is not in the index, so a second look-up may have begun to fetch it.
-      fetcher.onLoaded(ref);
-    } else if (ref.exists()) {
+      write(ref, value, 0, value.length, bucket);
+      return;
+    }
+    Invariant.check(ref.isLoaded(), "a row is loaded before it is deleted");
+    listings.onWritten(ref.key, Change.NOTHING);
+    if (ref.exists()) {
       log.entry().delete(ref.key, ref.bucket);
       index.put(ref, null, Change.NOTHING, log.tipOp());
     }
+  }
+
+  /** The same for a value that lies inside an array. */
+  public void write(RowRef ref, byte[] values, int start, int length, long bucket) {
+    Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
+    listings.onWritten(ref.key, bucket);
+    if (bucket == Row.PERMANENT && ref.bucket == Change.NOTHING && ref.key[0] == RowKey.SYSTEM) {
+      log.entry().insert(ref.key, Arrays.copyOfRange(values, start, start + length));
+    } else {
+      log.entry().put(ref.key, values, start, length, bucket, ref.bucket);
+    }
+    index.put(ref, values, start, length, bucket, log.tipOp());
+    // An absent row is not in the index, so a second look-up may have begun to fetch it.
+    fetcher.onLoaded(ref);
   }
 
   /** As {@link #write}, for a permanent row that is known to exist, and so need not be loaded. */

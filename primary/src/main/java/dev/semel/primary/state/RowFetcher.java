@@ -131,7 +131,7 @@ final class RowFetcher {
 
   /** A row is in the index. Any fetch of it ends, since the row may be written from now on. */
   void onLoaded(RowRef ref) {
-    Fetch fetch = fetching.remove(ref);
+    Fetch fetch = fetching.isEmpty() ? null : fetching.remove(ref);
     if (fetch != null) {
       fetch.ended = true;
       fetch.waits.forEach(wait -> index.extend(wait.pin, ref));

@@ -138,12 +138,21 @@ final class RowIndex {
   void put(RowRef ref, byte @Nullable [] value, long bucket, long op) {
     if (value == null) {
       append(recent, ref, null, Change.NOTHING, op);
-    } else if (!isSmallAndPermanent(ref, value, bucket)) {
-      append(recent, ref, value, bucket, op);
-    } else if (holdsPermanent[ref.pageId] && isCurrent(ref) && ref.tryOverwrite(value)) {
+    } else {
+      put(ref, value, 0, value.length, bucket, op);
+    }
+  }
+
+  /** The same for a value that lies inside an array. */
+  void put(RowRef ref, byte[] values, int start, int length, long bucket, long op) {
+    boolean stays = isSmallAndPermanent(ref, length, bucket);
+    if (stays
+        && holdsPermanent[ref.pageId]
+        && isCurrent(ref)
+        && ref.tryOverwrite(values, start, length)) {
       page(ref.pageId).lastOp = op;
     } else {
-      append(permanent, ref, value, bucket, op);
+      append(stays ? permanent : recent, ref, values, start, length, bucket, op);
     }
   }
 
@@ -158,7 +167,8 @@ final class RowIndex {
     if (row == null) {
       append(stored, ref, null, Change.NOTHING, 0);
     } else {
-      boolean stays = isSmallAndPermanent(ref, row.value(), row.bucket()) && !budget.isSpent();
+      boolean stays =
+          isSmallAndPermanent(ref, row.value().length, row.bucket()) && !budget.isSpent();
       append(stays ? permanent : stored, ref, row.value(), row.bucket(), 0);
     }
   }
@@ -222,8 +232,8 @@ final class RowIndex {
     }
   }
 
-  private static boolean isSmallAndPermanent(RowRef ref, byte[] value, long bucket) {
-    return bucket == Row.PERMANENT && ref.key.length + value.length <= SMALL_ROW_BYTES;
+  private static boolean isSmallAndPermanent(RowRef ref, int valueLength, long bucket) {
+    return bucket == Row.PERMANENT && ref.key.length + valueLength <= SMALL_ROW_BYTES;
   }
 
   /** The slot of the row's cell, or the free one where it belongs. */
@@ -240,13 +250,24 @@ final class RowIndex {
   }
 
   private void append(PageQueue queue, RowRef ref, byte @Nullable [] value, long bucket, long op) {
-    int rowBytes = RowPage.rowBytes(ref.key, value);
+    append(queue, ref, value, 0, value == null ? 0 : value.length, bucket, op);
+  }
+
+  private void append(
+      PageQueue queue,
+      RowRef ref,
+      byte @Nullable [] values,
+      int start,
+      int length,
+      long bucket,
+      long op) {
+    int rowBytes = RowPage.rowBytes(ref.key, length);
     if (!queue.newest().hasRoomFor(rowBytes)) {
       grow(queue, Math.max(rowBytes, queue.nextPageBytes()));
     }
     RowPage page = queue.newest();
     int hash = RowCells.hash(ref.hash);
-    int row = page.add(ref.key, hash, value, bucket);
+    int row = page.add(ref.key, hash, values, start, length, bucket);
     page.lastOp = Math.max(page.lastOp, op);
     cells.set(slotOf(ref), RowCells.cell(hash, page.id, row));
     ref.pointAt(page.id, page.bytes, row);

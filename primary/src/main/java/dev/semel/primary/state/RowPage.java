@@ -76,8 +76,8 @@ final class RowPage {
     this.position = position;
   }
 
-  static int rowBytes(byte[] key, byte @Nullable [] value) {
-    return (KEY + key.length + (value == null ? 0 : value.length) + UNIT - 1) & -UNIT;
+  static int rowBytes(byte[] key, int valueLength) {
+    return (KEY + key.length + valueLength + UNIT - 1) & -UNIT;
   }
 
   // These take the array, so that a look-up need not wait for the page object to reach the cache.
@@ -111,17 +111,17 @@ final class RowPage {
     return rowBytes <= bytes.length - used;
   }
 
-  /** Adds a row, and returns its offset. A null value says that the row is absent. */
-  int add(byte[] key, int hash, byte @Nullable [] value, long bucket) {
+  /** Adds a row, and returns its offset. A null array says that the row is absent. */
+  int add(byte[] key, int hash, byte @Nullable [] values, int start, int length, long bucket) {
     int row = used;
-    used += rowBytes(key, value);
+    used += rowBytes(key, length);
     hashes.add(hash);
     INT.set(bytes, row, key.length);
-    INT.set(bytes, row + VALUE_LENGTH, value == null ? ABSENT : value.length);
+    INT.set(bytes, row + VALUE_LENGTH, values == null ? ABSENT : length);
     LONG.set(bytes, row + BUCKET, bucket);
     System.arraycopy(key, 0, bytes, row + KEY, key.length);
-    if (value != null) {
-      System.arraycopy(value, 0, bytes, valueStart(row, key), value.length);
+    if (values != null) {
+      System.arraycopy(values, start, bytes, valueStart(row, key), length);
     }
     return row;
   }

@@ -1,5 +1,6 @@
 package dev.semel.primary.state;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -69,12 +70,20 @@ public final class RowRef {
     return source == null ? null : Arrays.copyOfRange(source, valueStart, valueStart + valueLength);
   }
 
+  /** Appends the value, or returns false if the row is absent. */
+  boolean appendValue(ByteWriter out) {
+    if (source != null) {
+      out.raw(source, valueStart, valueLength);
+    }
+    return source != null;
+  }
+
   /** Replaces the value in its page, if the new one has the same length. */
-  boolean tryOverwrite(byte[] value) {
-    if (source == null || value.length != valueLength) {
+  boolean tryOverwrite(byte[] values, int start, int length) {
+    if (source == null || length != valueLength) {
       return false;
     }
-    System.arraycopy(value, 0, source, valueStart, valueLength);
+    System.arraycopy(values, start, source, valueStart, length);
     return true;
   }
 

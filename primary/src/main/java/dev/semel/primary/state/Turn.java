@@ -2,7 +2,6 @@ package dev.semel.primary.state;
 
 import dev.semel.base.Invariant;
 import java.util.ArrayDeque;
-import java.util.function.Supplier;
 
 /**
  * The part of a loop's turn in which one primary runs handlers. A handler may never return. Its
@@ -53,12 +52,14 @@ public final class Turn {
     owedSteps.pop().run();
   }
 
-  /** Gives the work's result. If a handler sticks in it, the new thread runs {@code ifStuck}. */
-  public <T> T call(Supplier<T> work, Runnable ifStuck) {
+  /** Call it before a handler runs. If that sticks, the new thread runs {@code ifStuck}. */
+  public void enterHandler(Runnable ifStuck) {
     owe(ifStuck);
-    T result = work.get();
+  }
+
+  /** Call it when that handler has ended, and was not left behind. */
+  public void leaveHandler() {
     owedSteps.pop();
-    return result;
   }
 
   private void owe(Runnable step) {

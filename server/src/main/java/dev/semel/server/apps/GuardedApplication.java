@@ -93,8 +93,7 @@ final class GuardedApplication implements Application {
           byte[].class,
           destinations,
           new Handlers.Binding(
-              input,
-              (tx, _) -> guard.run(tx, () -> replyOf(tx, Handlers.run(handler, input, tx)))));
+              input, tx -> guard.run(tx, () -> replyOf(tx, Handlers.run(handler, input, tx)))));
     }
 
     @Override

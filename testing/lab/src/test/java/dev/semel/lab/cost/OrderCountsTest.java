@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  * docs/performance.md, and then put the new count here.
  */
 class OrderCountsTest {
-  private static final double ALLOCATED_BYTES = 30_900;
+  private static final double ALLOCATED_BYTES = 27_700;
   private static final double LOGGED_BYTES = 805;
   private static final double STORE_READS = 4;
 
