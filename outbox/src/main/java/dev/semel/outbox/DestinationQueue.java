@@ -1,5 +1,9 @@
 package dev.semel.outbox;
 
+import dev.semel.outbox.effect.SlotRun;
+import java.util.function.LongPredicate;
+import dev.semel.outbox.send.StraightPath;
+import dev.semel.outbox.fate.LostHistories;
 import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
@@ -71,6 +75,8 @@ public final class DestinationQueue {
   private final EffectLoader loader;
 
   private final QueueDriver driver;
+  private final StraightPath straight;
+  private final LongPredicate mayMark;
 
   DestinationQueue(
       ViewParts view,
@@ -103,7 +109,9 @@ public final class DestinationQueue {
     status = new QueueStatus(view, parts, reports);
     controls = new OperatorControls(view, parts, status, reports);
     driver = new QueueDriver(view, parts, loader);
-    loader.admitUnstored(applied);
+    straight = parts.straight;
+mayMark = driver::mayMark;
+loader.admitUnstored(applied);
   }
 
   private void onRecovered(OpenEffect effect) {
@@ -190,11 +198,14 @@ public final class DestinationQueue {
    * @param rowHashes with {@code chain}, what its outcome handler will need, if it has one
    */
   public long emit(EffectRow row, int[] rowHashes, @Nullable LiveChain chain) {
-    OpenEffect effect = emit(row);
-    if (effect.hasHandler) {
-      effect.prepareHandler(rowHashes, chain);
+    LiveChain own = row.intent().hasHandler() ? chain : null;
+    if (own != null) {
+      own.onEmitted();
     }
-    return effect.sequence;
+    if (!straight.tryEmit(row, rowHashes, own, mayMark)) {
+      emit(row).prepareHandler(rowHashes, own);
+    }
+    return sequences.issued();
   }
 
   /** The effect in memory of an outcome that has been taken, and not closed. */
@@ -315,6 +326,10 @@ public final class DestinationQueue {
   }
 
   void onCheckpoint(long op) {
+    SlotRun waiting = table.slots().firstUnsentRun();
+    if (waiting != null && waiting.sample.op() <= op) {
+      table.slots().promoteUnsent(); // Only whole effects can be spilled.
+    }
     reader.onCheckpoint(op);
     scheduler.onCheckpoint(op);
   }
@@ -341,9 +356,6 @@ public final class DestinationQueue {
   }
 
   void forEachCommandId(LongConsumer action) {
-    table
-        .effects()
-        .filter(each -> !each.isKeptRefusal())
-        .forEach(each -> action.accept(each.commandId));
+    table.forEachCommandId(action);
   }
 }

@@ -92,7 +92,7 @@ public final class Outbox {
     this.ports = ports;
     this.log = log;
     this.gate = new SendGate(primaryLog);
-    this.ended = new EndedCalls(log);
+    this.ended = new EndedCalls(ports, log);
     NamedEffects named = new NamedEffects();
     CancellableEffects all =
         new CancellableEffects() {
@@ -281,16 +281,15 @@ public final class Outbox {
    * again. Handlers that have not run yet go before retries.
    */
   public @Nullable Outcome takeOutcome() {
-    OpenEffect effect = takeInTurn(Acknowledgements::take);
-    effect = effect != null ? effect : takeInTurn(Acknowledgements::takeRetry);
-    return effect == null ? null : Outcome.of(effect);
+    Outcome outcome = takeInTurn(Acknowledgements::take);
+    return outcome != null ? outcome : takeInTurn(Acknowledgements::takeRetry);
   }
 
-  private @Nullable OpenEffect takeInTurn(Function<Acknowledgements, @Nullable OpenEffect> take) {
+  private @Nullable Outcome takeInTurn(Function<Acknowledgements, @Nullable Outcome> take) {
     List<DestinationQueue> some = busy.list();
     for (int i = 0; i < some.size(); i++, turn++) {
       turn = turn < some.size() ? turn : 0;
-      OpenEffect effect = take.apply(some.get(turn).acknowledgements());
+      Outcome effect = take.apply(some.get(turn).acknowledgements());
       if (effect != null) {
         return effect;
       }
@@ -332,7 +331,7 @@ public final class Outbox {
    * Returns whether a client may be waiting for just this effect.
    */
   public boolean close(Outcome outcome) {
-    return close(effectOf(outcome));
+    return queueOf(outcome).driver().close(outcome);
   }
 
   /** The same for an effect that an operator closes. */

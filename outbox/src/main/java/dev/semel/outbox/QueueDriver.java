@@ -2,6 +2,11 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongPredicate;
+import dev.semel.outbox.send.StraightPath;
+import dev.semel.outbox.effect.Outcome;
+import dev.semel.outbox.effect.SlotTable;
+import dev.semel.outbox.effect.Slot;
 import dev.semel.format.destination.Hold.Scope;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.HeldNames;
@@ -72,6 +77,9 @@ final class QueueDriver {
   private final FormerPrimaries formerPrimaries;
   private final CallProtocol protocol;
   private final Dispatcher dispatcher;
+  private final StraightPath straight;
+  private final SlotTable slots;
+ private final LongPredicate maySendAt = this::maySend;
   private final EffectLoader loader;
 
   /** The queues to which this one's outcome handlers have been seen to emit during a drain. */
@@ -108,10 +116,15 @@ final class QueueDriver {
     this.protocol = parts.protocol;
     this.dispatcher = parts.dispatcher;
     this.loader = loader;
+this.straight = parts.straight;
+this.slots = table.slots();
   }
 
   /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
   void onProgress(long nowNanos) {
+    if (slots.unsent() > 0 && !unfinished) {
+      straight.dispatch(nowNanos, maySendAt);
+    }
     if (unfinished) {
       advance(nowNanos);
     } else if (ready.size() > 0 || dispatcher.isMarking()) {
@@ -136,10 +149,12 @@ final class QueueDriver {
         fence.letLeaseEnd(nowNanos);
       }
       formerPrimaries.advance(false, nowNanos);
+      slots.promoteUnsent();
       return;
     }
     boolean held = destinationState.holds().stop(Scope.EFFECTS);
     protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !held), nowNanos);
+    straight.dispatch(nowNanos, maySendAt);
     boolean fenced = fence == null || fence.isConfirmed();
     if (fenced && destinationState.allowsCalls()) {
       takeOver.ask(nowNanos);
@@ -181,7 +196,7 @@ final class QueueDriver {
 
   /** See {@link Outbox#behindNanos}. */
   long behindNanos(boolean outcomesAreBehind, long nowNanos) {
-    long callNanos = dispatcher.behindNanos(nowNanos);
+    long callNanos = Math.max(dispatcher.behindNanos(nowNanos), straight.behindNanos(nowNanos));
     OpenEffect oldest = outcomesAreBehind ? acknowledgements.oldest() : null;
     long outcomeNanos = 0;
     if (oldest != null && oldest.permit() == Permit.EXEMPT) {
@@ -189,7 +204,14 @@ final class QueueDriver {
     } else if (oldest != null && oldest.isRecovered()) {
       outcomeNanos = nowNanos - oldest.dueNanos() - RECOVERY_NANOS;
     }
+    outcomeNanos = Math.max(outcomeNanos, outcomesAreBehind ? slotAnswerNanos(nowNanos) : 0);
     return Math.max(callNanos > 0 && maySend(nowNanos) ? callNanos : 0, outcomeNanos);
+  }
+
+  /** For how long an answered slot has waited for its handler, or 0. */
+  private long slotAnswerNanos(long nowNanos) {
+    Slot oldest = slots.waiting().peek();
+    return oldest == null ? 0 : nowNanos - oldest.answeredNanos();
   }
 
   /** Whether it has work even if no effect is open. Rows of the index may outlive their effects. */
@@ -198,7 +220,7 @@ final class QueueDriver {
   }
 
   boolean needsPromptTicks() {
-    return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.spooled() > 0;
+    return unfinished || straight.hasCommitted() || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.spooled() > 0;
   }
 
   void tick(long nowNanos) {
@@ -238,7 +260,7 @@ final class QueueDriver {
         && fed.stream()
             .allMatch(
                 next ->
-                    next.ready.freshNanos(nowNanos) < PATIENCE_NANOS
+                    next.ready.freshNanos(nowNanos) < PATIENCE_NANOS && next.straight.freshNanos(nowNanos) < PATIENCE_NANOS
                         && !next.dispatcher.isScarce(nowNanos)
                         && next.table.memory().activeBytes() < mostBytes);
   }
@@ -290,6 +312,16 @@ final class QueueDriver {
     return scheduler.keepRefusal(effect);
   }
 
+  /** The same for an outcome that has been taken. */
+  boolean close(Outcome outcome) {
+    if (!(outcome instanceof Slot slot && slots.isTaken(slot))) {
+      return close(requireNonNull(table.get(outcome.sequence())));
+    } else if (slot.holdsName) {
+      heldNames.onClosing(slot.row());
+    }
+    return acknowledgements.close(slot);
+  }
+
   /** See {@link CancellableEffects#cancel}. */
   void cancel(long sequence, Runnable then) {
     loader.fetch(
@@ -335,6 +367,9 @@ final class QueueDriver {
     if ((fence == null || recovering)
         && acknowledgements.unlogged() > 0
         && !ports.diskRoom().isShort()) {
+      if (recovering || full || slotAnswerNanos(nowNanos) >= PATIENCE_NANOS) {
+        slots.promoteAnswered();
+      }
       acknowledgements.logAnswers(
           effect -> recovering || full || nowNanos - effect.dueNanos() >= PATIENCE_NANOS,
           log::hasRoom,
@@ -352,6 +387,7 @@ final class QueueDriver {
   /** Logs the chosen answers of a third party before the view ends, as far as there is room. */
   void logAnswers(Predicate<OpenEffect> chosen) {
     if (fence == null) {
+      slots.promoteAnswered();
       acknowledgements.logAnswers(chosen, log::hasRoomForFreeing, this::close);
     }
   }

@@ -2,6 +2,11 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.outbox.send.SlotDoor;
+import dev.semel.outbox.send.StraightPath;
+import java.util.function.Consumer;
+import dev.semel.outbox.fate.LostHistories;
+import dev.semel.outbox.fate.CallFates;
 import dev.semel.format.DueKind;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
@@ -74,6 +79,7 @@ final class QueueWiring {
   final TakeOver takeOver;
   final CallProtocol protocol;
   final Dispatcher dispatcher;
+  final StraightPath straight;
 
   QueueWiring(
       ViewParts view,
@@ -208,8 +214,10 @@ final class QueueWiring {
             progress,
             scheduler,
             acknowledgements,
-            view.ended(),
-            fates);
+            view.ended(), fates);
+    straight = new StraightPath(ports, log, sequences, destinationState, table, fates, view.cancellations(), permits, protocol, dispatcher);
+    dispatcher.passSuccessesTo(straight);
+    table.slots().promoteThrough(new SlotDoor(destinationState, table, ready, dispatcher, acknowledgements));
   }
 
   private boolean askAbout(OpenEffect effect) {

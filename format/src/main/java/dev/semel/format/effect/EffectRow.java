@@ -45,6 +45,11 @@ public record EffectRow(
     return new EffectRow(commandId, appKey, intent, progress, drawn, repeats, fields);
   }
 
+  /** The row of a third party's effect that is emitted with its mark. */
+  public EffectRow marked(long drawn, EffectProgress mark) {
+    return new EffectRow(commandId, appKey, intent, mark, drawn, repeats, fields);
+  }
+
   /** The key that a third party gets. An effect of older data keeps the one that it had. */
   public String idempotencyKey(EffectId id) {
     String ofName = OnceName.keyIn(fields);

@@ -1,5 +1,8 @@
 package dev.semel.outbox.close;
 
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.outbox.effect.SlotTable;
+import dev.semel.outbox.effect.Slot;
 import dev.semel.format.destination.Sequences;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
@@ -39,6 +42,7 @@ public final class Acknowledgements {
   private final DecisionLog log;
   private final Sequences sequences;
   private final EffectTable table;
+  private final SlotTable slots;
   private final ProgressLog progress;
   private final int number;
   private final int mostHandling;
@@ -93,18 +97,19 @@ public final class Acknowledgements {
     this.number = number;
     this.sequences = sequences;
     this.table = table;
+this.slots = table.slots();
     this.progress = progress;
     this.mostHandling = Math.ceilDiv(limits.window(), WINDOW_PARTS_FOR_HANDLING);
   }
 
   /** Whether few enough answers wait for their handlers that more calls may start. */
   public boolean hasRoom() {
-    return handling - uncalled < mostHandling;
+    return handling + slots.answered() - uncalled < mostHandling;
   }
 
   /** Whether more answers wait than handlers take in a few turns. */
   public boolean isBehind() {
-    return handling >= mostHandling;
+    return handling + slots.answered() >= mostHandling;
   }
 
   /** Whether another pending outcome may be queued, and still leave memory for calls. */
@@ -114,12 +119,12 @@ public final class Acknowledgements {
 
   /** Whether so few wait that a drain may speed up. */
   public boolean keepsUp() {
-    return handling - uncalled <= FEW_HANDLING;
+    return handling + slots.answered() - uncalled <= FEW_HANDLING;
   }
 
   /** How many answers the end of the view would lose. */
   public int unlogged() {
-    return unlogged;
+    return unlogged + slots.answered();
   }
 
   /** How many of those it would leave unknown. */
@@ -131,6 +136,11 @@ public final class Acknowledgements {
   public void acknowledge(OpenEffect effect) {
     begin(effect);
     queue(effect, fresh);
+  }
+
+  /** Asks for the turn in which the handler of a slot that has just been answered runs. */
+  public void requestTurn() {
+    log.requestWork(hasRoom() ? Urgency.LAZY : Urgency.PROMPT);
   }
 
   /** Queues an answer that is in the log already for another run of its handler. */
@@ -170,7 +180,7 @@ public final class Acknowledgements {
 
   private void queue(OpenEffect effect, ArrayDeque<OpenEffect> queue) {
     queue.add(effect);
-    log.requestWork(hasRoom() ? Urgency.LAZY : Urgency.PROMPT);
+ requestTurn();
   }
 
   /** Adds the new answers that have handlers to a list, until it is this long. */
@@ -181,6 +191,13 @@ public final class Acknowledgements {
         OpenEffect effect = all.next();
         if (effect.hasHandler) {
           effects.add(Outcome.of(effect));
+        }
+      }
+      Iterator<Slot> rest = slots.waiting().iterator();
+      for (int left = most - effects.size(); left > 0 && rest.hasNext(); left--) {
+        Slot slot = rest.next();
+        if (slot.hasHandler()) {
+          effects.add(slot);
         }
       }
     }
@@ -195,7 +212,11 @@ public final class Acknowledgements {
 
   /** Whether {@link #take} or {@link #takeRetry} would find an effect. */
   public boolean hasQueued() {
-    return !retries.isEmpty() || (logged.size() + fresh.size() > 0 && hasRoomForRun());
+    return !retries.isEmpty() || (logged.size() + freshCount() > 0 && hasRoomForRun());
+  }
+
+  private int freshCount() {
+    return fresh.size() + slots.waiting().size();
   }
 
   /** The effects whose records have been read ahead count as if their handlers waited for them. */
@@ -204,7 +225,7 @@ public final class Acknowledgements {
   }
 
   /** Removes a new and a logged answer in turn, if there is one, or now and then a retry. */
-  public @Nullable OpenEffect take() {
+  public @Nullable Outcome take() {
     passes += retries.isEmpty() ? 0 : 1;
     if (passes > (lastRetryFailed ? MOST_PASSES : 1)) {
       return takeRetry();
@@ -212,13 +233,14 @@ public final class Acknowledgements {
     if (!hasRoomForRun()) {
       return null;
     }
-    loggedGoesNext = !logged.isEmpty() && (fresh.isEmpty() || !loggedGoesNext);
-    return (loggedGoesNext ? logged : fresh).poll();
+    loggedGoesNext = !logged.isEmpty() && (freshCount() == 0 || !loggedGoesNext);
+    OpenEffect effect = (loggedGoesNext ? logged : fresh).poll();
+    return effect == null ? slots.take() : Outcome.of(effect);
   }
 
-  public @Nullable OpenEffect takeRetry() {
+  public @Nullable Outcome takeRetry() {
     passes = 0;
-    return retries.poll();
+    return retries.isEmpty() ? null : Outcome.of(retries.remove());
   }
 
   /** Removes an effect whose answer is logged from whichever queue holds it, if one does. */
@@ -287,14 +309,26 @@ public final class Acknowledgements {
     release(effect);
     effect.close();
     table.counts().closed += effect.isKeptRefusal() ? 0 : 1;
-    if (effect.hasHandler && isArchived && !effect.isAnswered()) {
-      log.entry().close(number, effect.sequence, effect.answer());
-    } else {
-      log.entry().close(number, effect.sequence);
-    }
-    sequences.close(effect.sequence);
+    logClosed(effect.sequence, effect.hasHandler && !effect.isAnswered() ? effect.answer() : null);
     progress.onClosed(effect);
     return table.remove(effect);
+  }
+
+  /** The same for the slot that has been taken. */
+  public boolean close(Slot slot) {
+    table.counts().closed++;
+    logClosed(slot.sequence(), slot.hasHandler() ? slot.answer() : null);
+    return slots.close();
+  }
+
+  /** {@code unloggedAnswer} is what a handler has just been given, unless the log has that. */
+  private void logClosed(long sequence, @Nullable ServiceAnswer unloggedAnswer) {
+    if (isArchived && unloggedAnswer != null) {
+      log.entry().close(number, sequence, unloggedAnswer);
+    } else {
+      log.entry().close(number, sequence);
+    }
+    sequences.close(sequence);
   }
 
   /** Logs the answer of an effect whose handler has failed. The caller must then set it aside. */

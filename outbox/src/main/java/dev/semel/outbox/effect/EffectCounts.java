@@ -12,14 +12,17 @@ public final class EffectCounts {
   public int sent;
   public int closed;
   public int answersLogged;
+  public int promoted;
 
   public void moveTo(Counters counters) {
-    if ((emitted | sent | closed | answersLogged) != 0) {
+    if ((emitted | sent | closed | answersLogged | promoted) != 0) {
       counters.add(Event.EFFECT_EMITTED, emitted);
       counters.add(Event.CALL_SENT, sent);
       counters.add(Event.EFFECT_CLOSED, closed);
       counters.add(Event.ANSWER_LOGGED, answersLogged);
-      answersLogged = 0;
+      counters.add(Event.SLOT_PROMOTED, promoted);
+promoted = 0;
+answersLogged = 0;
       emitted = 0;
       sent = 0;
       closed = 0;

@@ -1,5 +1,7 @@
 package dev.semel.outbox.effect;
 
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import dev.semel.base.Invariant;
 import dev.semel.format.CommandId;
 import dev.semel.outbox.limit.MemoryShare;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One destination's open effects in memory, by sequence. Consecutive sequences share a page. They
  * open and close at about the same time, so this saves the cache miss of a hash lookup for each.
+ *
+ * <p>Most are only {@link Slot}s. Whoever asks for one of those here gets it as a whole effect.
  */
 public final class EffectTable {
 
@@ -27,6 +31,7 @@ public final class EffectTable {
   private final OpenCommands commands;
   private final NamedEffects named;
   private final MemoryShare memory;
+  private final SlotTable slots;
   private final EffectCounts counts = new EffectCounts();
 
   /** No page is empty. */
@@ -36,6 +41,11 @@ public final class EffectTable {
     this.commands = commands;
     this.named = named;
     this.memory = memory;
+    this.slots = new SlotTable(commands, memory);
+  }
+
+  public SlotTable slots() {
+    return slots;
   }
 
   public EffectCounts counts() {
@@ -48,12 +58,29 @@ public final class EffectTable {
 
   /** Null if the effect is only in the store, or closed. */
   public @Nullable OpenEffect get(long sequence) {
+    slots.promote(sequence);
     Page page = pages.get(sequence / PAGE_SIZE);
     return page == null ? null : page.effects[placeOf(sequence)];
   }
 
   /** In order of sequence. */
   public Stream<OpenEffect> effects() {
+    return effects(_ -> true);
+  }
+
+  /** The same, but of the slots only those whose rows are picked. */
+  public Stream<OpenEffect> effects(Predicate<Slot> isPicked) {
+    slots.all().filter(isPicked).toList().forEach(slot -> slots.promote(slot.sequence()));
+    return wholeEffects();
+  }
+
+  /** Gives the command of each effect that is not a kept refusal. */
+  public void forEachCommandId(LongConsumer action) {
+    slots.forEach(slot -> action.accept(slot.commandId()));
+    wholeEffects().filter(it -> !it.isKeptRefusal()).forEach(it -> action.accept(it.commandId));
+  }
+
+  private Stream<OpenEffect> wholeEffects() {
     return pages
         .keySet()
         .longStream()
@@ -105,6 +132,7 @@ public final class EffectTable {
    * @param anyAnswered if false, no effect is looked at, which saves two cache misses for each
    */
   public void addUnanswered(RangeList open, boolean anyAnswered) {
+    slots.addSequencesTo(open);
     for (long number : pages.keySet().longStream().sorted().toArray()) {
       Page page = pages.get(number);
       for (long left = page.used; left != 0; left &= left - 1) {
@@ -118,16 +146,19 @@ public final class EffectTable {
 
   /** About the group time of the oldest command here. It asks only the first effect. */
   public long oldestSeconds() {
-    return effects()
-        .filter(effect -> !effect.isKeptRefusal())
-        .findFirst()
-        .map(effect -> CommandId.seconds(effect.commandId))
-        .orElse(Long.MAX_VALUE);
+    long first =
+        wholeEffects()
+            .filter(effect -> !effect.isKeptRefusal())
+            .findFirst()
+            .map(effect -> effect.commandId)
+            .orElse(Long.MAX_VALUE);
+    long least = Math.min(first, slots.firstCommandId());
+    return least == Long.MAX_VALUE ? least : CommandId.seconds(least);
   }
 
   /** The group time of the oldest command that has an effect with a handler here. */
   public long oldestWithHandlerSeconds() {
-    long least = Long.MAX_VALUE;
+    long least = slots.leastCommandIdWithHandler();
     for (Page page : pages.values()) {
       for (OpenEffect effect : page.effects) {
         if (effect != null && effect.hasHandler) {

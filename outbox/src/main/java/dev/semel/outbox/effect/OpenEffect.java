@@ -114,9 +114,7 @@ public final class OpenEffect {
   public void prepareHandler(int[] likelyRowHashes, @Nullable LiveChain liveChain) {
     rowHashes = likelyRowHashes;
     chain = liveChain;
-    if (liveChain != null) {
-      liveChain.onEmitted();
-    }
+    
   }
 
   /**

@@ -96,6 +96,12 @@ public final class CallPermits {
     return hold(Permit.EXEMPT);
   }
 
+  /** Takes the permits of a run of calls. */
+  public void takeExempt(int calls) {
+    held[Permit.EXEMPT.ordinal()] += calls;
+    exemptStarted += calls;
+  }
+
   /** Takes a permit for one of the effects that wait in each line, if a call may start. */
   public @Nullable Permit acquire(
       int newEffects, int backlog, int retries, int used, long nowNanos) {
@@ -135,6 +141,10 @@ public final class CallPermits {
     } else {
       gate.onAnswer(permit, attempts, calledNanos, nowNanos);
     }
+  }
+
+  public void onExemptAnswer(long calledNanos) {
+    onAnswer(Permit.EXEMPT, 1, calledNanos, calledNanos);
   }
 
   public void onFailure(Permit permit, FailedCall call, long nowNanos) {

@@ -66,6 +66,11 @@ public final class MemoryShare {
     return !budget.isTight() || activeBytes < ownBytes();
   }
 
+  /** Whether calls of this size may all start. */
+  public boolean hasRoomForCalls(long callBytes) {
+    return !budget.isTight() || activeBytes + callBytes <= ownBytes();
+  }
+
   /** Whether the queue's own part would hold this many bytes, whatever the others use. */
   public boolean owns(long someBytes) {
     return someBytes < ownBytes();

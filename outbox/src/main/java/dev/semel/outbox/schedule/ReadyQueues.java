@@ -1,5 +1,6 @@
 package dev.semel.outbox.schedule;
 
+import java.util.List;
 import dev.semel.base.Invariant;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.Line;
@@ -70,6 +71,19 @@ public final class ReadyQueues {
   public void addFresh(OpenEffect effect) {
     enter(effect);
     emitted.add(effect);
+  }
+
+  /** Puts the new effects in order again, after some have come late from their slots. */
+  public void sortEmitted() {
+    List<OpenEffect> sorted =
+        emitted.stream().sorted(Comparator.comparingLong(effect -> effect.sequence)).toList();
+    emitted.clear();
+    emitted.addAll(sorted);
+  }
+
+  /** How many new effects wait for their first calls, committed or not. */
+  public int newCount() {
+    return emitted.size() + fresh.size();
   }
 
   public void addOld(OpenEffect effect) {

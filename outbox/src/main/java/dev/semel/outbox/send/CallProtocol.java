@@ -1,5 +1,8 @@
 package dev.semel.outbox.send;
 
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.primary.port.CallRun;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.port.CallStop;
@@ -46,6 +49,18 @@ public interface CallProtocol {
   EffectProgress.@Nullable Marked mark();
 
   EffectCall call(OpenEffect effect, CallStop stop);
+
+  /** Whether {@link #call} would now give all first attempts the same lease, or the same deadline. */
+  boolean callsAlike();
+
+  /** Adds the first attempt of an effect that has been emitted with this row to a run. */
+  void addCall(CallRun run, long sequence, EffectRow row);
+
+  /**
+   * The answer, if a first attempt of a run has simply succeeded. If not, this changes nothing and
+   * returns null, and the result is for {@link #onResult}.
+   */
+  @Nullable ServiceAnswer successOf(long sequence, EffectRow row, Result.OfSend result);
 
   /** Tells an effect how its attempt has ended. */
   Attempt onResult(OpenEffect effect, Result.OfSend result);

@@ -1,5 +1,16 @@
 package dev.semel.outbox.send;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import dev.semel.outbox.effect.SlotTable;
+import dev.semel.outbox.effect.SlotRun;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.outbox.effect.StoppedCalls;
+import dev.semel.primary.port.CallStop;
+import dev.semel.format.destination.Hold;
+import dev.semel.outbox.fate.CallFates;
+import dev.semel.calls.CallStep.Action;
+import dev.semel.calls.CallStep;
+import dev.semel.calls.CallState;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallState;
 import dev.semel.calls.CallStep;
@@ -47,7 +58,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * The longest that one dispatch may run. The remaining effects wait for a later turn, because a
    * node whose turns are long refuses new requests.
    */
-  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
   private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -61,6 +72,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private static final long MAY_START = -1;
   private static final int CALLS_A_CLOCK_READING = 4;
   private static final int MOST_PREFETCHED = 128;
+
+  /** Takes the results that leave a slot on its way. */
+  public interface Successes {
+    boolean tryAccept(Slot slot, Result.OfSend result, long nowNanos);
+  }
 
   private final ProgressLog progress;
   private final Scheduler scheduler;
@@ -87,6 +103,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
+
+  private final SlotTable slots;
+  private Successes successes = (_, _, _) -> false;
+
+  /** For each call that became a whole effect in flight, the one that its deadline reports to. */
+  private final Long2ObjectOpenHashMap<OpenEffect> samples = new Long2ObjectOpenHashMap<>();
 
   private final boolean atMostOnce;
 
@@ -129,6 +151,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.ready = ready;
     this.memory = table.memory();
     this.table = table;
+    this.slots = table.slots();
     this.ended = ended;
     this.fates = fates;
 
@@ -154,8 +177,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     destinationState.whenCalledOff(sequence -> callOff(calling(sequence)));
   }
 
+  public void passSuccessesTo(Successes path) {
+    successes = path;
+  }
+
   public int inFlight() {
-    return inFlight;
+    return inFlight + slots.sending();
   }
 
   public boolean hasUnrepeatableCalls() {
@@ -167,7 +194,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   public boolean isIdle() {
-    return inFlight == 0 && marking.isEmpty();
+    return inFlight() == 0 && marking.isEmpty() && slots.unsent() == 0;
   }
 
   /** Whether an effect or a mark has committed and waits for its call. */
@@ -191,7 +218,33 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * it keeps its slot till then. The next call's mark is logged later, and must commit first.
    */
   private int used() {
-    return inFlight + marking.size() + acknowledgements.unloggedUnrepeatable();
+    return inFlight() + slots.unsent() + marking.size() + acknowledgements.unloggedUnrepeatable();
+  }
+
+  /** Whether a new effect needs no turn, even if all that were emitted before it go first. */
+  boolean hasPermitForSlot() {
+    return permits.isFree(used() + ready.newCount());
+  }
+
+  /** Whether a new effect that has a permit would be called for as soon as it commits. */
+  boolean isClear(long nowNanos) {
+    return nowNanos - heldUntilNanos >= 0 && !ready.hasFresh() && hasRoomForCall();
+  }
+
+  /** Whether the limits let all of a run's calls start. They count towards its concurrency. */
+  boolean mayStart(SlotRun run, long nowNanos) {
+    return nowNanos - heldUntilNanos >= 0
+        && permits.isFree(0)
+        && spooled.isEmpty()
+        && memory.hasRoomForCalls(run.bytes())
+        && (protocol.keepsAnswers() || !ports.diskRoom().isShort());
+  }
+
+  /** Takes an effect whose call was made as a slot, in a run with this sample. */
+  void adopt(OpenEffect effect, OpenEffect sample) {
+    inFlight++;
+    memory.addActive(effect.bytes());
+    samples.put(effect.sequence, sample);
   }
 
   /** Before a hand-over, starts no unrepeatable call for a moment, or with {@code all} none. */
@@ -255,6 +308,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    * would otherwise have to assume that their calls were made.
    */
   public void liftUnusedMarks() {
+    if (destinationState.record().kind() != DestinationKind.FENCED) {
+      slots.promoteUnsent();
+    }
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();
       giveUpAttempt(effect);
@@ -294,10 +350,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     boolean free =
         !fates.histories().mayHaveSent(row)
             && (terms == null || !ports.isOverdue(terms))
-            && nowNanos - heldUntilNanos >= 0
-            && permits.isFree(used())
-            && !ready.hasFresh()
-            && hasRoomForCall();
+            && permits.isFree(used()) && isClear(nowNanos);
     return free ? protocol.mark() : null;
   }
 
@@ -413,7 +466,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         && spooled.isEmpty()
         && (protocol.keepsAnswers()
             || !ports.diskRoom().isShort()
-            || memory.owns((long) inFlight * ServiceAnswer.MAX_BODY_BYTES));
+            || memory.owns((long) inFlight() * ServiceAnswer.MAX_BODY_BYTES));
   }
 
   /** Takes answers back from the spool, for as long as they find memory. */
@@ -452,26 +505,39 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     // A failure may have to stop other calls, and effects may be waiting for any call to end.
     boolean urgent =
-        result instanceof Result.Failure || (inFlight >= halfConcurrency && ready.size() > 0);
+        result instanceof Result.Failure || (inFlight() >= halfConcurrency && ready.size() > 0);
     ended.add(this, sequence, result, urgent);
   }
 
   @Override
-  public OpenEffect calling(long sequence) {
+  public @Nullable Slot slotOf(long sequence) {
+    return slots.get(sequence);
+  }
+
+  private OpenEffect calling(long sequence) {
     return Objects.requireNonNull(table.get(sequence), "the effect is open");
   }
 
   @Override
-  public void judge(OpenEffect effect, Result.OfSend result) {
-    inFlight--;
-    unrepeatableInFlight -= effect.isUnrepeatable ? 1 : 0;
-    long nowNanos = ports.nanos();
-    effect.onCallEnded(nowNanos);
-    destinationState.stoppedCalls().onCallEnded(effect.sequence);
-    memory.addActive(-effect.bytes());
+  public void judge(long sequence, Result.OfSend result, long nowNanos) {
     if (result instanceof Result.WithBody reply) {
       memory.addAnswer(-reply.body().length);
     }
+    Slot slot = slots.get(sequence);
+    if (slot != null && successes.tryAccept(slot, result, nowNanos)) {
+      acknowledgements.requestTurn();
+      return;
+    }
+    OpenEffect effect = calling(sequence);
+    OpenEffect sample = samples.remove(sequence);
+    if (sample != null) {
+      effect.onCalled(sample.calledNanos());
+    }
+    inFlight--;
+    unrepeatableInFlight -= effect.isUnrepeatable ? 1 : 0;
+    effect.onCallEnded(nowNanos);
+    destinationState.stoppedCalls().onCallEnded(effect.sequence);
+    memory.addActive(-effect.bytes());
     verdicts.apply(effect, result, nowNanos);
   }
 }

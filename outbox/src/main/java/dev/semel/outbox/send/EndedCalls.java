@@ -1,17 +1,17 @@
 package dev.semel.outbox.send;
 
-import dev.semel.base.Invariant;
-import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.Stage;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The results of a primary's calls, between their arrival and the end of the turn. Their effects
- * have left the cache by now, and finding them all in short loops overlaps the misses.
+ * The results of a primary's calls, between their arrival and the end of the turn. Their slots have
+ * left the cache by now, and finding them all in short loops overlaps the misses.
  */
 public final class EndedCalls {
   /** This many results are worth an entry of their own. Fewer wait for the next one. */
@@ -19,31 +19,23 @@ public final class EndedCalls {
 
   /** What makes calls, and acts on their results. */
   interface Caller {
-    /** The effect of a call that has not been judged yet. */
-    OpenEffect calling(long sequence);
+    /** The slot of a call that has not been judged yet, or null if it is a whole effect. */
+    @Nullable Slot slotOf(long sequence);
 
-    void judge(OpenEffect effect, Result.OfSend result);
+    void judge(long sequence, Result.OfSend result, long nowNanos);
   }
 
-  private static final class Ended {
-    final Caller caller;
-    final long sequence;
-    final Result.OfSend result;
+  private record Ended(Caller caller, long sequence, Result.OfSend result) {}
 
-    @SuppressWarnings("NullAway.Init")
-    OpenEffect effect;
-
-    Ended(Caller caller, long sequence, Result.OfSend result) {
-      this.caller = caller;
-      this.sequence = sequence;
-      this.result = result;
-    }
-  }
-
+  private final PrimaryPorts ports;
   private final DecisionLog log;
-  private final List<Ended> ended = new ArrayList<>();
+  private List<Ended> ended = new ArrayList<>();
 
-  public EndedCalls(DecisionLog log) {
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from leaving out the reads.
+  private long readAheadSum;
+
+  public EndedCalls(PrimaryPorts ports, DecisionLog log) {
+    this.ports = ports;
     this.log = log;
   }
 
@@ -54,19 +46,24 @@ public final class EndedCalls {
 
   /** Has each result judged, which queues its outcome, or schedules or parks its effect. */
   public void judgeAll() {
-    for (Ended each : ended) {
-      each.effect = each.caller.calling(each.sequence);
+    if (ended.isEmpty()) {
+      return;
     }
-    for (Ended each : ended) {
-      // Its fields span two or three cache lines, and this reads both ends.
-      Invariant.check(
-          each.effect.stage() == Stage.IN_FLIGHT && each.effect.sequence == each.sequence,
-          "a result belongs to a call in flight");
+    List<Ended> all = ended;
+    ended = new ArrayList<>(Math.min(all.size(), WORTH_AN_ENTRY));
+    Slot[] slots = new Slot[all.size()];
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = all.get(i).caller.slotOf(all.get(i).sequence);
     }
+    long sum = 0;
+    for (Slot slot : slots) {
+      sum += slot == null ? 0 : slot.sequence() + slot.run.sample.calledNanos();
+    }
+    readAheadSum = sum;
 
-    for (Ended each : ended) {
-      each.caller.judge(each.effect, each.result);
+    long nowNanos = ports.nanos();
+    for (Ended each : all) {
+      each.caller.judge(each.sequence, each.result, nowNanos);
     }
-    ended.clear();
   }
 }

@@ -1,5 +1,10 @@
 package dev.semel.outbox.send;
 
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.primary.port.CallRun;
+import dev.semel.calls.CallStep.Park;
+import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallStep.Park;
@@ -263,9 +268,38 @@ public final class FencedProtocol implements CallProtocol {
             stop);
     return reservationCheck.vet(
         call,
-        until.clock(),
-        destinationState.record().receiver().reservations() > 0,
+        until.clock(), reserves(),
         effect.calledNanos());
+  }
+
+  @Override
+  public boolean callsAlike() {
+    ReceiverTime until = lease.until();
+    return until != null && !reservationCheck.needsDryRuns(until.clock(), reserves());
+  }
+
+  private boolean reserves() {
+    return destinationState.record().receiver().reservations() > 0;
+  }
+
+  @Override
+  public void addCall(CallRun run, long sequence, EffectRow row) {
+    run.add(row.intent().path(), row.intent().body(), row.shapeAsSent(), null);
+  }
+
+  @Override
+  public @Nullable ServiceAnswer successOf(long sequence, EffectRow row, Result.OfSend result) {
+    return result instanceof Result.Accepted accepted
+            && !accepted.duplicate()
+            && accepted.answer().succeeded()
+        ? onAccepted(sequence, accepted)
+        : null;
+  }
+
+  private ServiceAnswer onAccepted(long sequence, Result.Accepted accepted) {
+    destinationState.onReply();
+    restoreCheck.onAccepted(sequence);
+    return accepted.answer().bounded();
   }
 
   @Override
@@ -277,9 +311,7 @@ public final class FencedProtocol implements CallProtocol {
     }
     switch (result) {
       case Result.Accepted accepted -> {
-        destinationState.onReply();
-        restoreCheck.onAccepted(effect.sequence);
-        effect.tell(new CallEvent.Verdict(accepted.answer().bounded()));
+        effect.tell(new CallEvent.Verdict(onAccepted(effect.sequence, accepted)));
         return Attempt.ANSWERED;
       }
       case Result.InProgress _ -> {

@@ -48,6 +48,10 @@ final class ReservationCheck {
     return failed != null;
   }
 
+  boolean needsDryRuns(String leaseClock, boolean reserves) {
+    return reserves && !(passed && leaseClock.equals(clock));
+  }
+
   /** The call itself, or a dry run in its place. */
   EffectCall.Fenced vet(
       EffectCall.Fenced call, String leaseClock, boolean reserves, long nowNanos) {
@@ -56,7 +60,7 @@ final class ReservationCheck {
       passed = false;
     }
     clock = leaseClock;
-    if (passed || !reserves) {
+    if (!needsDryRuns(leaseClock, reserves)) {
       return call;
     }
     // Its repeats test the receiver, and go on whatever becomes of the effect.

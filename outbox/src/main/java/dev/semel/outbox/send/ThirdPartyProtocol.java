@@ -4,6 +4,14 @@ import static dev.semel.outbox.send.FormerPrimaries.SEND_WINDOW_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.calls.CallEvent;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.primary.port.CallRun;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.format.FeatureLevel;
+import dev.semel.outbox.fate.CallFates;
+import dev.semel.calls.CallStep.Park;
+import dev.semel.calls.CallState;
+import dev.semel.calls.CallRules;
 import dev.semel.calls.CallEvent.Evidence;
 import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallRules;
@@ -148,10 +156,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long keyEndMillis = fates.keyEndMillis(effect);
     return new EffectCall.ThirdParty(
         effect.sequence,
-        // The mark decides, so that a repeat goes exactly where the first attempt went.
-        effect.path.isEmpty() && requireNonNull(effect.state().mark()).address().endsWith("/")
-            ? "/"
-            : effect.path,
+        pathOf(effect.path, requireNonNull(effect.state().mark())),
         effect.body,
         effect.shape,
         effect.row().idempotencyKey(effect.id()),
@@ -161,6 +166,35 @@ public final class ThirdPartyProtocol implements CallProtocol {
             ? stop
             : sequence -> stop.stops(sequence) || mayHavePassed(keyEndMillis),
         signingTime);
+  }
+
+  /** The mark decides, so that a repeat goes exactly where the first attempt went. */
+  private static String pathOf(String path, EffectProgress.Marked mark) {
+    return path.isEmpty() && mark.address().endsWith("/") ? "/" : path;
+  }
+
+  @Override
+  public boolean callsAlike() {
+    return true;
+  }
+
+  @Override
+  public void addCall(CallRun run, long sequence, EffectRow row) {
+    run.add(
+        pathOf(row.intent().path(), (EffectProgress.Marked) row.progress()),
+        row.intent().body(),
+        row.shapeAsSent(),
+        row.idempotencyKey(destinationState.channel().effectId(sequence)));
+  }
+
+  @Override
+  public @Nullable ServiceAnswer successOf(long sequence, EffectRow row, Result.OfSend result) {
+    if (!(result instanceof Result.Response response)
+        || !destination.replies().isSuccess(row, response)) {
+      return null;
+    }
+    onVerdict();
+    return answer(true, response);
   }
 
   /**

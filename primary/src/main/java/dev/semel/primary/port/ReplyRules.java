@@ -3,6 +3,8 @@ package dev.semel.primary.port;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.format.effect.Intent;
+import dev.semel.format.effect.EffectRow;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
@@ -259,6 +261,15 @@ public record ReplyRules(
   /** Whether the provider would act no second time for a repeat of this call under its key. */
   public boolean allowsRepeat(String path, @Nullable Shape shape) {
     return operations.new Request(path, shape, NO_BODY).isAnyOf(operations.repeatable());
+  }
+
+  /** Whether {@link #read} gives {@code DONE}. The row is cold, so it is read only if need be. */
+  public boolean isSuccess(EffectRow row, Result.Response response) {
+    if (trustsStatus && rules.isEmpty() && preset.isEmpty()) {
+      return response.status() / 100 == 2 && !isWebPage(response);
+    }
+    Intent call = row.intent();
+    return read(call.path(), row.shapeAsSent(), call.body(), response).meaning() == Meaning.DONE;
   }
 
   /** Judges the response to an effect with this path, shape and body. */

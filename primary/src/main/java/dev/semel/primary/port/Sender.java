@@ -14,6 +14,14 @@ public interface Sender {
   /** Sends one effect, to a destination of any kind. */
   void send(DestinationChannel channel, EffectCall call, CallListener listener);
 
+  /** Sends each call of a run. {@code first} is its first, and has what they all share. */
+  default void sendRun(
+      DestinationChannel channel, EffectCall first, CallRun run, CallListener listener) {
+    for (int i = 0; i < run.size(); i++) {
+      send(channel, run.call(i, first), listener);
+    }
+  }
+
   /**
    * Raises a fenced receiver's view for this group, and renews that view's lease if one is given.
    */

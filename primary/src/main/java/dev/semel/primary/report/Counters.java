@@ -21,6 +21,8 @@ public final class Counters {
     /** An inherited effect was closed from the receiver's record, with no call. */
     EFFECT_RECOVERED,
     EFFECT_SPILLED,
+    /** An effect has left the straight path. */
+    SLOT_PROMOTED,
     EFFECT_WITHDRAWN,
     /** An answer was logged by itself, because its handler could not run yet. */
     ANSWER_LOGGED,
