@@ -1,5 +1,6 @@
 package dev.semel.host.loop;
 
+import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.DestinationChannel;
@@ -42,12 +43,10 @@ final class GroupCalls implements Sender {
     }
   }
 
-  private record Lent(DestinationChannel channel, EffectCall call, Relay relay) {}
-
   private final GroupExecutor executor;
 
   /** The calls that are about to go to the group's {@linkplain GroupExecutor#helper helper}. */
-  private List<Lent> lent = new ArrayList<>();
+  private List<Consumer<Sender>> lent = new ArrayList<>();
 
   /** By destination number: the relay to the latest listener. */
   private @Nullable Relay[] relays = {};
@@ -58,7 +57,18 @@ final class GroupCalls implements Sender {
 
   @Override
   public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
-    int number = channel.number();
+    Relay relay = relayTo(listener, channel.number());
+    passToSender(call, sender -> sender.send(channel, call, relay));
+  }
+
+  @Override
+  public void sendRun(
+      DestinationChannel channel, EffectCall first, CallRun run, CallListener listener) {
+    Relay relay = relayTo(listener, channel.number());
+    passToSender(first, sender -> sender.sendRun(channel, first, run, relay));
+  }
+
+  private Relay relayTo(CallListener listener, int number) {
     if (number >= relays.length) {
       relays = Arrays.copyOf(relays, number + 1);
     }
@@ -67,16 +77,20 @@ final class GroupCalls implements Sender {
       relay = new Relay(listener);
       relays[number] = relay;
     }
+    return relay;
+  }
+
+  private void passToSender(EffectCall call, Consumer<Sender> send) {
     GroupLoop helper = executor.helper;
     // A third party's call has a deadline, which only its primary's loop may ask for.
     if (helper == null || !(call instanceof EffectCall.Fenced)) {
-      executor.sender().send(channel, call, relay);
+      send.accept(executor.sender());
       return;
     }
     if (lent.isEmpty()) {
       executor.execute(() -> passOn(helper));
     }
-    lent.add(new Lent(channel, call, relay));
+    lent.add(send);
   }
 
   /**
@@ -94,9 +108,9 @@ final class GroupCalls implements Sender {
 
   /** Gives the helper all the calls of this turn in one task. */
   private void passOn(GroupLoop helper) {
-    List<Lent> calls = lent;
+    List<Consumer<Sender>> calls = lent;
     lent = new ArrayList<>(calls.size());
-    helper.execute(() -> calls.forEach(it -> helper.sender.send(it.channel, it.call, it.relay)));
+    helper.execute(() -> calls.forEach(it -> it.accept(helper.sender)));
   }
 
   @Override

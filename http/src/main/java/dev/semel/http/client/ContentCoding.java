@@ -31,8 +31,7 @@ public final class ContentCoding {
    */
   public static HttpResponse decode(HttpResponse response, int maxBytes) {
     Headers headers = response.headers();
-    if (response.body().length == 0
-        || !(headers.contains(CONTENT_ENCODING) || headers.contains(TRANSFER_ENCODING))) {
+    if (response.body().length == 0 || !mayBeEncoded(headers)) {
       return response;
     }
     List<String> codings = codings(headers);
@@ -44,6 +43,11 @@ public final class ContentCoding {
       decoded = undo(codings.get(i), decoded, maxBytes);
     }
     return decoded;
+  }
+
+  /** If not, a body with these headers is as it was written. */
+  public static boolean mayBeEncoded(Headers headers) {
+    return headers.contains(CONTENT_ENCODING) || headers.contains(TRANSFER_ENCODING);
   }
 
   public static boolean isEncoded(HttpResponse response) {

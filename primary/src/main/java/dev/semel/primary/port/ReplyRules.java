@@ -265,11 +265,20 @@ public record ReplyRules(
 
   /** Whether {@link #read} gives {@code DONE}. The row is cold, so it is read only if need be. */
   public boolean isSuccess(EffectRow row, Result.Response response) {
-    if (trustsStatus && rules.isEmpty() && preset.isEmpty()) {
+    if (goesByStatus()) {
       return response.status() / 100 == 2 && !isWebPage(response);
     }
     Intent call = row.intent();
     return read(call.path(), row.shapeAsSent(), call.body(), response).meaning() == Meaning.DONE;
+  }
+
+  /** Whether a 2xx whose body starts with this byte is a success, whatever its headers say. */
+  public boolean ignoresHeadersOfSuccess(byte firstByte) {
+    return goesByStatus() && firstByte == '{';
+  }
+
+  private boolean goesByStatus() {
+    return trustsStatus && rules.isEmpty() && preset.isEmpty();
   }
 
   /** Judges the response to an effect with this path, shape and body. */

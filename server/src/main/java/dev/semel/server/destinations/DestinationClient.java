@@ -1,5 +1,7 @@
 package dev.semel.server.destinations;
 
+import dev.semel.format.effect.Shape;
+import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectId;
 import dev.semel.http.Headers;
@@ -67,21 +69,37 @@ final class DestinationClient {
   }
 
   void send(EffectCall call, CallListener listener) {
+    EffectExchange.Head shared = head(call);
+    String target = target(call.path());
+    boolean hasDeadline = call instanceof EffectCall.ThirdParty;
+    effectClient.send(
+        isPlain(call.shape())
+            ? new EffectExchange(shared, settings.method, target, call, hasDeadline, listener)
+            : ShapedExchange.of(endpoint, shared, target, call, listener));
+  }
+
+  void sendRun(EffectCall first, CallRun run, CallListener listener) {
+    EffectExchange.Head shared = head(first);
+    for (int i = 0; i < run.size(); i++) {
+      String target = target(run.path(i));
+      effectClient.send(
+          isPlain(run.shape(i))
+              ? new EffectExchange(shared, target, first, run, i, listener)
+              : ShapedExchange.of(endpoint, shared, target, run.call(i, first), listener));
+    }
+  }
+
+  private boolean isPlain(@Nullable Shape shape) {
+    return shape == null && settings.oauth == null && settings.signing == null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Headers that are refreshed are a new object.
+  private EffectExchange.Head head(EffectCall call) {
     ReceiverTime lease = call instanceof EffectCall.Fenced fenced ? fenced.lease() : null;
     long reservations =
         call instanceof EffectCall.Fenced fenced
             ? fenced.reservations()
             : EffectCall.Fenced.UNCOUNTED;
-    EffectExchange.Head shared = head(lease, reservations);
-    String target = target(call.path());
-    effectClient.send(
-        call.shape() == null && settings.oauth == null && settings.signing == null
-            ? new EffectExchange(shared, target, call, listener)
-            : ShapedExchange.of(endpoint, shared, target, call, listener));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Headers that are refreshed are a new object.
-  private EffectExchange.Head head(@Nullable ReceiverTime lease, long reservations) {
     Headers configured = endpoint.headers();
     if (head == null
         || configured != headConfigured

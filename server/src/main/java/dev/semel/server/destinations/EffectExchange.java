@@ -1,5 +1,8 @@
 package dev.semel.server.destinations;
 
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.primary.port.CallRun;
+import java.util.Arrays;
 import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
@@ -31,50 +34,52 @@ class EffectExchange extends Exchange {
   private final Head head;
   private final CallListener listener;
   private final long sequence;
-  private final long acknowledged;
-  private final CallStop stop;
+
+  /** This call, or the first of its run. It has the stop, and the count or the deadline. */
+  private final EffectCall first;
+
   private boolean stopped;
 
   /** Null for a fenced receiver. */
   private final @Nullable String idempotencyKey;
 
-  private final @Nullable Deadline deadline;
-
   private ArrivingBodies.@Nullable Arriving reply;
-
-  EffectExchange(Head head, String target, EffectCall call, CallListener listener) {
-    this(
-        head,
-        head.settings.method,
-        target,
-        call,
-        call instanceof EffectCall.ThirdParty it ? it.deadline()::hasPassed : null,
-        listener);
-  }
 
   EffectExchange(
       Head head,
       String method,
       String target,
       EffectCall call,
-      @Nullable BooleanSupplier deadlinePassed,
+      boolean hasDeadline,
       CallListener listener) {
-    super(method, target, call.body(), head.settings.timeoutMillis, deadlinePassed);
     this.head = head;
     this.listener = listener;
     this.sequence = call.sequence();
-    this.stop = call.stop();
-    this.acknowledged = call instanceof EffectCall.Fenced it ? it.acknowledged() : 0;
+    this.first = call;
     this.idempotencyKey = call instanceof EffectCall.ThirdParty it ? it.idempotencyKey() : null;
-    this.deadline = call instanceof EffectCall.ThirdParty it ? it.deadline() : null;
+    begin(method, target, head.settings.timeoutMillis, hasDeadline);
+    body(call.body(), 0, call.body().length);
+  }
+
+  /** One call of a run, which has no shape. */
+  EffectExchange(
+      Head head, String target, EffectCall first, CallRun run, int index, CallListener listener) {
+    this.head = head;
+    this.listener = listener;
+    this.sequence = run.sequence(index);
+    this.first = first;
+    this.idempotencyKey = run.idempotencyKey(index);
+    begin(head.settings.method, target, head.settings.timeoutMillis, idempotencyKey != null);
+    byte[] body = run.body(index);
+    body(body, 0, body.length);
   }
 
   @Override
   protected void writeFields(FieldWriter out) {
     out.fields(head.fields);
     out.number(FencedMessages.EFFECT, head.idPrefix, sequence);
-    if (acknowledged > 0) {
-      out.number(FencedMessages.ACKNOWLEDGED, AsciiString.EMPTY_STRING, acknowledged);
+    if (first instanceof EffectCall.Fenced fenced && fenced.acknowledged() > 0) {
+      out.number(FencedMessages.ACKNOWLEDGED, AsciiString.EMPTY_STRING, fenced.acknowledged());
     } else if (idempotencyKey != null && head.settings.keyHeader != null) {
       out.field(head.settings.keyHeader, idempotencyKey);
     }
@@ -82,18 +87,44 @@ class EffectExchange extends Exchange {
 
   @Override
   protected boolean isCalledOff() {
-    stopped = stop.stops(sequence);
+    stopped = first.stop().stops(sequence);
     return stopped;
   }
 
   @Override
+  protected boolean isPastDeadline() {
+    return first instanceof EffectCall.ThirdParty it && it.deadline().hasPassed();
+  }
+
+  @Override
   protected boolean mayUse(long openedNanos, Runnable again) {
-    return deadline == null || deadline.mayUse(openedNanos, again);
+    return !(first instanceof EffectCall.ThirdParty it) || it.deadline().mayUse(openedNanos, again);
   }
 
   @Override
   protected int touch() {
-    return (int) acknowledged + head.maxReplyBytes + (reply == null ? 0 : 1);
+    return (int) sequence + head.maxReplyBytes + (reply == null ? 0 : 1);
+  }
+
+  /** Takes a plain success without copying its headers. Any other reply is read in full. */
+  @Override
+  protected boolean onWhole(int status, Headers fields, byte[] bytes, int offset, int length) {
+    if (status / 100 != 2 || length > ServiceAnswer.MAX_BODY_BYTES || ContentCoding.mayBeEncoded(fields)) {
+      return false;
+    }
+    boolean isFenced = idempotencyKey == null;
+    if (isFenced
+        ? !FencedMessages.isAccepted(fields, head.idPrefix, sequence)
+        : !(length > 0 && head.settings.destination.replies().ignoresHeadersOfSuccess(bytes[offset]))) {
+      return false;
+    }
+    byte[] body = length == 0 ? Body.EMPTY : Arrays.copyOfRange(bytes, offset, offset + length);
+    listener.accept(
+        sequence,
+        isFenced
+            ? new Result.Accepted(new ServiceAnswer(true, status, body), false)
+            : new Result.Response(status, _ -> null, body, false, 0));
+    return true;
   }
 
   @Override
@@ -150,7 +181,7 @@ class EffectExchange extends Exchange {
   private Result.OfSend read(HttpResponse response) {
     return idempotencyKey == null
         ? FencedMessages.effectReply(
-            response, head.idPrefix.toString(), sequence, head.reservations)
+            response, head.idPrefix, sequence, head.reservations)
         : new Result.Response(
             response.status(),
             response.headers()::getAll,

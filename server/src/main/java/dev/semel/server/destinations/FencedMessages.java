@@ -28,6 +28,7 @@ final class FencedMessages {
 
   static final String FENCE_PATH = "/semel/v1/fence";
 
+  private static final String ACCEPTED = "accepted";
   private static final AsciiString RESULT = AsciiString.cached("semel-result");
   private static final AsciiString CLOCK = AsciiString.cached("semel-clock");
   private static final Pattern TIME = Pattern.compile("([A-Za-z0-9_-]{1,32})\\.([0-9]{1,19})");
@@ -55,13 +56,13 @@ final class FencedMessages {
   }
 
   static Result.OfSend effectReply(
-      HttpResponse response, String idPrefix, long sequence, long reservationsShown) {
+      HttpResponse response, AsciiString idPrefix, long sequence, long reservationsShown) {
     String result = response.headers().get(RESULT);
-    if (result == null || !isId(response.headers().get(EFFECT), idPrefix, sequence)) {
+    if (result == null || !response.headers().isNumbered(EFFECT, idPrefix, sequence)) {
       return failure("", response);
     }
     return switch (result) {
-      case "accepted" -> new Result.Accepted(answer(response), false);
+      case ACCEPTED -> new Result.Accepted(answer(response), false);
       case "duplicate" -> new Result.Accepted(answer(response), true);
       case "in-progress" -> new Result.InProgress();
       case "reserved" -> {
@@ -77,20 +78,9 @@ final class FencedMessages {
     };
   }
 
-  /** Whether an echoed text is exactly the prefix and then the sequence in decimal. */
-  private static boolean isId(@Nullable String echoed, String prefix, long sequence) {
-    if (echoed == null) {
-      return false;
-    }
-    int end = echoed.length();
-    long rest = sequence;
-    do {
-      if (end == 0 || echoed.charAt(--end) != '0' + rest % 10) {
-        return false;
-      }
-      rest /= 10;
-    } while (rest > 0);
-    return end == prefix.length() && echoed.startsWith(prefix);
+  /** Whether a reply gives the receiver's first answer to this effect. */
+  static boolean isAccepted(Headers fields, AsciiString idPrefix, long sequence) {
+    return fields.is(RESULT, ACCEPTED) && fields.isNumbered(EFFECT, idPrefix, sequence);
   }
 
   /** The reply to {@code fence} or {@code closed}. */

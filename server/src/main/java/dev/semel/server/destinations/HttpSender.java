@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.CallListener;
@@ -58,6 +59,12 @@ final class HttpSender implements Sender {
   @Override
   public void send(DestinationChannel channel, EffectCall effect, CallListener listener) {
     client(channel).send(effect, listener);
+  }
+
+  @Override
+  public void sendRun(
+      DestinationChannel channel, EffectCall first, CallRun run, CallListener listener) {
+    client(channel).sendRun(first, run, listener);
   }
 
   @Override

@@ -32,9 +32,7 @@ final class ShapedExchange extends EffectExchange {
         attempt.method(),
         target,
         attempt.call,
-        attempt.call instanceof EffectCall.ThirdParty || attempt.obstacle() != null
-            ? attempt::mustNotStart
-            : null,
+        attempt.call instanceof EffectCall.ThirdParty || attempt.obstacle() != null,
         (sequence, result) -> listener.accept(sequence, attempt.review(result)));
     this.attempt = attempt;
     this.target = target;
@@ -70,6 +68,11 @@ final class ShapedExchange extends EffectExchange {
   }
 
   @Override
+  protected boolean isPastDeadline() {
+    return super.isPastDeadline() || attempt.obstacle() != null;
+  }
+
+  @Override
   protected void writeFields(FieldWriter out) {
     super.writeFields(out);
     Shape shape = attempt.call.shape();
@@ -102,10 +105,7 @@ final class ShapedExchange extends EffectExchange {
           && !endpoint.settings.destination.honoursKey(call.path(), call.shape());
     }
 
-    boolean mustNotStart() {
-      return (call instanceof EffectCall.ThirdParty it && it.deadline().hasPassed())
-          || obstacle() != null;
-    }
+    
 
     /**
      * Why this node cannot make the call now, or null. Its cluster file may allow less than that of

@@ -3,6 +3,7 @@ package dev.semel.lab.faults;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.DestinationChannel;
@@ -46,7 +47,7 @@ final class FaultySender implements Sender {
   public void send(DestinationChannel channel, EffectCall effect, CallListener listener) {
     Faults faults = injector.faults();
     payFor(faults.callCostMicros);
-    if (faults.jammedTo.isEmpty() && faults.cutOffFrom.isEmpty() && faults.callDelayMillis == 0) {
+    if (isUnhindered(faults)) {
       real.send(channel, effect, listener);
       return;
     }
@@ -60,6 +61,21 @@ final class FaultySender implements Sender {
     } else {
       loop.schedule(call, ThreadLocalRandom.current().nextLong(LONGEST_JAM_MILLIS), MILLISECONDS);
     }
+  }
+
+  @Override
+  public void sendRun(
+      DestinationChannel channel, EffectCall first, CallRun run, CallListener listener) {
+    Faults faults = injector.faults();
+    if (faults.callCostMicros == 0 && isUnhindered(faults)) {
+      real.sendRun(channel, first, run, listener);
+    } else {
+      Sender.super.sendRun(channel, first, run, listener);
+    }
+  }
+
+  private static boolean isUnhindered(Faults faults) {
+    return faults.jammedTo.isEmpty() && faults.cutOffFrom.isEmpty() && faults.callDelayMillis == 0;
   }
 
   @Override
