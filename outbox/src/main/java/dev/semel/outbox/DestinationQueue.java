@@ -1,9 +1,5 @@
 package dev.semel.outbox;
 
-import dev.semel.outbox.effect.SlotRun;
-import java.util.function.LongPredicate;
-import dev.semel.outbox.send.StraightPath;
-import dev.semel.outbox.fate.LostHistories;
 import dev.semel.calls.CallState.Doubt;
 import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.DestinationRecord;
@@ -21,6 +17,8 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.outbox.effect.SlotRun;
 import dev.semel.outbox.fate.LostHistories;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.schedule.EffectReader;
@@ -30,6 +28,7 @@ import dev.semel.outbox.schedule.StoredCommands;
 import dev.semel.outbox.schedule.StoredEffects;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
+import dev.semel.outbox.send.StraightPath;
 import dev.semel.outbox.withdraw.Withdrawals;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.PrimaryPorts;
@@ -37,6 +36,8 @@ import dev.semel.primary.report.DestinationReport;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +111,8 @@ public final class DestinationQueue {
     controls = new OperatorControls(view, parts, status, reports);
     driver = new QueueDriver(view, parts, loader);
     straight = parts.straight;
-mayMark = driver::mayMark;
-loader.admitUnstored(applied);
+    mayMark = driver::mayMark;
+    loader.admitUnstored(applied);
   }
 
   private void onRecovered(OpenEffect effect) {
@@ -286,8 +287,8 @@ loader.admitUnstored(applied);
         stored.oldestWithHandlerSeconds(sequences.lastWithHandler()));
   }
 
-  Stream<OpenEffect> inMemory() {
-    return table.effects();
+  Stream<OpenEffect> inMemory(Predicate<Slot> isPicked) {
+    return table.effects(isPicked);
   }
 
   /** Logs an effect's answer after its handler has failed, and schedules another run. */

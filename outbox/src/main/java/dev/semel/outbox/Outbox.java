@@ -10,6 +10,7 @@ import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Outcome;
+import dev.semel.outbox.effect.Slot;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.RateBroker;
 import dev.semel.outbox.send.EndedCalls;
@@ -97,8 +98,8 @@ public final class Outbox {
     CancellableEffects all =
         new CancellableEffects() {
           @Override
-          public Stream<OpenEffect> inMemory() {
-            return destinations.all().stream().flatMap(DestinationQueue::inMemory);
+          public Stream<OpenEffect> inMemory(Predicate<Slot> isPicked) {
+            return destinations.all().stream().flatMap(queue -> queue.inMemory(isPicked));
           }
 
           @Override

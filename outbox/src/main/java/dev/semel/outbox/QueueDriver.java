@@ -2,17 +2,15 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongPredicate;
-import dev.semel.outbox.send.StraightPath;
-import dev.semel.outbox.effect.Outcome;
-import dev.semel.outbox.effect.SlotTable;
-import dev.semel.outbox.effect.Slot;
 import dev.semel.format.destination.Hold.Scope;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Outcome;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.outbox.effect.SlotTable;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.Permit;
 import dev.semel.outbox.schedule.ReadyQueues;
@@ -22,6 +20,7 @@ import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.FormerPrimaries;
+import dev.semel.outbox.send.StraightPath;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.outbox.withdraw.CancellableEffects;
 import dev.semel.outbox.withdraw.Withdrawals;
@@ -33,6 +32,7 @@ import dev.semel.primary.state.MemoryBudget;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ final class QueueDriver {
   private final Dispatcher dispatcher;
   private final StraightPath straight;
   private final SlotTable slots;
- private final LongPredicate maySendAt = this::maySend;
+  private final LongPredicate maySendAt = this::maySend;
   private final EffectLoader loader;
 
   /** The queues to which this one's outcome handlers have been seen to emit during a drain. */
@@ -116,8 +116,8 @@ final class QueueDriver {
     this.protocol = parts.protocol;
     this.dispatcher = parts.dispatcher;
     this.loader = loader;
-this.straight = parts.straight;
-this.slots = table.slots();
+    this.straight = parts.straight;
+    this.slots = table.slots();
   }
 
   /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
@@ -220,7 +220,11 @@ this.slots = table.slots();
   }
 
   boolean needsPromptTicks() {
-    return unfinished || straight.hasCommitted() || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.spooled() > 0;
+    return unfinished
+        || straight.hasCommitted()
+        || ready.hasCommitted()
+        || dispatcher.isMarking()
+        || dispatcher.spooled() > 0;
   }
 
   void tick(long nowNanos) {
@@ -260,7 +264,8 @@ this.slots = table.slots();
         && fed.stream()
             .allMatch(
                 next ->
-                    next.ready.freshNanos(nowNanos) < PATIENCE_NANOS && next.straight.freshNanos(nowNanos) < PATIENCE_NANOS
+                    next.ready.freshNanos(nowNanos) < PATIENCE_NANOS
+                        && next.straight.freshNanos(nowNanos) < PATIENCE_NANOS
                         && !next.dispatcher.isScarce(nowNanos)
                         && next.table.memory().activeBytes() < mostBytes);
   }

@@ -71,7 +71,7 @@ public final class QueueStatus {
     String why = whyWaiting();
     List<ListedEffect> found = new ArrayList<>();
     table
-        .effects()
+        .effects(slot -> all && slot.sequence() > above && filter.admits(slot.row()))
         .filter(it -> it.sequence > above && filter.admits(it.row()) && (all || isStuck(it)))
         .limit(limit)
         .forEach(effect -> found.add(reports.list(effect, why, bodies)));

@@ -2,11 +2,6 @@ package dev.semel.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.outbox.send.SlotDoor;
-import dev.semel.outbox.send.StraightPath;
-import java.util.function.Consumer;
-import dev.semel.outbox.fate.LostHistories;
-import dev.semel.outbox.fate.CallFates;
 import dev.semel.format.DueKind;
 import dev.semel.format.destination.DestinationField;
 import dev.semel.format.destination.DestinationKind;
@@ -34,6 +29,8 @@ import dev.semel.outbox.send.CallProtocol;
 import dev.semel.outbox.send.Dispatcher;
 import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.FormerPrimaries;
+import dev.semel.outbox.send.SlotDoor;
+import dev.semel.outbox.send.StraightPath;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.outbox.send.ThirdPartyProtocol;
 import dev.semel.outbox.send.UnansweredCalls;
@@ -214,10 +211,24 @@ final class QueueWiring {
             progress,
             scheduler,
             acknowledgements,
-            view.ended(), fates);
-    straight = new StraightPath(ports, log, sequences, destinationState, table, fates, view.cancellations(), permits, protocol, dispatcher);
+            view.ended(),
+            fates);
+    straight =
+        new StraightPath(
+            ports,
+            log,
+            sequences,
+            destinationState,
+            table,
+            fates,
+            view.cancellations(),
+            permits,
+            protocol,
+            dispatcher);
     dispatcher.passSuccessesTo(straight);
-    table.slots().promoteThrough(new SlotDoor(destinationState, table, ready, dispatcher, acknowledgements));
+    table
+        .slots()
+        .promoteThrough(new SlotDoor(destinationState, table, ready, dispatcher, acknowledgements));
   }
 
   private boolean askAbout(OpenEffect effect) {

@@ -1,13 +1,13 @@
 package dev.semel.outbox.close;
 
-import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.outbox.effect.SlotTable;
-import dev.semel.outbox.effect.Slot;
 import dev.semel.format.destination.Sequences;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.outbox.effect.SlotTable;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.state.DecisionLog;
@@ -97,7 +97,7 @@ public final class Acknowledgements {
     this.number = number;
     this.sequences = sequences;
     this.table = table;
-this.slots = table.slots();
+    this.slots = table.slots();
     this.progress = progress;
     this.mostHandling = Math.ceilDiv(limits.window(), WINDOW_PARTS_FOR_HANDLING);
   }
@@ -180,7 +180,7 @@ this.slots = table.slots();
 
   private void queue(OpenEffect effect, ArrayDeque<OpenEffect> queue) {
     queue.add(effect);
- requestTurn();
+    requestTurn();
   }
 
   /** Adds the new answers that have handlers to a list, until it is this long. */
@@ -317,6 +317,7 @@ this.slots = table.slots();
   /** The same for the slot that has been taken. */
   public boolean close(Slot slot) {
     table.counts().closed++;
+    table.counts().closedSlots++;
     logClosed(slot.sequence(), slot.hasHandler() ? slot.answer() : null);
     return slots.close();
   }

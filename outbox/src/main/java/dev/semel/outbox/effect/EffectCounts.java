@@ -13,6 +13,7 @@ public final class EffectCounts {
   public int closed;
   public int answersLogged;
   public int promoted;
+  public int closedSlots;
 
   public void moveTo(Counters counters) {
     if ((emitted | sent | closed | answersLogged | promoted) != 0) {
@@ -21,8 +22,10 @@ public final class EffectCounts {
       counters.add(Event.EFFECT_CLOSED, closed);
       counters.add(Event.ANSWER_LOGGED, answersLogged);
       counters.add(Event.SLOT_PROMOTED, promoted);
-promoted = 0;
-answersLogged = 0;
+      counters.add(Event.SLOT_CLOSED, closedSlots);
+      promoted = 0;
+      closedSlots = 0;
+      answersLogged = 0;
       emitted = 0;
       sent = 0;
       closed = 0;

@@ -1,13 +1,13 @@
 package dev.semel.outbox.effect;
 
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import dev.semel.base.Invariant;
 import dev.semel.format.CommandId;
 import dev.semel.outbox.limit.MemoryShare;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +63,7 @@ public final class EffectTable {
     return page == null ? null : page.effects[placeOf(sequence)];
   }
 
-  /** In order of sequence. */
-  public Stream<OpenEffect> effects() {
-    return effects(_ -> true);
-  }
-
-  /** The same, but of the slots only those whose rows are picked. */
+  /** In order of sequence: the slots that are picked, and every other effect. */
   public Stream<OpenEffect> effects(Predicate<Slot> isPicked) {
     slots.all().filter(isPicked).toList().forEach(slot -> slots.promote(slot.sequence()));
     return wholeEffects();

@@ -114,7 +114,6 @@ public final class OpenEffect {
   public void prepareHandler(int[] likelyRowHashes, @Nullable LiveChain liveChain) {
     rowHashes = likelyRowHashes;
     chain = liveChain;
-    
   }
 
   /**

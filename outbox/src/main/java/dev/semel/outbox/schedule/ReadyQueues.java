@@ -1,12 +1,12 @@
 package dev.semel.outbox.schedule;
 
-import java.util.List;
 import dev.semel.base.Invariant;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.limit.Line;
 import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.format.effect.EffectRow;
-import dev.semel.primary.port.CallRun;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
@@ -50,7 +50,9 @@ public interface CallProtocol {
 
   EffectCall call(OpenEffect effect, CallStop stop);
 
-  /** Whether {@link #call} would now give all first attempts the same lease, or the same deadline. */
+  /**
+   * Whether {@link #call} would now give all first attempts the same lease, or the same deadline.
+   */
   boolean callsAlike();
 
   /** Adds the first attempt of an effect that has been emitted with this row to a run. */

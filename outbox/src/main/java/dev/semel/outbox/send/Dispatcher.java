@@ -1,16 +1,5 @@
 package dev.semel.outbox.send;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import dev.semel.outbox.effect.SlotTable;
-import dev.semel.outbox.effect.SlotRun;
-import dev.semel.outbox.effect.Slot;
-import dev.semel.outbox.effect.StoppedCalls;
-import dev.semel.primary.port.CallStop;
-import dev.semel.format.destination.Hold;
-import dev.semel.outbox.fate.CallFates;
-import dev.semel.calls.CallStep.Action;
-import dev.semel.calls.CallStep;
-import dev.semel.calls.CallState;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallState;
 import dev.semel.calls.CallStep;
@@ -27,6 +16,9 @@ import dev.semel.outbox.effect.EffectCounts;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.Slot;
+import dev.semel.outbox.effect.SlotRun;
+import dev.semel.outbox.effect.SlotTable;
 import dev.semel.outbox.effect.Stage;
 import dev.semel.outbox.effect.StoppedCalls;
 import dev.semel.outbox.fate.CallFates;
@@ -43,6 +35,7 @@ import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.state.DecisionLog;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Objects;
@@ -350,7 +343,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     boolean free =
         !fates.histories().mayHaveSent(row)
             && (terms == null || !ports.isOverdue(terms))
-            && permits.isFree(used()) && isClear(nowNanos);
+            && permits.isFree(used())
+            && isClear(nowNanos);
     return free ? protocol.mark() : null;
   }
 

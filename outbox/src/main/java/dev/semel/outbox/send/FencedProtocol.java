@@ -1,10 +1,5 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.format.effect.EffectRow;
-import dev.semel.primary.port.CallRun;
-import dev.semel.calls.CallStep.Park;
-import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallEvent;
 import dev.semel.calls.CallEvent.Fact;
 import dev.semel.calls.CallStep.Park;
@@ -13,12 +8,15 @@ import dev.semel.format.destination.DestinationRecord;
 import dev.semel.format.destination.Hold;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.ClosedReports;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.CallStop;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
@@ -266,10 +264,7 @@ public final class FencedProtocol implements CallProtocol {
             restoreCheck.acknowledged(),
             restoreCheck.committedReservations(),
             stop);
-    return reservationCheck.vet(
-        call,
-        until.clock(), reserves(),
-        effect.calledNanos());
+    return reservationCheck.vet(call, until.clock(), reserves(), effect.calledNanos());
   }
 
   @Override

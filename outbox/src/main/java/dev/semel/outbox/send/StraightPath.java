@@ -1,6 +1,7 @@
 package dev.semel.outbox.send;
 
 import dev.semel.calls.CallStep;
+import dev.semel.format.destination.DestinationKind;
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
@@ -23,15 +24,14 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
-import dev.semel.format.destination.DestinationKind;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Emits and sends one destination's effects while nothing is wrong, as {@link Slot}s. It
- * knows no failure and no wait: whenever a check fails, the slots become whole effects, and the
- * other parts go on with them. See journal/decisions/effects/straight-path.md.
+ * Emits and sends one destination's effects while nothing is wrong, as {@link Slot}s. It knows no
+ * failure and no wait: whenever a check fails, the slots become whole effects, and the other parts
+ * go on with them. See journal/decisions/effects/straight-path.md.
  */
 public final class StraightPath implements Dispatcher.Successes {
   /** A run is sent at once, so this bounds how far it can exceed a limit of time or memory. */
@@ -110,7 +110,9 @@ public final class StraightPath implements Dispatcher.Successes {
       }
       EffectProgress.Marked mark = protocol.mark();
       row = mark == null ? decided : decided.marked(Nonce.at(mark.wallMillis()), mark);
-      run = new SlotRun(new OpenEffect(destinationState, sequence, row, log.tipOp()), lastRunSize + 2);
+      run =
+          new SlotRun(
+              new OpenEffect(destinationState, sequence, row, log.tipOp()), lastRunSize + 2);
       run.sample.onEmitted(nowNanos);
       slots.begin(run);
     }

@@ -1,6 +1,8 @@
 package dev.semel.outbox.withdraw;
 
 import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.Slot;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The effects of all of a group's destinations. */
@@ -10,7 +12,8 @@ public interface CancellableEffects {
 
   boolean anyStored();
 
-  Stream<OpenEffect> inMemory();
+  /** The slots that are picked, which become whole effects, and all other effects in memory. */
+  Stream<OpenEffect> inMemory(Predicate<Slot> isPicked);
 
   /** Notes in the effect's row that it is cancelled, if it is open, and runs {@code then}. */
   void cancel(int destination, long sequence, Runnable then);

@@ -6,6 +6,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectName;
+import dev.semel.format.effect.EffectRow;
 import dev.semel.format.entry.EntryWriter;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenEffect;
@@ -121,7 +122,7 @@ public final class Cancellations {
       log.addAtSeal(
           _ ->
               queues
-                  .inMemory()
+                  .inMemory(it -> covers(it.destination(), it.sequence(), it.row()))
                   .filter(it -> it.stage() == Stage.IN_FLIGHT && covers(it))
                   .forEach(OpenEffect::callOff));
     }
@@ -150,14 +151,17 @@ public final class Cancellations {
   }
 
   public boolean covers(OpenEffect effect) {
-    return !isEmpty()
-        && (covers(EffectName.of(effect.row()), effect)
-            || covers(EffectName.ofWholeKey(effect.row().appKey()), effect));
+    return !isEmpty() && covers(effect.destination(), effect.sequence, effect.row());
   }
 
-  private boolean covers(@Nullable EffectName name, OpenEffect effect) {
+  private boolean covers(int destination, long sequence, EffectRow row) {
+    return covers(EffectName.of(row), destination, sequence)
+        || covers(EffectName.ofWholeKey(row.appKey()), destination, sequence);
+  }
+
+  private boolean covers(@Nullable EffectName name, int destination, long sequence) {
     Request request = latest.get(name);
-    return request != null && request.covers(effect.destination(), effect.sequence);
+    return request != null && request.covers(destination, sequence);
   }
 
   /** Goes on as far as the log has room. Call it only between two decisions. */

@@ -51,7 +51,7 @@ public final class EffectPass {
     this.onRead = onRead;
     group
         .queues
-        .inMemory()
+        .inMemory(it -> test.picks(it.destination(), it.sequence(), it.row()))
         .filter(it -> test.picks(it.destination(), it.sequence, it.row()))
         .forEach(it -> targets.add(new Target(it.destination(), it.sequence)));
   }

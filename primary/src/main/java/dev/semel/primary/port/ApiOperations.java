@@ -121,8 +121,8 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
 
     private boolean endsIn(List<Set<String>> wanted) {
       if (wanted.isEmpty()) {
- return true;
- } else if (segments == null) {
+        return true;
+      } else if (segments == null) {
         int query = target.indexOf('?');
         segments = (basePath + (query < 0 ? target : target.substring(0, query))).split("/");
       }

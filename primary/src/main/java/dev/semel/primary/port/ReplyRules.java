@@ -3,8 +3,6 @@ package dev.semel.primary.port;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.format.effect.Intent;
-import dev.semel.format.effect.EffectRow;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
@@ -15,6 +13,8 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.Intent;
 import dev.semel.format.effect.Shape;
 import dev.semel.primary.port.ApiOperations.Operation;
 import dev.semel.primary.port.ApiOperations.Request;

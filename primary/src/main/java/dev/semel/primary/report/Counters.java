@@ -21,7 +21,9 @@ public final class Counters {
     /** An inherited effect was closed from the receiver's record, with no call. */
     EFFECT_RECOVERED,
     EFFECT_SPILLED,
-    /** An effect has left the straight path. */
+    /** An effect has met no trouble from its emission to its closing. */
+    SLOT_CLOSED,
+    /** An effect that began as a slot has met some, or has been looked at. */
     SLOT_PROMOTED,
     EFFECT_WITHDRAWN,
     /** An answer was logged by itself, because its handler could not run yet. */

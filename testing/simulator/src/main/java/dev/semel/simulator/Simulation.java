@@ -296,7 +296,9 @@ public final class Simulation {
       awaitService("progress with a connected majority", List::of);
     }
     count(Rare.ANSWER_LOGGED_BEFORE_ITS_HANDLER, Counters.Event.ANSWER_LOGGED);
-    count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
+    count(Rare.SLOT_CLOSED, Counters.Event.SLOT_CLOSED);
+count(Rare.SLOT_PROMOTED, Counters.Event.SLOT_PROMOTED);
+count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
     count(Rare.EFFECT_RECOVERED_FROM_RECEIVER, Counters.Event.EFFECT_RECOVERED);
   }
 

@@ -1,0 +1,222 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Transaction;
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.format.destination.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Calls that meet no trouble stay slots, and all that is said of effects is true of those. */
+@ParameterizedClass
+@EnumSource(names = {"FENCED", "IDEMPOTENCY_KEY"})
+class StraightPathTest {
+  @Parameter DestinationKind kind;
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final Service pay = group.services.get("pay");
+  private final List<String> handled = new ArrayList<>();
+
+  /** An idle destination has no lease and no confirmed round, so a slow call keeps it busy. */
+  @BeforeEach
+  void start() {
+    app.onOutcome = (_, outcome) -> handled.add(outcome.context());
+    Duration keyLifetime = Duration.ofSeconds(kind == DestinationKind.FENCED ? 0 : 1000);
+    group.destinations = List.of(Destination.of("pay", kind, keyLifetime).withConcurrency(1000));
+    pay.delayMillis = body -> body.equals("0") ? 1_000_000 : 2_000;
+    group.newView();
+    group.ask(app.command("first", calls(0, 1)));
+    group.runSeconds(1);
+    assertThat(pay.calls).containsExactly("0");
+  }
+
+  private static Function<Transaction, Object> calls(int from, int until) {
+    return tx -> {
+      for (int i = from; i < until; i++) {
+        tx.emit(Effect.call("pay", "/charge", i).then(Scripted.OUTCOME, Integer.toString(i)));
+      }
+      return 0;
+    };
+  }
+
+  private void emitInOneTurn(int from, int until) {
+    for (int i = from; i < until; i += 20) {
+      group.submit(app.command(calls(i, i + 20)));
+    }
+    group.drain();
+  }
+
+  private static List<String> numbers(int from, int until) {
+    return IntStream.range(from, until).mapToObj(Integer::toString).toList();
+  }
+
+  private long count(Event event) {
+    group.tick();
+    return group.engine.counters().get(event);
+  }
+
+  private List<EffectReport> list(boolean stuckOnly) {
+    GroupReply reply = group.ask(new GroupRequest.ListEffects("pay", stuckOnly, null, 1000));
+    return ((GroupReply.Effects) reply).effects();
+  }
+
+  @Test
+  void slowCallsStaySlotsThroughCheckpointsAndStatusReports() {
+    emitInOneTurn(1, 201);
+    group.runSeconds(1);
+    group.checkpoint();
+    assertThat(group.report("pay").inFlight()).isEqualTo(201);
+    assertThat(group.report("pay").open()).isEqualTo(201);
+    assertThat(list(/* stuckOnly= */ true)).isEmpty();
+    assertThat(pay.closed).isEmpty();
+
+    group.runSeconds(3);
+    assertThat(handled).isEqualTo(numbers(1, 201));
+    assertThat(group.report("pay").inFlight()).isOne();
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(200);
+    assertThat(count(Event.SLOT_PROMOTED)).isZero();
+    assertThat(count(Event.EFFECT_CLOSED)).isEqualTo(200);
+    assertThat(count(Event.CALL_SENT)).isEqualTo(201);
+  }
+
+  @Test
+  void aSlotIsNotSentBeforeItHasCommitted() {
+    group.backupsAnswer = false;
+    group.backupsConfirm = true;
+    group.ask(app.command(calls(1, 3)));
+    group.runSeconds(1);
+    assertThat(pay.calls).containsExactly("0");
+
+    group.backupsAnswer = true;
+    group.runSeconds(3);
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(2);
+  }
+
+  @Test
+  void onlyTheCallThatFailsLeavesThePathAndKeepsItsKey() {
+    pay.instead =
+        body ->
+            body.equals("3") && pay.calls.indexOf("3") == pay.calls.size() - 1
+                ? FakeServices.TIMED_OUT
+                : null;
+    group.ask(app.command(calls(1, 11)));
+    group.runSeconds(10);
+
+    assertThat(handled).containsExactlyInAnyOrderElementsOf(numbers(1, 11));
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(9);
+    assertThat(count(Event.SLOT_PROMOTED)).isOne();
+    assertThat(pay.sent.stream().filter(it -> it.sequence() == 4).map(StraightPathTest::identity))
+        .hasSize(2)
+        .containsOnly(identity(pay.sent.get(3)));
+    assertThat(pay.sent.stream().map(StraightPathTest::identity).distinct()).hasSize(11);
+  }
+
+  private static String identity(EffectCall call) {
+    return call instanceof EffectCall.ThirdParty it ? it.idempotencyKey() : "" + call.sequence();
+  }
+
+  @Test
+  void aListingShowsSlotsAndTheirCallsGoOn() {
+    group.ask(app.command(calls(1, 4)));
+    assertThat(list(/* stuckOnly= */ false))
+        .hasSize(4)
+        .allMatch(it -> it.state() == State.IN_FLIGHT && it.attempts() == 1);
+    assertThat(group.report("pay").inFlight()).isEqualTo(4);
+
+    group.runSeconds(3);
+    assertThat(count(Event.SLOT_PROMOTED)).isEqualTo(3);
+    assertThat(handled).isEqualTo(numbers(1, 4));
+    assertThat(pay.calls).isEqualTo(numbers(0, 4));
+    assertThat(group.report("pay").inFlight()).isOne();
+  }
+
+  @Test
+  void aPauseHoldsSlotsThatHaveNotBeenSent() {
+    group.backupsAnswer = false;
+    group.ask(app.command(calls(1, 4)));
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.backupsAnswer = true;
+    group.runSeconds(3);
+    assertThat(pay.sent).hasSize(1);
+    assertThat(count(Event.SLOT_PROMOTED)).isEqualTo(3);
+
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(4);
+    assertThat(handled).containsExactlyInAnyOrderElementsOf(numbers(1, 4));
+  }
+
+  @Test
+  void aPurgeStopsItsKeysSlotsBeforeTheirFirstByteAndLeavesOthersAlone() {
+    pay.connectMillis = 500;
+    group.ask(app.command("ann", calls(1, 3)));
+    group.ask(app.command("bob", calls(3, 5)));
+    assertThat(pay.sent).hasSize(5);
+    app.run(Transaction::purge);
+    group.runSeconds(5);
+
+    assertThat(pay.calls).containsExactly("0", "3", "4");
+    assertThat(count(Event.EFFECT_WITHDRAWN)).isEqualTo(2);
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(2);
+  }
+
+  @Test
+  void aHandlerThatFailsTakesNoOtherSlotWithIt() {
+    List<String> broken = new ArrayList<>(List.of("2"));
+    app.onOutcome =
+        (_, outcome) -> {
+          if (broken.remove(outcome.context())) {
+            throw new IllegalStateException("broken");
+          }
+          handled.add(outcome.context());
+        };
+    group.ask(app.command(calls(1, 5)));
+    group.runSeconds(10);
+
+    assertThat(handled).containsExactly("1", "3", "4", "2");
+    assertThat(pay.calls).isEqualTo(numbers(0, 5));
+    assertThat(count(Event.SLOT_PROMOTED)).isOne();
+  }
+
+  @Test
+  void aClientThatWaitsForItsEffectsWaitsForSlots() {
+    GroupRequest.Command it = app.command(calls(1, 3));
+    CompletableFuture<GroupReply> reply =
+        group.submit(TestGroup.command(it.idempotencyKey(), it.name(), "1", 60_000));
+    group.runSeconds(1);
+    assertThat(reply).isNotDone();
+
+    group.runSeconds(2);
+    assertThat(reply).isDone();
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(2);
+  }
+
+  @Test
+  void slotsKeepToTheConcurrency() {
+    emitInOneTurn(1, 1601);
+    group.runSeconds(1);
+    assertThat(pay.calls.size()).isBetween(875, 1000);
+
+    group.runSeconds(10);
+    assertThat(handled).containsExactlyInAnyOrderElementsOf(numbers(1, 1601));
+    assertThat(count(Event.SLOT_CLOSED)).isEqualTo(874);
+  }
+}
