@@ -1,5 +1,6 @@
 package dev.semel.simulator;
 
+import dev.semel.simulator.check.TrueCounts;
 import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.read.HistoryReader;
@@ -350,6 +351,7 @@ count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
         cluster.machines().forEach(m -> world.trace(() -> m + " " + Cluster.statusOf(m)));
         throw new Violation(rule, String.join("; ", left));
       }
+      TrueCounts.check(primaries());
       for (long untilNanos = world.now() + POLL_NANOS; world.now() < untilNanos; ) {
         world.step();
         history.throwIfViolated();
