@@ -122,7 +122,7 @@ final class QueueDriver {
 
   /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
   void onProgress(long nowNanos) {
-    if (slots.unsent() > 0 && !unfinished) {
+    if (!unfinished) {
       straight.dispatch(nowNanos, maySendAt);
     }
     if (unfinished) {
@@ -221,7 +221,7 @@ final class QueueDriver {
 
   boolean needsPromptTicks() {
     return unfinished
-        || straight.hasCommitted()
+        || straight.isLate()
         || ready.hasCommitted()
         || dispatcher.isMarking()
         || dispatcher.spooled() > 0;

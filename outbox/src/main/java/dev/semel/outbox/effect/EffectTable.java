@@ -65,13 +65,13 @@ public final class EffectTable {
 
   /** In order of sequence: the slots that are picked, and every other effect. */
   public Stream<OpenEffect> effects(Predicate<Slot> isPicked) {
-    slots.all().filter(isPicked).toList().forEach(slot -> slots.promote(slot.sequence()));
+    slots.promote(isPicked);
     return wholeEffects();
   }
 
   /** Gives the command of each effect that is not a kept refusal. */
   public void forEachCommandId(LongConsumer action) {
-    slots.forEach(slot -> action.accept(slot.commandId()));
+    slots.forEachCommandId(action);
     wholeEffects().filter(it -> !it.isKeptRefusal()).forEach(it -> action.accept(it.commandId));
   }
 

@@ -6,14 +6,11 @@ import dev.semel.base.Invariant;
 import dev.semel.format.effect.ServiceAnswer;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.primary.port.CallRun;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * #close} after a success, and else only by one of the {@code promote} methods.
  */
 public final class SlotTable {
-  private static final int PAGE_SIZE = 64;
-
   /** Makes whole effects of slots that have just left the table. */
   public interface Door {
     /** They are in order of sequence. */
@@ -34,22 +29,10 @@ public final class SlotTable {
     void onAnswered(Slot slot, boolean isTaken);
   }
 
-  private static final class Page {
-    final @Nullable Slot[] slots = new Slot[PAGE_SIZE];
-
-    /** A bit for each place that holds a slot. */
-    long used;
-  }
-
   private final OpenCommands commands;
   private final MemoryShare memory;
 
-  /** In order of sequence. Only the last may be empty. */
-  private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
-
-  private Page lastPage = new Page();
-  private long lastPageNumber = -1;
-
+  private final SlotPages pages = new SlotPages();
   private final ArrayDeque<SlotRun> unsentRuns = new ArrayDeque<>();
 
   /** The answered slots whose handlers have not been given them, oldest first. */
@@ -82,50 +65,28 @@ public final class SlotTable {
   }
 
   public @Nullable Slot get(long sequence) {
-    Page page = pageOf(sequence);
-    return page == null ? null : page.slots[placeOf(sequence)];
-  }
-
-  /** In order of sequence. */
-  public Stream<Slot> all() {
-    return pages.values().stream()
-        .flatMap(page -> Arrays.stream(page.slots).filter(Objects::nonNull));
+    return pages.get(sequence);
   }
 
   void addSequencesTo(RangeList open) {
-    for (Long2ObjectLinkedOpenHashMap.Entry<Page> page : pages.long2ObjectEntrySet()) {
-      for (long left = page.getValue().used; left != 0; left &= left - 1) {
-        open.add(page.getLongKey() * PAGE_SIZE + Long.numberOfTrailingZeros(left));
-      }
-    }
+    pages.forEachSequence(open::add);
   }
 
   /** The command of the first slot. A later slot may belong to an earlier command. */
   long firstCommandId() {
-    for (Page page : pages.values()) {
-      if (page.used != 0) {
-        return requireNonNull(page.slots[Long.numberOfTrailingZeros(page.used)]).commandId();
-      }
-    }
-    return Long.MAX_VALUE;
+    Slot first = pages.first();
+    return first == null ? Long.MAX_VALUE : first.commandId();
   }
 
   long leastCommandIdWithHandler() {
-    long least = Long.MAX_VALUE;
-    for (Page page : pages.values()) {
-      for (Slot slot : page.slots) {
-        least = slot != null && slot.hasHandler() ? Math.min(least, slot.commandId()) : least;
-      }
-    }
-    return least;
+    long[] least = {Long.MAX_VALUE};
+    pages.forEach(
+        slot -> least[0] = Math.min(least[0], slot.hasHandler() ? slot.commandId() : least[0]));
+    return least[0];
   }
 
-  void forEach(Consumer<Slot> action) {
-    for (Page page : pages.values()) {
-      for (long left = page.used; left != 0; left &= left - 1) {
-        action.accept(requireNonNull(page.slots[Long.numberOfTrailingZeros(left)]));
-      }
-    }
+  void forEachCommandId(LongConsumer action) {
+    pages.forEach(slot -> action.accept(slot.commandId()));
   }
 
   public @Nullable SlotRun firstUnsentRun() {
@@ -142,18 +103,7 @@ public final class SlotTable {
 
   /** Adds a slot of the last run. */
   public void add(Slot slot) {
-    long number = slot.sequence() / PAGE_SIZE;
-    if (number != lastPageNumber) {
-      if (lastPage.used == 0) {
-        pages.remove(lastPageNumber);
-      } else {
-        lastPage = new Page();
-      }
-      lastPageNumber = number;
-      pages.put(number, lastPage);
-    }
-    lastPage.slots[placeOf(slot.sequence())] = slot;
-    lastPage.used |= 1L << placeOf(slot.sequence());
+    pages.add(slot);
     unsent++;
     slot.run.bytes += slot.bytes;
     memory.add(slot.bytes);
@@ -224,6 +174,12 @@ public final class SlotTable {
     }
   }
 
+  void promote(Predicate<Slot> isPicked) {
+    List<Slot> all = new ArrayList<>();
+    pages.forEach(all::add);
+    all.stream().filter(isPicked).forEach(slot -> promote(slot.sequence()));
+  }
+
   public void promoteUnsent() {
     if (unsent > 0) {
       List<Slot> slots = new ArrayList<>(unsent);
@@ -248,14 +204,7 @@ public final class SlotTable {
   }
 
   private boolean remove(Slot slot) {
-    Page page = requireNonNull(pageOf(slot.sequence()));
-    int place = placeOf(slot.sequence());
-    Invariant.check((page.used >>> place & 1) != 0, "a slot leaves once");
-    page.slots[place] = null;
-    page.used &= ~(1L << place);
-    if (page.used == 0 && slot.sequence() / PAGE_SIZE != lastPageNumber) {
-      pages.remove(slot.sequence() / PAGE_SIZE);
-    }
+    pages.remove(slot.sequence());
     memory.add(-slot.bytes);
     if (slot.isAnswered()) {
       memory.addAnswer(-slot.answer().body().length);
@@ -264,14 +213,5 @@ public final class SlotTable {
       memory.addActive(-slot.bytes);
     }
     return commands.remove(slot.commandId());
-  }
-
-  private @Nullable Page pageOf(long sequence) {
-    long number = sequence / PAGE_SIZE;
-    return number == lastPageNumber ? lastPage : pages.get(number);
-  }
-
-  private static int placeOf(long sequence) {
-    return (int) (sequence % PAGE_SIZE);
   }
 }

@@ -25,6 +25,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class StraightPath implements Dispatcher.Successes {
   /** A run is sent at once, so this bounds how far it can exceed a limit of time or memory. */
   private static final int LONGEST_RUN = 64;
+
+  /** A run ordinarily waits for one turn of its loop, which is shorter than this. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final PrimaryPorts ports;
   private final DecisionLog log;
@@ -58,6 +62,7 @@ public final class StraightPath implements Dispatcher.Successes {
   private boolean cutShort;
 
   private long cutShortNanos;
+  private boolean isLate;
 
   public StraightPath(
       PrimaryPorts ports,
@@ -144,7 +149,7 @@ public final class StraightPath implements Dispatcher.Successes {
   }
 
   /** Whether a run has committed, and waits for its calls. */
-  public boolean hasCommitted() {
+  private boolean hasCommitted() {
     SlotRun run = slots.firstUnsentRun();
     return run != null && log.mayLeave(run.sample.op());
   }
@@ -158,6 +163,7 @@ public final class StraightPath implements Dispatcher.Successes {
       if (!ports.mayCall() || (!isFirst && ports.nanos() - nowNanos > Dispatcher.SLICE_NANOS)) {
         cutShortNanos = cutShort ? cutShortNanos : nowNanos;
         cutShort = true;
+        isLate = nowNanos - cutShortNanos > LATE_NANOS;
         ports.requestCalls();
         return;
       }
@@ -173,6 +179,7 @@ public final class StraightPath implements Dispatcher.Successes {
       }
     }
     cutShort = false;
+    isLate = false;
   }
 
   private void send(SlotRun run) {
@@ -188,6 +195,13 @@ public final class StraightPath implements Dispatcher.Successes {
   public long freshNanos(long nowNanos) {
     SlotRun run = slots.firstUnsentRun();
     return run != null && hasCommitted() ? nowNanos - run.sample.dueNanos() : 0;
+  }
+
+  /**
+   * Whether a slot has waited for its turn so long that {@link #behindNanos} is worth following.
+   */
+  public boolean isLate() {
+    return isLate;
   }
 
   /** For how long a slot has waited only because the loop had no time to call. */

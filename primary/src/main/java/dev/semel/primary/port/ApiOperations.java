@@ -89,6 +89,12 @@ public record ApiOperations(String method, String basePath, List<Operation> repe
     return bytes.toString(UTF_8);
   }
 
+  /** Whether a call with the default method may be repeated, whatever its path. */
+  @SuppressWarnings("ReferenceEquality") // Only saves time.
+  boolean areAllRepeatable() {
+    return repeatable == ALL_REPEATABLE.repeatable;
+  }
+
   /** The same API, reached by this default method and below this path. */
   public ApiOperations at(String otherMethod, String otherBasePath) {
     return new ApiOperations(otherMethod, otherBasePath, repeatable);

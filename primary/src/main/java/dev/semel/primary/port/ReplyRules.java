@@ -260,7 +260,8 @@ public record ReplyRules(
 
   /** Whether the provider would act no second time for a repeat of this call under its key. */
   public boolean allowsRepeat(String path, @Nullable Shape shape) {
-    return operations.new Request(path, shape, NO_BODY).isAnyOf(operations.repeatable());
+    return (shape == null && operations.areAllRepeatable())
+        || operations.new Request(path, shape, NO_BODY).isAnyOf(operations.repeatable());
   }
 
   /** Whether {@link #read} gives {@code DONE}. The row is cold, so it is read only if need be. */

@@ -43,6 +43,10 @@ final class DestinationClient {
   private final AsciiString store;
   private boolean triedToFence;
 
+  /** Nothing reads it. A short loop fills the cache with a run's bodies, and its misses overlap. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   // What effects' calls share, and the lease and the configured headers that it was made from.
   private EffectExchange.@Nullable Head head;
   private @Nullable ReceiverTime headLease;
@@ -80,6 +84,9 @@ final class DestinationClient {
 
   void sendRun(EffectCall first, CallRun run, CallListener listener) {
     EffectExchange.Head shared = head(first);
+    for (int i = 0; i < run.size(); i++) {
+      touched += run.body(i).length;
+    }
     for (int i = 0; i < run.size(); i++) {
       String target = target(run.path(i));
       effectClient.send(
