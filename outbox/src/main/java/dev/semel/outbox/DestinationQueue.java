@@ -10,11 +10,11 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Nonce;
 import dev.semel.format.entry.AppliedDestination;
 import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.AnsweredCall;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.effect.Slot;
@@ -210,7 +210,7 @@ public final class DestinationQueue {
   }
 
   /** The effect in memory of an outcome that has been taken, and not closed. */
-  OpenEffect effectOf(Outcome outcome) {
+  OpenEffect effectOf(AnsweredCall outcome) {
     return Objects.requireNonNull(table.get(outcome.sequence()));
   }
 

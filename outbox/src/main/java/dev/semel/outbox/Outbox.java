@@ -6,10 +6,10 @@ import dev.semel.format.entry.GroupMetadata;
 import dev.semel.format.entry.RestoreDoubts;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.HeldNames;
+import dev.semel.outbox.effect.AnsweredCall;
 import dev.semel.outbox.effect.NamedEffects;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.Slot;
 import dev.semel.outbox.limit.DestinationLimits;
 import dev.semel.outbox.limit.RateBroker;
@@ -213,12 +213,12 @@ public final class Outbox {
     return destinations.numbered(effect.destination());
   }
 
-  public DestinationQueue queueOf(Outcome outcome) {
+  public DestinationQueue queueOf(AnsweredCall outcome) {
     return destinations.numbered(outcome.destination());
   }
 
   /** The whole effect of an outcome that has been taken, and cannot simply be closed. */
-  public OpenEffect effectOf(Outcome outcome) {
+  public OpenEffect effectOf(AnsweredCall outcome) {
     return queueOf(outcome).effectOf(outcome);
   }
 
@@ -269,8 +269,8 @@ public final class Outbox {
   }
 
   /** Some of the effects with handlers that {@link #takeOutcome} is about to return. */
-  public List<Outcome> nextOutcomes(int most) {
-    List<Outcome> effects = new ArrayList<>();
+  public List<AnsweredCall> nextOutcomes(int most) {
+    List<AnsweredCall> effects = new ArrayList<>();
     for (DestinationQueue queue : busy.list()) {
       queue.acknowledgements().addFreshTo(effects, most);
     }
@@ -281,16 +281,17 @@ public final class Outbox {
    * An effect that has its answer, or null. The caller must close it, postpone it or queue it
    * again. Handlers that have not run yet go before retries.
    */
-  public @Nullable Outcome takeOutcome() {
-    Outcome outcome = takeInTurn(Acknowledgements::take);
+  public @Nullable AnsweredCall takeOutcome() {
+    AnsweredCall outcome = takeInTurn(Acknowledgements::take);
     return outcome != null ? outcome : takeInTurn(Acknowledgements::takeRetry);
   }
 
-  private @Nullable Outcome takeInTurn(Function<Acknowledgements, @Nullable Outcome> take) {
+  private @Nullable AnsweredCall takeInTurn(
+      Function<Acknowledgements, @Nullable AnsweredCall> take) {
     List<DestinationQueue> some = busy.list();
     for (int i = 0; i < some.size(); i++, turn++) {
       turn = turn < some.size() ? turn : 0;
-      Outcome effect = take.apply(some.get(turn).acknowledgements());
+      AnsweredCall effect = take.apply(some.get(turn).acknowledgements());
       if (effect != null) {
         return effect;
       }
@@ -331,7 +332,7 @@ public final class Outbox {
    * Decides an effect's acknowledgement, in the same entry as what its handler has just decided.
    * Returns whether a client may be waiting for just this effect.
    */
-  public boolean close(Outcome outcome) {
+  public boolean close(AnsweredCall outcome) {
     return queueOf(outcome).driver().close(outcome);
   }
 

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.format.destination.Hold.Scope;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.HeldNames;
+import dev.semel.outbox.effect.AnsweredCall;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.Slot;
 import dev.semel.outbox.effect.SlotTable;
 import dev.semel.outbox.limit.CallPermits;
@@ -318,7 +318,7 @@ final class QueueDriver {
   }
 
   /** The same for an outcome that has been taken. */
-  boolean close(Outcome outcome) {
+  boolean close(AnsweredCall outcome) {
     if (!(outcome instanceof Slot slot && slots.isTaken(slot))) {
       return close(requireNonNull(table.get(outcome.sequence())));
     } else if (slot.holdsName) {

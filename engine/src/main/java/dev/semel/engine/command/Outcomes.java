@@ -11,7 +11,7 @@ import dev.semel.outbox.Outbox;
 import dev.semel.outbox.close.HeldNames;
 import dev.semel.outbox.effect.LiveChain;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.Outcome;
+import dev.semel.outbox.effect.AnsweredCall;
 import dev.semel.outbox.effect.Stage;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
@@ -77,7 +77,7 @@ final class Outcomes {
   }
 
   private void runEach(BooleanSupplier hasTime) {
-    for (Outcome outcome; log.hasRoom() && (outcome = outbox.takeOutcome()) != null; ) {
+    for (AnsweredCall outcome; log.hasRoom() && (outcome = outbox.takeOutcome()) != null; ) {
       if (outcome.hasHandler()) {
         run(outcome, new Restarts());
       } else {
@@ -99,21 +99,21 @@ final class Outcomes {
    * about eight misses. A short loop here follows one link of every chain, so its misses overlap.
    */
   private void readAhead() {
-    List<Outcome> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
+    List<AnsweredCall> effects = outbox.nextOutcomes(MOST_READ_AHEAD);
     long sum = 0;
-    for (Outcome effect : effects) {
+    for (AnsweredCall effect : effects) {
       LiveChain chain = effect.chain();
       sum += effect.row().commandId() + effect.rowHashes().length;
       sum += chain == null ? 0 : chain.waitingHandlers();
     }
-    for (Outcome effect : effects) {
+    for (AnsweredCall effect : effects) {
       sum += effect.row().appKey().prefix().length + effect.row().intent().context().length();
       sum += effect.row().fields().encodedBytes();
     }
-    for (Outcome effect : effects) {
+    for (AnsweredCall effect : effects) {
       sum += effect.row().appKey().key().length() + pending.touch(effect.rowHashes(), false);
     }
-    for (Outcome effect : effects) {
+    for (AnsweredCall effect : effects) {
       sum += pending.touch(effect.rowHashes(), true);
     }
     readAheadSum = sum;
@@ -135,7 +135,7 @@ final class Outcomes {
                     : ""));
   }
 
-  private void run(Outcome outcome, Restarts restarts) {
+  private void run(AnsweredCall outcome, Restarts restarts) {
     OfCall run = new OfCall(outcome, restarts);
     if (!purges.orphans(outcome.row())) {
       run.start(runner, apps, twins, outcome.answer(), false, restarts);
@@ -148,10 +148,10 @@ final class Outcomes {
   }
 
   private final class OfCall extends OutcomeRun {
-    private final Outcome outcome;
+    private final AnsweredCall outcome;
     private final Restarts restarts;
 
-    OfCall(Outcome outcome, Restarts restarts) {
+    OfCall(AnsweredCall outcome, Restarts restarts) {
       super(outcome.row(), outcome.chain(), failures);
       this.outcome = outcome;
       this.restarts = restarts;
@@ -189,13 +189,13 @@ final class Outcomes {
     if (effect.stage() == Stage.CLOSED) {
       return; // An operator has discarded it.
     } else if (log.hasRoom() && turn.isUnderWay()) {
-      run(Outcome.of(effect), restarts);
+      run(AnsweredCall.of(effect), restarts);
     } else {
       outbox.putBack(effect);
     }
   }
 
-  private void close(Outcome outcome) {
+  private void close(AnsweredCall outcome) {
     if (outbox.close(outcome)) {
       settlements.check(outcome.commandId());
     }

@@ -1,8 +1,8 @@
 package dev.semel.host.loop;
 
-import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;

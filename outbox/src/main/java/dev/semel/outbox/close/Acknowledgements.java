@@ -2,9 +2,9 @@ package dev.semel.outbox.close;
 
 import dev.semel.format.destination.Sequences;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.outbox.effect.AnsweredCall;
 import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
-import dev.semel.outbox.effect.Outcome;
 import dev.semel.outbox.effect.ProgressLog;
 import dev.semel.outbox.effect.Slot;
 import dev.semel.outbox.effect.SlotTable;
@@ -184,13 +184,13 @@ public final class Acknowledgements {
   }
 
   /** Adds the new answers that have handlers to a list, until it is this long. */
-  public void addFreshTo(List<Outcome> effects, int most) {
+  public void addFreshTo(List<AnsweredCall> effects, int most) {
     if (logged.isEmpty()) {
       Iterator<OpenEffect> all = fresh.iterator();
       for (int left = most - effects.size(); left > 0 && all.hasNext(); left--) {
         OpenEffect effect = all.next();
         if (effect.hasHandler) {
-          effects.add(Outcome.of(effect));
+          effects.add(AnsweredCall.of(effect));
         }
       }
       Iterator<Slot> rest = slots.waiting().iterator();
@@ -225,7 +225,7 @@ public final class Acknowledgements {
   }
 
   /** Removes a new and a logged answer in turn, if there is one, or now and then a retry. */
-  public @Nullable Outcome take() {
+  public @Nullable AnsweredCall take() {
     passes += retries.isEmpty() ? 0 : 1;
     if (passes > (lastRetryFailed ? MOST_PASSES : 1)) {
       return takeRetry();
@@ -235,12 +235,12 @@ public final class Acknowledgements {
     }
     loggedGoesNext = !logged.isEmpty() && (freshCount() == 0 || !loggedGoesNext);
     OpenEffect effect = (loggedGoesNext ? logged : fresh).poll();
-    return effect == null ? slots.take() : Outcome.of(effect);
+    return effect == null ? slots.take() : AnsweredCall.of(effect);
   }
 
-  public @Nullable Outcome takeRetry() {
+  public @Nullable AnsweredCall takeRetry() {
     passes = 0;
-    return retries.isEmpty() ? null : Outcome.of(retries.remove());
+    return retries.isEmpty() ? null : AnsweredCall.of(retries.remove());
   }
 
   /** Removes an effect whose answer is logged from whichever queue holds it, if one does. */

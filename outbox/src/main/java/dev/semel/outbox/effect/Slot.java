@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It fits one line of the cache, and has copies of what is needed without its row.
  */
-public final class Slot implements Outcome {
+public final class Slot implements AnsweredCall {
   public final SlotRun run;
   private final long sequence;
   private final long commandId;

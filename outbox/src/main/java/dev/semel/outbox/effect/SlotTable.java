@@ -144,7 +144,7 @@ public final class SlotTable {
 
   /** Whether this is the slot that {@link #take} gave, and is still no whole effect. */
   @SuppressWarnings("ReferenceEquality")
-  public boolean isTaken(Outcome outcome) {
+  public boolean isTaken(AnsweredCall outcome) {
     return outcome == taken;
   }
 

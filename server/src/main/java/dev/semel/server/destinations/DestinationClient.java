@@ -1,12 +1,12 @@
 package dev.semel.server.destinations;
 
-import dev.semel.format.effect.Shape;
-import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.format.effect.EffectId;
+import dev.semel.format.effect.Shape;
 import dev.semel.http.Headers;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;

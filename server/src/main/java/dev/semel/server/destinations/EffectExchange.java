@@ -1,8 +1,6 @@
 package dev.semel.server.destinations;
 
 import dev.semel.format.effect.ServiceAnswer;
-import dev.semel.primary.port.CallRun;
-import java.util.Arrays;
 import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
@@ -11,13 +9,13 @@ import dev.semel.http.client.ContentCoding;
 import dev.semel.http.client.Exchange;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.CallStop;
-import dev.semel.primary.port.Deadline;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.SpoolFile;
 import io.netty.util.AsciiString;
-import java.util.function.BooleanSupplier;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One effect's call over HTTP. Like an {@link HttpAttempt}, it gives exactly one result. */
@@ -109,13 +107,16 @@ class EffectExchange extends Exchange {
   /** Takes a plain success without copying its headers. Any other reply is read in full. */
   @Override
   protected boolean onWhole(int status, Headers fields, byte[] bytes, int offset, int length) {
-    if (status / 100 != 2 || length > ServiceAnswer.MAX_BODY_BYTES || ContentCoding.mayBeEncoded(fields)) {
+    if (status / 100 != 2
+        || length > ServiceAnswer.MAX_BODY_BYTES
+        || ContentCoding.mayBeEncoded(fields)) {
       return false;
     }
     boolean isFenced = idempotencyKey == null;
     if (isFenced
         ? !FencedMessages.isAccepted(fields, head.idPrefix, sequence)
-        : !(length > 0 && head.settings.destination.replies().ignoresHeadersOfSuccess(bytes[offset]))) {
+        : !(length > 0
+            && head.settings.destination.replies().ignoresHeadersOfSuccess(bytes[offset]))) {
       return false;
     }
     byte[] body = length == 0 ? Body.EMPTY : Arrays.copyOfRange(bytes, offset, offset + length);
@@ -180,8 +181,7 @@ class EffectExchange extends Exchange {
 
   private Result.OfSend read(HttpResponse response) {
     return idempotencyKey == null
-        ? FencedMessages.effectReply(
-            response, head.idPrefix, sequence, head.reservations)
+        ? FencedMessages.effectReply(response, head.idPrefix, sequence, head.reservations)
         : new Result.Response(
             response.status(),
             response.headers()::getAll,

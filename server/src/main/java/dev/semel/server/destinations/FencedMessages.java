@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** The sender's half of docs/fenced-protocol.md: what its requests say and its replies mean. */
 final class FencedMessages {

@@ -1,9 +1,9 @@
 package dev.semel.server.destinations;
 
-import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.http.client.HttpClient;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;

@@ -105,8 +105,6 @@ final class ShapedExchange extends EffectExchange {
           && !endpoint.settings.destination.honoursKey(call.path(), call.shape());
     }
 
-    
-
     /**
      * Why this node cannot make the call now, or null. Its cluster file may allow less than that of
      * the node which logged the call.

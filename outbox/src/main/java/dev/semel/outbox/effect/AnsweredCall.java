@@ -5,7 +5,7 @@ import dev.semel.format.effect.ServiceAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** An answered effect, with all that its handler needs. */
-public interface Outcome {
+public interface AnsweredCall {
   /** The number of its destination. */
   int destination();
 
@@ -26,7 +26,7 @@ public interface Outcome {
   @Nullable LiveChain chain();
 
   /** The effect must be in the handling stage. */
-  static Outcome of(OpenEffect effect) {
+  static AnsweredCall of(OpenEffect effect) {
     record OfEffect(
         int destination,
         long sequence,
@@ -36,7 +36,7 @@ public interface Outcome {
         ServiceAnswer answer,
         int[] rowHashes,
         @Nullable LiveChain chain)
-        implements Outcome {}
+        implements AnsweredCall {}
 
     return new OfEffect(
         effect.destination(),
