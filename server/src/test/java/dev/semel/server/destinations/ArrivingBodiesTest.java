@@ -106,7 +106,7 @@ class ArrivingBodiesTest {
     List<Result.OfSend> results = new ArrayList<>();
     for (int i = 0; i < 30; i++) {
       var call = new EffectCall.ThirdParty(i, "/", new byte[0], "key", () -> false);
-      new EffectExchange(head, "/", call, (_, result) -> results.add(result))
+      new EffectExchange(head, "POST", "/", call, true, (_, result) -> results.add(result))
           .onResponse(
               new HttpResponse(201, Headers.of("content-encoding", "gzip"), gzip.toByteArray()));
     }

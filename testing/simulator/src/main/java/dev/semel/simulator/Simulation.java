@@ -1,6 +1,5 @@
 package dev.semel.simulator;
 
-import dev.semel.simulator.check.TrueCounts;
 import dev.semel.api.Application;
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.read.HistoryReader;
@@ -44,6 +43,7 @@ import dev.semel.simulator.check.RestoreNoticed;
 import dev.semel.simulator.check.StartsInTime;
 import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TimersFire;
+import dev.semel.simulator.check.TrueCounts;
 import dev.semel.simulator.check.TrueFeed;
 import dev.semel.simulator.check.TrueOutcomes;
 import dev.semel.simulator.check.TrueVerdicts;
@@ -111,9 +111,9 @@ public final class Simulation {
   private final JarOperator deployer;
   private final Nemesis nemesis;
 
-  private Simulation(World world, boolean archives, boolean atWorker) {
+  private Simulation(World world, ClusterShape shape, boolean archives, boolean atWorker) {
     this.world = world;
-    ClusterShape shape = ClusterShape.draw(world.prng());
+
     world.trace(shape::toString);
     Catalogues catalogues = new Catalogues();
     history = new History(world);
@@ -211,19 +211,26 @@ public final class Simulation {
   /**
    * Runs a seed. Every fourth has {@link Disasters} or a {@link RestoreRun} of messages as well,
    * and every sixteenth a {@link PacingRun}, and as many a {@link PurgeRun}. Every eighth has a
-   * {@link OnceRun}. Another sixteenth has one of the runs of the package {@code scale}. Three in
-   * 32 also have a run whose handlers are in a {@link FakeWorker}. The trace, if there is one, gets
-   * a line for each thing that happens.
+   * {@link OnceRun}, and as many a run with ample limits. Another sixteenth has one of the runs of
+   * the package {@code scale}. Three in 32 also have a run whose handlers are in a {@link
+   * FakeWorker}. The trace, if there is one, gets a line for each thing that happens.
    */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
     World restores = new World(seed, trace);
     Violation violation = null;
     try {
-      new Simulation(world, seed % 3 == 0, false).play();
+      new Simulation(world, ClusterShape.draw(world.prng()), seed % 3 == 0, false).play();
+      if (seed % 8 == 7) {
+        World ample = new World(seed, trace);
+        ClusterShape shape = ClusterShape.draw(ample.prng()).withAmpleLimits();
+        new Simulation(ample, shape, seed % 3 == 0, false).play();
+        world.absorb(ample.digest());
+        world.coverage().addAll(ample.coverage());
+      }
       if (seed % 16 == 6) {
         World remote = new World(seed, trace);
-        new Simulation(remote, seed % 3 == 0, true).play();
+        new Simulation(remote, ClusterShape.draw(remote.prng()), seed % 3 == 0, true).play();
         world.absorb(remote.digest());
       } else if (seed % 16 == 10) {
         World purges = new World(seed, trace);
@@ -298,8 +305,8 @@ public final class Simulation {
     }
     count(Rare.ANSWER_LOGGED_BEFORE_ITS_HANDLER, Counters.Event.ANSWER_LOGGED);
     count(Rare.SLOT_CLOSED, Counters.Event.SLOT_CLOSED);
-count(Rare.SLOT_PROMOTED, Counters.Event.SLOT_PROMOTED);
-count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
+    count(Rare.SLOT_PROMOTED, Counters.Event.SLOT_PROMOTED);
+    count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
     count(Rare.EFFECT_RECOVERED_FROM_RECEIVER, Counters.Event.EFFECT_RECOVERED);
   }
 

@@ -3,9 +3,9 @@ package dev.semel.lab.faults;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.semel.primary.port.CallRun;
 import dev.semel.format.Range;
 import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.CallRun;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;

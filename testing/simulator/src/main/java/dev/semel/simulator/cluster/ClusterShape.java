@@ -55,6 +55,24 @@ public record ClusterShape(
             .toList());
   }
 
+  /** The same with limits that calls seldom meet, so that most of them begin as slots. */
+  public ClusterShape withAmpleLimits() {
+    return new ClusterShape(
+        nodes,
+        groups,
+        loops,
+        moveGapNanos,
+        networkNanos,
+        syncNanos,
+        missChance,
+        host,
+        store,
+        Limits.DEFAULT.withIdempotencyRetention(limits.idempotencyRetention()),
+        destinations.stream()
+            .map(it -> it.withConcurrency(1000).withCallsPerSecond(Destination.UNLIMITED))
+            .toList());
+  }
+
   public int groupSize() {
     return Math.min(5, nodes);
   }
