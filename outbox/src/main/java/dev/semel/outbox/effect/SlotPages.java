@@ -26,13 +26,13 @@ final class SlotPages {
   private long last;
 
   @Nullable Slot get(long sequence) {
-    long number = sequence / PAGE_SIZE;
+    long number = pageOf(sequence);
     Slot[] page = number < first || number > last ? null : ring[indexOf(number)];
     return page == null ? null : page[placeOf(sequence)];
   }
 
   void add(Slot slot) {
-    long number = slot.sequence() / PAGE_SIZE;
+    long number = pageOf(slot.sequence());
     if (number != last) {
       beginPage(number);
     }
@@ -71,7 +71,7 @@ final class SlotPages {
   }
 
   void remove(long sequence) {
-    long number = sequence / PAGE_SIZE;
+    long number = pageOf(sequence);
     int index = indexOf(number);
     long bit = 1L << placeOf(sequence);
     Invariant.check((used[index] & bit) != 0, "a slot leaves once");
@@ -107,6 +107,10 @@ final class SlotPages {
 
   private int indexOf(long number) {
     return (int) number & (ring.length - 1);
+  }
+
+  private static long pageOf(long sequence) {
+    return Math.floorDiv(sequence, PAGE_SIZE);
   }
 
   private static int placeOf(long sequence) {
