@@ -1,6 +1,6 @@
 # A call as two objects
 
-Status: in force.
+Status: partly replaced by [A straight path for calls that succeed](../effects/straight-path.md).
 
 ## The problem
 
