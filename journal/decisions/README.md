@@ -70,6 +70,7 @@
 | [A limit treats all calls alike](effects/all-calls-alike.md) | in force |
 | [A refusal that waits for a release is in the log, and becomes the outcome](effects/held-refusals.md) | in force |
 | [A reply is final only if it is listed for its operation](effects/final-only-if-listed.md) | in force |
+| [A straight path for calls that succeed](effects/straight-path.md) | in force |
 | [An action belongs to one key, and is emitted once](effects/emitting-an-action-once.md) | in force |
 | [An answer is logged even if its handler cannot run yet](effects/logged-answers.md) | in force |
 | [Answers go to a spool, and calls reserve nothing](effects/spooled-answers.md) | in force |
@@ -124,7 +125,6 @@
 
 | Page | Status |
 |---|---|
-| [A call as two objects](network/a-call-as-two-objects.md) | in force |
 | [Calls on a beat](network/calls-on-a-beat.md) | in force |
 | [Faults at the edge of HTTP](network/faults-at-the-edge-of-http.md) | in force |
 | [Fenced calls from a prepared head](network/prepared-calls.md) | in force |
@@ -135,6 +135,7 @@
 | [Retries that cannot multiply the load](network/client-retries.md) | in force |
 | [TLS files are read again, by one watch](network/tls-files-are-read-again.md) | in force |
 | [TLS in one array](network/tls-in-one-array.md) | in force |
+| [A call as two objects](network/a-call-as-two-objects.md) | partly replaced |
 | [One lean HTTP layer](network/http.md) | partly replaced |
 | [Calls as slots](network/calls-as-slots.md) | replaced |
 | [One write a turn for a third party's calls](network/one-write-a-turn.md) | replaced |

@@ -27,7 +27,10 @@ final class SlotPages {
 
   @Nullable Slot get(long sequence) {
     long number = pageOf(sequence);
-    Slot[] page = number < first || number > last ? null : ring[indexOf(number)];
+    if (number < first || number > last) {
+      return null;
+    }
+    @Nullable Slot[] page = ring[indexOf(number)];
     return page == null ? null : page[placeOf(sequence)];
   }
 
@@ -40,7 +43,7 @@ final class SlotPages {
     if (ring[index] == null) {
       ring[index] = new Slot[PAGE_SIZE];
     }
-    ring[index][placeOf(slot.sequence())] = slot;
+    requireNonNull(ring[index])[placeOf(slot.sequence())] = slot;
     used[index] |= 1L << placeOf(slot.sequence());
   }
 
@@ -60,7 +63,7 @@ final class SlotPages {
   }
 
   private void resize(int length) {
-    Slot[][] nextRing = new Slot[length][];
+    @Nullable Slot[] @Nullable [] nextRing = new Slot[length][];
     long[] nextUsed = new long[length];
     for (long number = first; number <= last; number++) {
       nextRing[(int) (number % length)] = ring[indexOf(number)];

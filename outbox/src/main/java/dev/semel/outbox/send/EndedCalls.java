@@ -51,7 +51,7 @@ public final class EndedCalls {
     }
     List<Ended> all = ended;
     ended = new ArrayList<>(Math.min(all.size(), WORTH_AN_ENTRY));
-    Slot[] slots = new Slot[all.size()];
+    @Nullable Slot[] slots = new Slot[all.size()];
     for (int i = 0; i < slots.length; i++) {
       slots[i] = all.get(i).caller.slotOf(all.get(i).sequence);
     }
