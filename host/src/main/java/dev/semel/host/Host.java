@@ -35,6 +35,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.StateStore;
+import dev.semel.storage.Trickle;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.MessageCodec;
@@ -99,7 +100,7 @@ public final class Host implements AutoCloseable {
     }
     writers =
         new CheckpointWriters(
-            lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), settings);
+            lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), new Trickle(log.shared()), settings);
     TimedTasks reads = new TimedTasks(lifecycle.bind(ports.readers()), ports.log().nanoTime());
     rollbackDetector =
         new RollbackDetector(

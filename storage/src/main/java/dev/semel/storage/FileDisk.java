@@ -146,7 +146,24 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void write(String name, long offset, byte[] bytes, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
+    Trickle trickle = Trickle.ofTask();
+    if (trickle == null) {
+      write(name, offset, ByteBuffer.wrap(bytes, 0, length));
+      return;
+    }
+    for (int at = 0, piece; at < length; at += piece) {
+      // Pieces end where pages do, so that none is written twice.
+      piece = (int) Math.min(length - at, Trickle.PIECE_BYTES - (offset + at) % Trickle.PIECE_BYTES);
+      trickle.await(piece);
+      write(name, offset, ByteBuffer.wrap(bytes, at, piece));
+      if (at + piece < length) {
+        PageCache.startWriting(folder.resolve(name), offset + at, piece);
+      }
+    }
+  }
+
+  /** The start of the buffer's array stands at this offset of the file. */
+  private void write(String name, long offset, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
       use(name, file -> file.write(buffer, offset + buffer.position()));
     }

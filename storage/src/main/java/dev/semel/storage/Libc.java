@@ -20,6 +20,8 @@ final class Libc {
           FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
   static final MethodHandle POSIX_FADVISE =
       link("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  static final MethodHandle SYNC_FILE_RANGE =
+      link("sync_file_range", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private Libc() {}
 

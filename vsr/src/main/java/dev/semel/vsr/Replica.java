@@ -190,7 +190,7 @@ public final class Replica {
     roles.advance();
   }
 
-  /** The store has durably reached a checkpoint made from this replica's own log. */
+  /** The store has reached a checkpoint made from this replica's own log. */
   public void onCheckpoint(Checkpoint checkpoint) {
     Invariant.check(
         checkpoint.op() <= Math.min(log.commit(), log.durableOp()),

@@ -7,13 +7,13 @@ import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.CheckpointWriters;
+import dev.semel.host.status.Backlog;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /**
  * Moves the log's contents into the store, a round at a time, and frees the log behind them. Lives
@@ -22,9 +22,13 @@ import java.util.function.LongSupplier;
  * <p>A round notes where the log ends. Then each group writes its committed entries to the store,
  * and appends whatever else it needs to the log again. Once the store has flushed and those copies
  * are durable, nothing before the noted position is needed, so no idle or stuck group pins the log.
+ * A group frees its entries' memory at the end of its own turn.
  */
 public final class Checkpointer {
   private static final int TURNS = 5;
+
+  /** A round is spread out from one part in so many of the log that makes one due. */
+  private static final int PARTS_FOR_LARGE = 16;
 
   /** A node that was away for less has missed about what any node has yet to store. */
   private static final long LONG_ABSENCE_NANOS = HostSettings.DEFAULTS.checkpointNanos();
@@ -32,7 +36,8 @@ public final class Checkpointer {
   private record Owed(Checkpoint at, long outcomes) {}
 
   private final NodeLog log;
-  private final LongSupplier carriedOver;
+  private final Backlog backlog;
+  private final Rotation rotation;
   private final StateStore store;
   private final CheckpointWriters writers;
   private final HostSettings settings;
@@ -46,14 +51,24 @@ public final class Checkpointer {
   private long begunNanos;
   private boolean running;
 
+  /** Where the log ended when the last round began. */
+  private long begunPosition;
+
+  private long begunPlainPosition;
+
+  /** Whether that round is large enough to be spread out. */
+  private boolean isLarge;
+
+  /** As of the last tick, the time, and whether anything waits for the round. */
+  private long nowNanos;
+
+  private boolean hurries;
+
   /** The sum of the groups' commit numbers when the last round began. */
   private long storedCommits = -1;
 
   /** Each group's last op when the last round began. */
   private final Map<Integer, Long> begunOps = new HashMap<>();
-
-  /** What had been carried over when the last finished round began. */
-  private long releasedCarriedOver;
 
   /** Whether the node has caught up since its boot, and whether a round has begun since then. */
   private boolean caughtUp;
@@ -70,7 +85,8 @@ public final class Checkpointer {
 
   public Checkpointer(
       NodeLog log,
-      LongSupplier carriedOver,
+      Backlog backlog,
+      int groupCount,
       StateStore store,
       CheckpointWriters writers,
       HostSettings settings,
@@ -78,7 +94,8 @@ public final class Checkpointer {
       PositionRecorder recorder,
       Loop loop) {
     this.log = log;
-    this.carriedOver = carriedOver;
+    this.backlog = backlog;
+    rotation = new Rotation(groupCount, settings);
     this.store = store;
     this.writers = writers;
     this.settings = settings;
@@ -92,14 +109,17 @@ public final class Checkpointer {
     intervalNanos = settings.checkpointNanos() * (1 + log.identity().node() % TURNS) / TURNS;
   }
 
-  /** The plain size of the log since the last finished round began. Its entries are in memory. */
+  /**
+   * The log that no checkpoint covers yet, whose entries are in memory. A crash would bring back
+   * all that is {@linkplain #unflushedBytes unflushed}, so at least half of that counts.
+   */
   public long backlogBytes() {
-    return log.shared().plainPosition() - releasedPlainPosition;
+    return Math.max(backlog.bytes(), unflushedBytes() / 2);
   }
 
-  /** The part of the backlog that rounds have logged again, because it had not committed. */
-  public long carriedOverBytes() {
-    return carriedOver.getAsLong() - releasedCarriedOver;
+  /** The plain size of the log since the last finished round began. */
+  public long unflushedBytes() {
+    return log.shared().plainPosition() - releasedPlainPosition;
   }
 
   /** How many outcome handlers this node's groups may have to run, as of the last round. */
@@ -123,21 +143,25 @@ public final class Checkpointer {
     return storedCatchUp;
   }
 
-  public void tick(long now, List<GroupStatus> groups) {
+  /**
+   * @param isShortOfRoom whether clients may be waiting for the memory or disk that a round frees
+   */
+  public void tick(long now, List<GroupStatus> groups, boolean isShortOfRoom) {
+    nowNanos = now;
+    hurries = isShortOfRoom || !storedCatchUp;
     boolean leads = groups.stream().anyMatch(group -> group.state() == GroupStatus.State.PRIMARY);
     writers.review(now, running ? now - begunNanos : 0, backlogBytes(), leads);
+    if (hurries) {
+      writers.hurry();
+    } else {
+      writers.pace(backlog.bytes(), backlogBytes());
+    }
     boolean due =
         (now >= dueNanos || (caughtUp && !begunSinceCaughtUp)) && !isStandingStill(groups);
     if (!running && (due || wouldFreeMuch(groups))) {
-      running = true;
-      begunSinceCaughtUp = caughtUp;
-      storedCommits = commitsOf(groups);
-      groups.forEach(group -> begunOps.put(group.group(), group.op()));
-      begunNanos = now;
-      dueNanos = now + intervalNanos;
-      intervalNanos = settings.checkpointNanos();
-      runRound(log.shared().plainPosition(), log.shared().appended());
+      beginRound(groups);
     }
+    startTurns();
   }
 
   /**
@@ -146,7 +170,7 @@ public final class Checkpointer {
    */
   private boolean wouldFreeMuch(List<GroupStatus> groups) {
     long excessBytes = backlogBytes() - settings.checkpointBytes();
-    return excessBytes >= carriedOverBytes()
+    return excessBytes >= backlog.carriedOverBytes()
         || (excessBytes >= 0 && groups.stream().allMatch(this::hasCommittedWhatItCarried));
   }
 
@@ -168,21 +192,49 @@ public final class Checkpointer {
     return groups.stream().mapToLong(GroupStatus::commit).sum();
   }
 
-  private void runRound(long plainPosition, long position) {
-    long carried = carriedOver.getAsLong();
+  private void beginRound(List<GroupStatus> groups) {
+    running = true;
+    begunSinceCaughtUp = caughtUp;
+    storedCommits = commitsOf(groups);
+    groups.forEach(group -> begunOps.put(group.group(), group.op()));
+    begunNanos = nowNanos;
+    dueNanos = nowNanos + intervalNanos;
+    intervalNanos = settings.checkpointNanos();
+    isLarge = unflushedBytes() > settings.checkpointBytes() / PARTS_FOR_LARGE;
+    begunPlainPosition = log.shared().plainPosition();
+    begunPosition = log.shared().appended();
     // Written before the groups' copies, and so durable whenever those are.
     recorder.storeAll();
-    groupLoops
-        .checkpoint()
-        .thenAccept(
-            whenFlushed ->
-                writers.execute(
-                    () -> {
-                      store.flush();
-                      whenFlushed.run();
-                      owedOutcomes = countOwedOutcomes();
-                      loop.execute(() -> release(plainPosition, position, carried));
-                    }));
+    rotation.begin(nowNanos);
+    groupLoops.shrink();
+  }
+
+  private void startTurns() {
+    for (int group; (group = rotation.take(nowNanos, pace())) >= 0; ) {
+      groupLoops.checkpoint(group, () -> loop.execute(this::endTurn));
+    }
+  }
+
+  private Rotation.Pace pace() {
+    if (hurries || !isLarge) {
+      return Rotation.Pace.ALL_AT_ONCE;
+    }
+    return backlog.bytes() - backlog.carriedOverBytes() > settings.checkpointBytes()
+        ? Rotation.Pace.EARLY
+        : Rotation.Pace.EVEN;
+  }
+
+  private void endTurn() {
+    if (!rotation.end()) {
+      startTurns();
+      return;
+    }
+    writers.execute(
+        () -> {
+          store.flush();
+          owedOutcomes = countOwedOutcomes();
+          loop.execute(this::release);
+        });
   }
 
   private long countOwedOutcomes() {
@@ -194,10 +246,9 @@ public final class Checkpointer {
     return owed.values().stream().mapToLong(Owed::outcomes).sum();
   }
 
-  private void release(long plainPosition, long position, long carried) {
-    log.shared().release(position);
-    releasedPlainPosition = plainPosition;
-    releasedCarriedOver = carried;
+  private void release() {
+    log.shared().release(begunPosition);
+    releasedPlainPosition = begunPlainPosition;
     storedCatchUp = begunSinceCaughtUp;
     running = false;
   }

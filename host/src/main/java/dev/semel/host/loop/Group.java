@@ -149,7 +149,7 @@ public final class Group
     demand = new GroupDemand(firstLoop.nanoTime());
     storeQueue = new StoreQueue(writers, executor);
     checkpoints =
-        new GroupCheckpoints(number, executor, storeQueue, store, engine, cluster.carriedOverBytes);
+        new GroupCheckpoints(number, executor, storeQueue, store, engine, cluster.backlog);
     snapshotSource = snapshots.sourceFor(this, executor);
   }
 
@@ -406,9 +406,22 @@ public final class Group
 
   /**
    * Writes the committed entries to the store, and appends again whatever else this group needs
-   * from the log. The result is to be run on the loop once both are durable.
+   * from the log. It calls back once the store has the first, and the second is durable.
    */
-  CompletableFuture<Runnable> checkpoint() {
+  void checkpoint(Runnable whenDone) {
+    Runnable covered = cluster.backlog.cover(number);
+    CompletableFuture<Runnable> written = beginCheckpoint();
+    executor.afterWrites(
+        _ ->
+            written.thenAccept(
+                onStored -> {
+                  onStored.run();
+                  covered.run();
+                  whenDone.run();
+                }));
+  }
+
+  private CompletableFuture<Runnable> beginCheckpoint() {
     HostedReplica replica = held;
     Provenance latest = replica == null ? provenance : replica.replica.provenance();
     if (!latest.equals(Provenance.ORIGINAL)) {

@@ -4,7 +4,7 @@ import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.runtime.StoreQueue;
-import dev.semel.host.status.Room;
+import dev.semel.host.status.Backlog;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.log.Checkpoint;
@@ -13,7 +13,6 @@ import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 
 /** Moves one group's committed entries from the log to the store. */
@@ -23,7 +22,7 @@ record GroupCheckpoints(
     StoreQueue storeQueue,
     StateStore store,
     Engine engine,
-    LongAdder carriedOverBytes) {
+    Backlog backlog) {
   /**
    * Writes the committed entries through {@code limitOp} to the store, and appends the others to
    * the log again. The result calls {@code onStored} if there is a new checkpoint, and tells it
@@ -37,7 +36,9 @@ record GroupCheckpoints(
     for (Entry entry : log.between(cut, log.lastOp())) {
       executor.write(new Appended(number, entry, cut), _ -> {});
       if (entry.op() > log.commit()) {
-        carriedOverBytes.add(Room.plainBytesOf(entry));
+        backlog.carryOver(number, entry);
+      } else {
+        backlog.add(number, entry);
       }
     }
     executor.write(new Entered(number, replica.view(), log.commit(), log.commitView()), _ -> {});

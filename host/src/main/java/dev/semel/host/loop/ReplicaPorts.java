@@ -107,6 +107,7 @@ record ReplicaPorts(
 
   @Override
   public long store(Entry entry, long commit) {
+    cluster.backlog.add(executor.group, entry);
     return executor.write(new Appended(executor.group, entry, commit), whenDurable);
   }
 

@@ -3,6 +3,7 @@ package dev.semel.storage.wal;
 import dev.semel.base.Invariant;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Disk;
+import dev.semel.storage.Trickle;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A position counts the bytes appended since the log was made. The log does not bound what waits
  * to be written: its user does, from {@link #appended} and {@link #durable}.
  */
-public final class SharedLog implements AutoCloseable {
+public final class SharedLog implements AutoCloseable, Trickle.Log {
   /**
    * What the log runs on.
    *
@@ -153,6 +154,7 @@ public final class SharedLog implements AutoCloseable {
   }
 
   /** The position after the last chunk. */
+  @Override
   public long appended() {
     return appended;
   }
@@ -170,6 +172,7 @@ public final class SharedLog implements AutoCloseable {
   }
 
   /** Every chunk up to this position survives a power cut. */
+  @Override
   public long durable() {
     return durable;
   }

@@ -62,7 +62,7 @@ public final class ReplicaLog {
   private long baseHash;
   private long baseBytes;
 
-  /** What the store durably holds; never above {@code commit} or {@code durableOp}. */
+  /** What the store holds; never above {@code commit} or {@code durableOp}. */
   private Checkpoint checkpoint;
 
   /** Entries up to here are final. It never falls, and may pass {@code durableOp}. */
@@ -336,7 +336,7 @@ public final class ReplicaLog {
     pack();
   }
 
-  /** The store has durably reached a checkpoint, made here or installed from a snapshot. */
+  /** The store has reached a checkpoint made here, or durably installed a snapshot. */
   public void onCheckpoint(Checkpoint reached) {
     if (reached.op() <= checkpoint.op()) {
       return;
