@@ -35,7 +35,6 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.StateStore;
-import dev.semel.storage.Trickle;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.MessageCodec;
@@ -100,7 +99,7 @@ public final class Host implements AutoCloseable {
     }
     writers =
         new CheckpointWriters(
-            lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), new Trickle(log.shared()), settings);
+            lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), settings);
     TimedTasks reads = new TimedTasks(lifecycle.bind(ports.readers()), ports.log().nanoTime());
     rollbackDetector =
         new RollbackDetector(

@@ -16,7 +16,7 @@ public interface Disk {
   /** The names of the files, sorted. */
   List<String> list() throws IOException;
 
-  /** Makes a new file of {@code size} zero bytes, with its blocks written. */
+  /** Makes a new file of {@code size} zero bytes, and sets its space aside. */
   void create(String name, long size) throws IOException;
 
   long size(String name) throws IOException;

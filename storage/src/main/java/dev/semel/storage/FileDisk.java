@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -35,6 +36,12 @@ public final class FileDisk implements Disk, Closeable {
 
   /** A new file is synced in pieces, or the log's own syncs would queue behind all of it. */
   private static final int FILL_SYNC_BYTES = 1 << 20;
+
+  /**
+   * Only a file of up to this size is filled, which makes its first syncs quicker. A log makes
+   * larger ones as it grows under load, and would write each byte twice just when the disk is full.
+   */
+  private static final int MOST_FILLED_BYTES = 1 << 20;
 
   private static final int READ_BYTES = 256 << 10;
 
@@ -101,6 +108,11 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void create(String name, long size) throws IOException {
     Files.createFile(folder.resolve(name));
+    if (size > MOST_FILLED_BYTES && PageCache.LINUX) {
+      allocate(folder.resolve(name), size);
+      sync(name, () -> {});
+      return;
+    }
     byte[] zeros = new byte[(int) Math.min(size, FILL_BYTES)];
     for (long offset = 0; offset < size; offset += zeros.length) {
       write(name, offset, zeros, (int) Math.min(zeros.length, size - offset));
@@ -108,6 +120,26 @@ public final class FileDisk implements Disk, Closeable {
       if (end % FILL_SYNC_BYTES == 0 || end >= size) {
         sync(name, () -> {});
       }
+    }
+  }
+
+  private static void allocate(Path file, long size) throws IOException {
+    int error = -1;
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor =
+          (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), Libc.O_RDWR_CLOEXEC);
+      if (descriptor >= 0) {
+        do {
+          error = (int) Libc.POSIX_FALLOCATE.invokeExact(descriptor, 0L, size);
+        } while (error == Libc.EINTR);
+        Libc.CLOSE.invokeExact(descriptor);
+      }
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+    if (error != 0) {
+      String why = error == Libc.ENOSPC ? "No space left on device" : "error " + error;
+      throw new IOException("cannot set " + size + " bytes aside for " + file + ": " + why);
     }
   }
 

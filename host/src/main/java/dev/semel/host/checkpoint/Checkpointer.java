@@ -38,6 +38,7 @@ public final class Checkpointer {
   private final NodeLog log;
   private final Backlog backlog;
   private final Rotation rotation;
+  private final WriteRate rate;
   private final StateStore store;
   private final CheckpointWriters writers;
   private final HostSettings settings;
@@ -96,6 +97,7 @@ public final class Checkpointer {
     this.log = log;
     this.backlog = backlog;
     rotation = new Rotation(groupCount, settings);
+    rate = new WriteRate(settings);
     this.store = store;
     this.writers = writers;
     this.settings = settings;
@@ -151,10 +153,11 @@ public final class Checkpointer {
     hurries = isShortOfRoom || !storedCatchUp;
     boolean leads = groups.stream().anyMatch(group -> group.state() == GroupStatus.State.PRIMARY);
     writers.review(now, running ? now - begunNanos : 0, backlogBytes(), leads);
+    long bytesPerSecond = rate.review(now, log.shared().lateNanos(), backlog.bytes(), backlogBytes());
     if (hurries) {
-      writers.hurry();
+      writers.trickle().lift();
     } else {
-      writers.pace(backlog.bytes(), backlogBytes());
+      writers.trickle().limit(bytesPerSecond);
     }
     boolean due =
         (now >= dueNanos || (caughtUp && !begunSinceCaughtUp)) && !isStandingStill(groups);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.port.HostSettings;
-import dev.semel.storage.Trickle;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,12 +11,10 @@ import org.junit.jupiter.api.Test;
 class CheckpointWritersTest {
   private static final long ROUND_BYTES = HostSettings.DEFAULTS.checkpointBytes();
 
-  private record IdleLog(long appended, long durable) implements Trickle.Log {}
-
   private final List<String> pools = new ArrayList<>();
   private final CheckpointWriters writers =
       new CheckpointWriters(
-          _ -> pools.add("lowPriority"), _ -> pools.add("highPriority"), new Trickle(new IdleLog(0, 0)), HostSettings.DEFAULTS);
+          _ -> pools.add("lowPriority"), _ -> pools.add("highPriority"), HostSettings.DEFAULTS);
 
   @Test
   void checkpointsGetHighPriorityForAWhileAfterAStarvedRound() {

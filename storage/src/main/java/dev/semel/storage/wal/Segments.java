@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 final class Segments {
   private static final int MIN_SPARES = 2;
 
-  /** Spare segments are kept up to the largest size that the log has had within this time. */
-  private static final long PEAK_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(60);
+  /** Spare segments are kept up to the log's largest size in the last one to two such times. */
+  private static final long PEAK_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /**
    * The size of a block, the bounds on the size of a new segment, and the greatest age of a file.
@@ -66,6 +66,10 @@ final class Segments {
   private long released;
   private long nextNumber;
   private long peakBytes;
+
+  /** The largest size since {@link #peakNanos}. */
+  private long latestPeakBytes;
+
   private long peakNanos;
   private boolean maintaining = true;
 
@@ -206,11 +210,14 @@ final class Segments {
 
   private synchronized boolean needsMaintenance() {
     long nowNanos = nanoTime.getAsLong();
-    long usedBytes = bytesOf(used);
-    if (usedBytes >= peakBytes || nowNanos - peakNanos > PEAK_MEMORY_NANOS) {
-      peakBytes = usedBytes;
+    // Each round of checkpoints halves a steady log, so no one moment shows what it needs.
+    if (nowNanos - peakNanos > PEAK_MEMORY_NANOS) {
+      peakBytes = latestPeakBytes;
+      latestPeakBytes = 0;
       peakNanos = nowNanos;
     }
+    latestPeakBytes = Math.max(latestPeakBytes, bytesOf(used));
+    peakBytes = Math.max(peakBytes, latestPeakBytes);
     return isOldestReleased() || spares.size() < MIN_SPARES || hasUnwantedSpare();
   }
 

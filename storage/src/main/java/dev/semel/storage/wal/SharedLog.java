@@ -3,7 +3,6 @@ package dev.semel.storage.wal;
 import dev.semel.base.Invariant;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Disk;
-import dev.semel.storage.Trickle;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A position counts the bytes appended since the log was made. The log does not bound what waits
  * to be written: its user does, from {@link #appended} and {@link #durable}.
  */
-public final class SharedLog implements AutoCloseable, Trickle.Log {
+public final class SharedLog implements AutoCloseable {
   /**
    * What the log runs on.
    *
@@ -72,6 +71,7 @@ public final class SharedLog implements AutoCloseable, Trickle.Log {
   private final Listener listener;
   private final DiskWorker worker;
   private final Segments segments;
+  private final Lateness lateness = new Lateness();
 
   // Guarded by this. The first of the unsynced batches may be with the writer; the last may be
   // filling.
@@ -154,7 +154,6 @@ public final class SharedLog implements AutoCloseable, Trickle.Log {
   }
 
   /** The position after the last chunk. */
-  @Override
   public long appended() {
     return appended;
   }
@@ -172,7 +171,6 @@ public final class SharedLog implements AutoCloseable, Trickle.Log {
   }
 
   /** Every chunk up to this position survives a power cut. */
-  @Override
   public long durable() {
     return durable;
   }
@@ -187,6 +185,11 @@ public final class SharedLog implements AutoCloseable, Trickle.Log {
   public synchronized long oldestUnsyncedNanos() {
     LogBatch oldest = unsynced.peek();
     return oldest == null ? 0 : ports.nanoTime().getAsLong() - oldest.beganNanos();
+  }
+
+  /** By how much its syncs have been slower than usual, in all. */
+  public long lateNanos() {
+    return lateness.nanos();
   }
 
   /** The size of all segments, spare ones included. */
@@ -213,11 +216,13 @@ public final class SharedLog implements AutoCloseable, Trickle.Log {
         filling = null;
       }
     }
+    long beganNanos = ports.nanoTime().getAsLong();
     String segment = segments.write(batch);
-    ports.disk().sync(segment, worker.then(ports.writer(), () -> onWritten(batch)));
+    ports.disk().sync(segment, worker.then(ports.writer(), () -> onWritten(batch, beganNanos)));
   }
 
-  private void onWritten(LogBatch batch) throws IOException {
+  private void onWritten(LogBatch batch, long beganNanos) throws IOException {
+    lateness.onSync(ports.nanoTime().getAsLong() - beganNanos);
     long end = batch.end();
     synchronized (this) {
       unsynced.remove();
