@@ -23,7 +23,12 @@ import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import dev.semel.rows.Block;
+import dev.semel.rows.GroupChanges;
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -174,6 +179,39 @@ class ApplierTest {
     assertThat(effectRows(group.rows))
         .singleElement()
         .satisfies(row -> assertThat(new EffectPage(row).sequences()).containsExactly(22));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, true", "11, false"})
+  void theStoreIsToldWhichBlocksTheRecentEffectsRepeat(int level, boolean isTold) {
+    TestGroup group = new TestGroup(1);
+    group.featureLevel = level;
+    leaveThreeChargesOpen(group.newView(), "a");
+    GroupChanges changes = Engine.apply(group.rows, group.log).changes();
+    group.checkpoint();
+    byte[] value = group.rows.get(RowKey.ofRecentEffects()).value();
+
+    assertThat(!changes.repeated().isEmpty()).isEqualTo(isTold);
+    for (GroupChanges.Repeat repeat : changes.repeated()) {
+      Block block = repeat.block();
+      assertThat(changes.blocks()).anyMatch(repeat::isOf);
+      assertThat(ByteBuffer.wrap(value, repeat.offset(), block.payloadLength()))
+          .isEqualTo(ByteBuffer.wrap(block.bytes(), block.payloadOffset(), block.payloadLength()));
+    }
+  }
+
+  @Test
+  void workThatHasOnlyBecomeLateStaysInItsTails() {
+    TestGroup group = new TestGroup(1).newView();
+    leaveThreeChargesOpen(group, "a");
+    group.checkpoint();
+    group.services.get("pay").instead = _ -> null;
+    group.newView().runSeconds(1);
+
+    gatherCharges(group, 0, 1000);
+
+    assertThat(effectRows(group.rows)).isEmpty();
+    assertThat(RecentEffects.read(group.rows).pages().getFirst().sequences()).hasSize(1000);
   }
 
   @Test

@@ -19,7 +19,13 @@ import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import dev.semel.format.RowKey;
+import dev.semel.rows.Row;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -96,6 +102,47 @@ class PageRewriteTest {
                 nextPrimary.metadata().destinations().getFirst().stillOpen().getFirst().row()))
         .usingRecursiveFieldByFieldElementComparator()
         .containsOnly(row.with(new EffectProgress.Answered(answer)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 0", "11, 1"})
+  void aLateAnswerUnpacksNoEffectOnceNoEarlierReleaseCanReadTheStore(int level, int pages) {
+    EffectRow row = effect(10);
+    group.checkpoint();
+    List<Consumer<EntryWriter>> steps = new ArrayList<>(List.of(it -> it.featureLevel(level)));
+    steps.addAll(Collections.nCopies(5, writer -> writer.emit(PAY, row)));
+    steps.add(writer -> LongStream.of(1, 2, 3).forEach(sequence -> writer.close(PAY, sequence)));
+    steps.add(writer -> writer.answer(PAY, 5, FakeServices.OK, 300));
+    List<EffectRow> expected = List.of(row, row.with(new EffectProgress.Answered(FakeServices.OK)));
+
+    rows.apply(entries(steps));
+    assertThat(rows.scan(new byte[] {1}, new byte[] {2}, 9)).hasSize(pages);
+    assertThat(storedRows(4, 5)).usingRecursiveComparison().isEqualTo(expected);
+
+    rows.apply(List.of(entry(_ -> {})));
+    assertThat(rows.get(RowKey.ofRecentEffects())).isNull();
+    assertThat(storedRows(4, 5)).usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  @Test
+  void anAnswerStaysWithItsEffectWhileEarlierOnesMoveIntoPages() {
+    EffectRow row = effect(10);
+    group.checkpoint();
+    List<Consumer<EntryWriter>> steps =
+        new ArrayList<>(Collections.nCopies(5, writer -> writer.emit(PAY, row)));
+    steps.add(writer -> LongStream.of(1, 2, 3).forEach(sequence -> writer.close(PAY, sequence)));
+    steps.add(writer -> writer.answer(PAY, 5, FakeServices.OK, 300));
+    rows.apply(entries(steps));
+
+    byte[] rest = RecentEffects.read(rows).without(IntList.of(1, 0));
+
+    assertThat(RecentEffects.pagesIn(new Row(RowKey.ofRecentEffects(), rest, 0)).getFirst().row(0))
+        .usingRecursiveComparison()
+        .isEqualTo(row.with(new EffectProgress.Answered(FakeServices.OK)));
+  }
+
+  private List<EffectRow> storedRows(long... sequences) {
+    return LongStream.of(sequences).mapToObj(new PageCursor(rows, PAY)::find).toList();
   }
 
   @Test

@@ -1,7 +1,10 @@
 package dev.semel.storage;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +48,38 @@ class FileDiskTest {
       }
       done.set(true);
       reads.get();
+    }
+  }
+
+  @Test
+  void aLargeNewFileReadsAsZerosAroundWhatIsWritten() throws IOException {
+    int size = 3 << 20;
+    try (FileDisk disk = new FileDisk(folder)) {
+      disk.create("file", size);
+      disk.write("file", 5000, CONTENT, CONTENT.length);
+
+      byte[] expected = new byte[size];
+      System.arraycopy(CONTENT, 0, expected, 5000, CONTENT.length);
+      assertThat(Files.readAllBytes(folder.resolve("file"))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void onlyATricklesOwnTasksWaitAndTheirPiecesMakeTheSameFile() throws IOException {
+    byte[] bytes = new byte[8 * Trickle.PIECE_BYTES];
+    new Random(1).nextBytes(bytes);
+    AtomicLong now = new AtomicLong();
+    Trickle trickle = new Trickle(now::get, now::addAndGet);
+    trickle.limit(100L * Trickle.PIECE_BYTES);
+    try (FileDisk disk = new FileDisk(folder)) {
+      disk.create("file", 0);
+      disk.write("file", 0, bytes, 100);
+      assertThat(now).hasValue(0);
+
+      trickle.run(() -> assertDoesNotThrow(() -> disk.write("file", 100, bytes, bytes.length)));
+
+      assertThat(Math.round(now.get() / 1e6)).isEqualTo(80);
+      assertThat(disk.read("file", 100, bytes.length)).isEqualTo(bytes);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.semel.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockWriter;
@@ -148,20 +149,23 @@ public final class Model {
   public GroupChanges advance(int ops) {
     TreeMap<byte[], Change> permanent = new TreeMap<>(Arrays::compareUnsigned);
     List<Block> blocks = new ArrayList<>();
+    List<GroupChanges.Repeat> repeated = new ArrayList<>();
     for (int i = 0; i < ops; i++) {
       Random random = new Random(seed * 1_000_003 + ++op);
       Map<Long, BlockWriter> writers = new TreeMap<>();
       for (int changes = random.nextInt(40); changes > 0; changes--) {
         change(random, permanent, writers);
       }
-      changeTransientRow(random, permanent);
+      int first = blocks.size();
       String dictionary = op / 3 % 3 > 0 ? ("dictionary " + op / 3).repeat(4) : "";
       BlockCompressor compressor = new BlockCompressor(dictionary.getBytes(UTF_8));
       writers.forEach((bucket, writer) -> blocks.add(writer.seal(op, bucket, compressor)));
+      changeTransientRow(random, permanent, blocks.subList(first, blocks.size()), repeated);
       rows.values().removeIf(row -> Row.expiresBy(row.bucket(), op));
     }
     blocks.removeIf(block -> block.bucket() <= op);
-    return new GroupChanges(List.copyOf(permanent.values()), blocks, op);
+    repeated.removeIf(it -> it.block().bucket() <= op);
+    return new GroupChanges(List.copyOf(permanent.values()), blocks, op, repeated);
   }
 
   private void change(Random random, Map<byte[], Change> permanent, Map<Long, BlockWriter> blocks) {
@@ -182,14 +186,34 @@ public final class Model {
     }
   }
 
-  private void changeTransientRow(Random random, Map<byte[], Change> permanent) {
-    byte[] key = Row.transientKey();
-    byte[] value =
-        random.nextInt(4) == 0 ? null : ("at " + op).repeat(random.nextInt(60)).getBytes(UTF_8);
-    if (random.nextInt(4) > 0) {
-      rows.compute(key, (_, _) -> value == null ? null : new Row(key, value, Row.PERMANENT));
-      permanent.put(key, new Change(key, value, Row.PERMANENT));
+  /** Its value repeats some of the op's blocks, and may outlive their files. */
+  private void changeTransientRow(
+      Random random,
+      Map<byte[], Change> permanent,
+      List<Block> blocks,
+      List<GroupChanges.Repeat> repeated) {
+    if (random.nextInt(4) == 0) {
+      return;
     }
+    repeated.clear();
+    byte[] key = Row.transientKey();
+    byte[] value = random.nextInt(4) == 0 ? null : transientValue(random, blocks, repeated);
+    rows.compute(key, (_, _) -> value == null ? null : new Row(key, value, Row.PERMANENT));
+    permanent.put(key, new Change(key, value, Row.PERMANENT));
+  }
+
+  private byte[] transientValue(
+      Random random, List<Block> blocks, List<GroupChanges.Repeat> repeated) {
+    byte[] text = ("at " + op).repeat(random.nextInt(30)).getBytes(UTF_8);
+    ByteWriter out = new ByteWriter().raw(text, 0, text.length);
+    for (Block block : blocks) {
+      if (random.nextBoolean()) {
+        repeated.add(new GroupChanges.Repeat(block, out.size()));
+        out.raw(block.bytes(), block.payloadOffset(), block.payloadLength());
+        out.raw(text, 0, random.nextBoolean() ? 0 : text.length);
+      }
+    }
+    return out.toArray();
   }
 
   private void record(Change change, Map<byte[], Change> permanent, Map<Long, BlockWriter> blocks) {

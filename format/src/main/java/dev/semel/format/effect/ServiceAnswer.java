@@ -1,5 +1,7 @@
 package dev.semel.format.effect;
 
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import java.util.Arrays;
 
 /**
@@ -23,6 +25,22 @@ public record ServiceAnswer(boolean succeeded, int status, byte[] body, boolean 
   /** A fenced receiver's answer, which is a success if its status is 2xx. */
   public static ServiceAnswer ofStatus(int status, byte[] body, boolean truncated) {
     return new ServiceAnswer(status / 100 == 2, status, body, truncated).bounded();
+  }
+
+  /** Reads the form that a step of an entry has. */
+  public static ServiceAnswer readFrom(ByteReader in) {
+    int head = in.varint32();
+    return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0);
+  }
+
+  /** Passes over what {@link #readFrom} would read. */
+  public static void skip(ByteReader in) {
+    in.varint32();
+    in.skip(in.varint32());
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varint(status << 2 | (truncated ? 2 : 0) | (succeeded ? 1 : 0)).bytes(body);
   }
 
   public boolean isWithdrawn() {

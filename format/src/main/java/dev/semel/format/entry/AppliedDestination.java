@@ -21,6 +21,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,7 +43,7 @@ public final class AppliedDestination {
 
   private final Sequences sequences;
   private final long storedThrough;
-  private final boolean anyStored;
+  private final long storedOpen;
 
   /**
    * For each effect that the entries emitted, in order, the number of its latest row among the rows
@@ -73,7 +75,7 @@ public final class AppliedDestination {
     this.record = record;
     this.sequences = sequences;
     this.storedThrough = sequences.issued();
-    this.anyStored = sequences.open() > 0;
+    this.storedOpen = sequences.open();
   }
 
   public DestinationRecord record() {
@@ -88,7 +90,7 @@ public final class AppliedDestination {
    * The effects from before the applied entries lie in the store up to this sequence; 0 if none.
    */
   public long storedThrough() {
-    return anyStored ? storedThrough : 0;
+    return storedOpen > 0 ? storedThrough : 0;
   }
 
   /** Whether the store's row of an open effect is missing or out of date without the entries. */
@@ -108,9 +110,18 @@ public final class AppliedDestination {
     return answer == null ? row : row.with(new EffectProgress.Answered(answer));
   }
 
-  /** Whether the packed row of an effect that the entries emitted lacks its answer. */
-  boolean hasAnswersBesideTails() {
-    return answers.keySet().longStream().anyMatch(sequence -> sequence > storedThrough);
+  /** Adds the answers that the emitted effects' packed rows lack, by those rows' numbers. */
+  void addAnswersBesideTails(Int2ObjectMap<ServiceAnswer> byNumber) {
+    for (Long2ObjectMap.Entry<ServiceAnswer> each : Long2ObjectMaps.fastIterable(answers)) {
+      if (each.getLongKey() > storedThrough) {
+        byNumber.put(emitted.getInt(indexOf(each.getLongKey())), each.getValue());
+      }
+    }
+  }
+
+  /** How many effects were open before the applied entries. */
+  long storedOpen() {
+    return storedOpen;
   }
 
   /** The effects that the applied entries emitted and did not close. */

@@ -26,6 +26,9 @@ import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import dev.semel.rows.GroupChanges.Repeat;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -55,7 +58,7 @@ public final class Applier {
   private final InheritedRows inherited = new InheritedRows(permanent, blocks);
   private long effectBytes;
 
-  /** The rows that have been given answers. Only a checkpoint has to unpack them. */
+  /** The stored rows that have been given answers. Only a checkpoint has to unpack them. */
   private long answeredBytes;
 
   /** Writes the entries of release 1.0.0 again. They all precede those of later releases. */
@@ -102,7 +105,8 @@ public final class Applier {
     if (!follow(entries, effects, fits)) {
       return null;
     }
-    byte[] packed = recentEffects(effects);
+    List<Repeat> repeated = new ArrayList<>();
+    byte[] packed = recentEffects(effects, repeated);
     if (!unpack(effects, packed == null, fits)) {
       return null;
     }
@@ -120,8 +124,18 @@ public final class Applier {
       bytesLeft -= pages.sharedBytes();
     }
     changes.addAll(permanent.forStore());
-    blocks.removeIf(block -> Row.expiresBy(block.bucket(), metadata.watermarkSeconds));
-    return new GroupChanges(changes, blocks, metadata.watermarkSeconds);
+    blocks.removeIf(block -> !isStored(block));
+    repeated.removeIf(it -> !isStored(it.block()) || !hasNewerForms());
+    return new GroupChanges(changes, blocks, metadata.watermarkSeconds, repeated);
+  }
+
+  private boolean isStored(Block block) {
+    return block.keyCount() > 0 && !Row.expiresBy(block.bucket(), metadata.watermarkSeconds);
+  }
+
+  /** Whether no earlier release can come to read the row of recent effects, or its file. */
+  private boolean hasNewerForms() {
+    return metadata.featureLevel >= FeatureLevel.FEWER_CHOICES;
   }
 
   /**
@@ -211,16 +225,19 @@ public final class Applier {
     return all;
   }
 
-  private byte @Nullable [] recentEffects(PackedEffects effects) {
-    if (metadata.destinations.stream().anyMatch(AppliedDestination::hasAnswersBesideTails)) {
+  private byte @Nullable [] recentEffects(PackedEffects effects, List<Repeat> repeated) {
+    Int2ObjectMap<ServiceAnswer> answers = new Int2ObjectOpenHashMap<>();
+    metadata.destinations.forEach(destination -> destination.addAnswersBesideTails(answers));
+    if (!answers.isEmpty() && !hasNewerForms()) {
       return null;
     }
     List<long[]> open = new ArrayList<>();
     IntList numbers = new IntArrayList();
     metadata.destinations.forEach(destination -> open.add(destination.openSequences(numbers)));
     long ended = metadata.destinations.stream().mapToLong(it -> it.touchedStored().length).sum();
-    return effects.areWorthKeeping(numbers, ended)
-        ? RecentEffects.encode(open, numbers, effects)
+    long wereOpen = metadata.destinations.stream().mapToLong(AppliedDestination::storedOpen).sum();
+    return effects.areWorthKeeping(numbers, ended, wereOpen)
+        ? RecentEffects.encode(open, numbers, answers, effects, repeated)
         : null;
   }
 
@@ -374,7 +391,7 @@ public final class Applier {
         }
         case CLOSE -> close(number, sequence(number, in), null);
         case CLOSE_WITH_ANSWER -> close(number, sequence(number, in), answerIfDescribed(in));
-        case ANSWER -> answer(number, sequence(number, in), in.varint(), readAnswer(in));
+        case ANSWER -> answer(number, sequence(number, in), in.varint(), ServiceAnswer.readFrom(in));
         case UNCERTAIN -> destination(number).sequences().markUncertainAbove(in.varint());
         case DESTINATION ->
             declare(
@@ -406,7 +423,7 @@ public final class Applier {
   private void answer(int number, long sequence, long rowBytes, ServiceAnswer answer) {
     destination(number).answer(sequence, answer);
     effectBytes += ANSWER_OVERHEAD_BYTES + answer.body().length;
-    answeredBytes += rowBytes;
+    answeredBytes += sequence <= destination(number).storedThrough() ? rowBytes : 0;
     noteEnd(number, sequence, answer);
   }
 
@@ -418,16 +435,10 @@ public final class Applier {
 
   private @Nullable ServiceAnswer answerIfDescribed(ByteReader in) {
     if (described != null) {
-      return readAnswer(in);
+      return ServiceAnswer.readFrom(in);
     }
-    in.varint32();
-    in.skip(in.varint32());
+    ServiceAnswer.skip(in);
     return null;
-  }
-
-  private static ServiceAnswer readAnswer(ByteReader in) {
-    int head = in.varint32();
-    return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0);
   }
 
   static byte[] nextKey(byte[] last, int shared, ByteReader in, byte[] steps) {

@@ -9,6 +9,8 @@ import dev.semel.rows.BlockReader;
 import dev.semel.rows.RowHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import dev.semel.rows.GroupChanges.Repeat;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -90,35 +92,49 @@ public final class PackedEffects {
   /**
    * Whether these rows should stay in their tails. They should not if those are too large, or if
    * they are most of the tails and earlier effects stay open too. That shows a backlog, which takes
-   * a fifth of the space as {@link EffectPage}s.
+   * a fifth of the space as {@link EffectPage}s. Work that is only late does not, since what was
+   * open at the last checkpoint has closed.
    *
    * @param ended how many effects of earlier checkpoints these entries have closed or changed
+   * @param wereOpen how many of those there were
    */
-  public boolean areWorthKeeping(IntList numbers, long ended) {
+  public boolean areWorthKeeping(IntList numbers, long ended, long wereOpen) {
     BitSet kept = tailsOf(numbers);
-    boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.size();
+    boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.size() && 2 * ended <= wereOpen;
     return !isBacklog && bytesOf(kept) <= MOST_KEPT_BYTES;
   }
 
-  /** Returns {@code head} and then the tails that hold these rows, unopened. */
-  byte[] keep(ByteWriter head, IntList numbers) {
-    BitSet kept = tailsOf(numbers);
-    ByteWriter out =
-        new ByteWriter(head.size() + (int) bytesOf(kept) + (16 << 10))
-            .raw(head.array(), 0, head.size());
+  /**
+   * Returns {@code head} and then the tails that hold these rows, unopened. It adds to {@code
+   * repeated} where it has put each one's block.
+   */
+  @SuppressWarnings("ByteBufferBackingArray") // It allocates the buffer.
+  byte[] keep(ByteWriter head, IntList numbers, List<Repeat> repeated) {
+    int[] kept = tailsOf(numbers).stream().toArray();
+    ByteWriter starts = new ByteWriter();
+    int[] startEnds = new int[kept.length];
+    int size = head.size();
     byte[] dictionary = new byte[0];
-    for (int index : kept.stream().toArray()) {
-      Block block = tails.get(index).block;
+    for (int i = 0; i < kept.length; i++) {
+      Block block = tails.get(kept[i]).block;
       boolean isNew = !Arrays.equals(dictionary, block.dictionary());
       dictionary = block.dictionary();
-      out.varint(firstNumbers.getInt(index)).bool(isNew);
+      starts.varint(firstNumbers.getInt(kept[i])).bool(isNew);
       if (isNew) {
-        out.bytes(dictionary);
+        starts.bytes(dictionary);
       }
-      out.varint(block.payloadLength())
-          .raw(block.bytes(), block.payloadOffset(), tails.get(index).bytes());
+      startEnds[i] = starts.varint(block.payloadLength()).size();
+      size += tails.get(kept[i]).bytes();
     }
-    return out.toArray();
+    // The value is large, so it is made at its exact size and never copied.
+    ByteBuffer out = ByteBuffer.allocate(size + starts.size()).put(head.array(), 0, head.size());
+    for (int i = 0, from = 0; i < kept.length; from = startEnds[i++]) {
+      Tail tail = tails.get(kept[i]);
+      out.put(starts.array(), from, startEnds[i] - from);
+      repeated.add(new Repeat(tail.block, out.position()));
+      out.put(tail.block.bytes(), tail.block.payloadOffset(), tail.bytes());
+    }
+    return out.array();
   }
 
   private BitSet tailsOf(IntList numbers) {

@@ -8,6 +8,14 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import dev.semel.format.effect.EffectProgress;
+import dev.semel.format.effect.EffectRow;
+import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.rows.GroupChanges.Repeat;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,20 +27,35 @@ import org.jspecify.annotations.Nullable;
  * The stored row with the effects that the last checkpoint's entries emitted and left open, still
  * in their tails. Nearly all close before the next checkpoint, so no replica ever unpacks them.
  * That checkpoint moves the others into {@link EffectPage}s. Each destination's effects here lie
- * above all its stored pages, and read as one more page.
+ * above all its stored pages, and read as one more page. An answer that was logged for one of them
+ * lies beside the tails, so late work costs a checkpoint no more than prompt work.
  */
 public final class RecentEffects {
+  /** A row with answers starts with this, where any other has its count of destinations. */
+  private static final int HAS_ANSWERS = 0;
+
   private final Map<Integer, EffectPage> pages = new TreeMap<>();
 
   private final List<long[]> sequences;
   private final List<IntList> numbers = new ArrayList<>();
   private final PackedEffects tails;
+  private final byte[] value;
+
+  /** Where the value has each answer, by the number of its effect. */
+  private final Int2IntMap answerOffsets = new Int2IntOpenHashMap();
 
   /** A null row holds no effects. */
   RecentEffects(@Nullable Row row) {
-    byte[] value = row == null ? new byte[1] : row.value();
+    value = row == null ? new byte[0] : row.value();
     ByteReader in = new ByteReader(value);
-    sequences = in.list(EffectPage::readSequences);
+    if (value.length > 0 && value[0] == HAS_ANSWERS) {
+      in.int8();
+      for (int left = in.varint32(); left > 0; left--) {
+        answerOffsets.put(in.varint32(), in.position());
+        ServiceAnswer.skip(in);
+      }
+    }
+    sequences = row == null ? List.of() : in.list(EffectPage::readSequences);
     for (long[] list : sequences) {
       numbers.add(IntArrayList.wrap(Arrays.stream(list).mapToInt(_ -> in.varint32()).toArray()));
     }
@@ -40,7 +63,7 @@ public final class RecentEffects {
     for (int i = 0; i < sequences.size(); i++) {
       IntList own = numbers.get(i);
       if (!own.isEmpty()) {
-        pages.put(i + 1, new EffectPage(i + 1, sequences.get(i), at -> tails.row(own.getInt(at))));
+        pages.put(i + 1, new EffectPage(i + 1, sequences.get(i), at -> row(own.getInt(at))));
       }
     }
   }
@@ -55,12 +78,23 @@ public final class RecentEffects {
    *
    * @param open each destination's open sequences
    * @param numbers their effects' numbers in the tails, in the same order
+   * @param answers by those numbers. There may be none below feature level 12.
+   * @param repeated gets the place of each block that the value holds
    */
-  public static byte @Nullable [] encode(List<long[]> open, IntList numbers, PackedEffects tails) {
-    ByteWriter head = new ByteWriter();
+  public static byte @Nullable [] encode(
+      List<long[]> open,
+      IntList numbers,
+      Int2ObjectMap<ServiceAnswer> answers,
+      PackedEffects tails,
+      List<Repeat> repeated) {
+    ByteWriter head = new ByteWriter(5 * numbers.size() + 64);
+    if (!answers.isEmpty()) {
+      head.int8(HAS_ANSWERS).varint(answers.size());
+      answers.int2ObjectEntrySet().forEach(it -> it.getValue().writeTo(head.varint(it.getIntKey())));
+    }
     head.list(open, EffectPage::writeSequences);
     numbers.forEach(head::varint);
-    return numbers.isEmpty() ? null : tails.keep(head, numbers);
+    return numbers.isEmpty() ? null : tails.keep(head, numbers, repeated);
   }
 
   /** The row's value once so many of each destination's first effects have moved into pages. */
@@ -72,7 +106,9 @@ public final class RecentEffects {
       left.add(Arrays.copyOfRange(sequences.get(i), moved.getInt(i), count));
       leftNumbers.addAll(numbers.get(i).subList(moved.getInt(i), count));
     }
-    return encode(left, leftNumbers, tails);
+    Int2ObjectMap<ServiceAnswer> answers = new Int2ObjectLinkedOpenHashMap<>();
+    leftNumbers.intStream().filter(answerOffsets::containsKey).forEach(it -> answers.put(it, answer(it)));
+    return encode(left, leftNumbers, answers, tails, new ArrayList<>());
   }
 
   /** The pages that a stored row holds: none if it holds no effects. It is for tests and tools. */
@@ -103,6 +139,18 @@ public final class RecentEffects {
 
   public @Nullable EffectPage pageOf(int destination) {
     return pages.get(destination);
+  }
+
+  private EffectRow row(int number) {
+    EffectRow row = tails.row(number);
+    return answerOffsets.containsKey(number)
+        ? row.with(new EffectProgress.Answered(answer(number)))
+        : row;
+  }
+
+  private ServiceAnswer answer(int number) {
+    int offset = answerOffsets.get(number);
+    return ServiceAnswer.readFrom(new ByteReader(value, offset, value.length - offset));
   }
 
   /** In order of destination. */

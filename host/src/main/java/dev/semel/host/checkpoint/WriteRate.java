@@ -24,8 +24,8 @@ final class WriteRate {
   /** Their share of that rate halves with this much lateness of the log. */
   private static final double HALVING_NANOS = MILLISECONDS.toNanos(40);
 
-  /** It doubles in this time. So a full disk makes the log late by about 1% of the time. */
-  private static final double DOUBLING_NANOS = SECONDS.toNanos(4);
+  /** It doubles in this time. So on a full disk they make the log late for 5% of the time. */
+  private static final double DOUBLING_NANOS = MILLISECONDS.toNanos(800);
 
   private static final double LEAST_SHARE = 1.0 / 8;
 

@@ -124,15 +124,22 @@ public final class BlockFolder implements FileBytes {
   }
 
   /** An empty buffer for {@link #write}. One that has been used before is likely to be in cache. */
-  ByteWriter takeBuffer() {
+  public ByteWriter takeBuffer() {
     return Objects.requireNonNullElseGet(buffers.pollFirst(), ByteWriter::new);
   }
 
   /** Writes a buffer durably, and takes it back. */
   void write(long id, int offset, ByteWriter buffer) {
     write(id, offset, buffer.array(), buffer.size());
-    buffer.truncate(0);
-    buffers.offerFirst(buffer);
+    giveBack(buffer);
+  }
+
+  /** Takes back a buffer from {@link #takeBuffer}, unless it has grown far beyond a piece. */
+  public void giveBack(ByteWriter buffer) {
+    if (buffer.array().length <= 4 * FileAppender.PIECE_BYTES) {
+      buffer.truncate(0);
+      buffers.offerFirst(buffer);
+    }
   }
 
   private void write(long id, int offset, byte[] array, int length) {

@@ -43,6 +43,15 @@ public final class FileAppender {
     return start.rowHash();
   }
 
+  public long fileId() {
+    return start.id();
+  }
+
+  /** Where the file has the payload of the block that was added last. */
+  public int lastPayloadOffset(Block last) {
+    return length() - Integer.BYTES - last.payloadLength();
+  }
+
   public void add(Block block) {
     if (!Arrays.equals(dictionary, block.dictionary())) {
       note(length(), Frame.writeDictionary(block.dictionary(), buffer()));

@@ -437,7 +437,7 @@ public final class BlockStore implements StateStore {
               if (state != null && !state.hot().equals(HotFiles.NONE)) {
                 checks.add(
                     new FileCheck(
-                        state.hot().all().stream().mapToLong(BlockFile::bytes).sum(),
+                        state.hot().own().stream().mapToLong(BlockFile::bytes).sum(),
                         () -> verifyHotFiles(group)));
               }
             });
@@ -453,7 +453,7 @@ public final class BlockStore implements StateStore {
               return present;
             });
     try {
-      hot.all().forEach(folder::dropCached);
+      hot.own().forEach(folder::dropCached);
       hot.verify(folder);
     } finally {
       folder.release(hot.all());

@@ -6,6 +6,11 @@ import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileAppender;
 import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.rows.GroupChanges;
+import dev.semel.storage.hot.TransientRow;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -16,16 +21,22 @@ import org.jspecify.annotations.Nullable;
  * the order of the blocks, and not on the checkpoints, so all replicas make the same files.
  */
 final class BucketWriter {
+  /** Where a block that the transient row repeats was put. */
+  private record Placed(GroupChanges.Repeat repeat, long fileId, int payloadOffset) {}
+
   private final BlockFolder folder;
   private final int fileBytes;
   private final boolean mapped;
   private final TreeMap<Long, Growing> buckets = new TreeMap<>();
   private final List<BlockFile> unneeded = new ArrayList<>();
+  private final ArrayDeque<GroupChanges.Repeat> unplaced;
+  private final List<Placed> placed = new ArrayList<>();
   private boolean createdFiles;
 
-  BucketWriter(BlockFolder folder, int fileBytes, GroupState before) {
+  BucketWriter(BlockFolder folder, int fileBytes, GroupState before, List<GroupChanges.Repeat> repeated) {
     this.folder = folder;
     this.fileBytes = fileBytes;
+    unplaced = new ArrayDeque<>(repeated);
     mapped = before.mapped();
     before.buckets().forEach(bucket -> buckets.put(bucket.seconds(), new Growing(bucket)));
   }
@@ -42,6 +53,8 @@ final class BucketWriter {
     passed.clear();
     countLaterBuckets();
     for (Block block : blocks) {
+      GroupChanges.Repeat repeat =
+          !unplaced.isEmpty() && unplaced.element().isOf(block) ? unplaced.remove() : null;
       if (block.bucket() <= watermarkSeconds || block.keyCount() == 0) {
         continue;
       }
@@ -55,12 +68,29 @@ final class BucketWriter {
       // An application with many lifetimes has many open files, so the earlier a bucket is, the
       // smaller its index may grow. Earlier buckets do not count, since replicas drop them at
       // different ops.
-      bucket.add(block, 1 + bucket.laterBuckets);
+      bucket.add(block, repeat, 1 + bucket.laterBuckets);
     }
     if (sealsAll) {
       buckets.values().forEach(Growing::seal);
     }
     return buckets.values().stream().map(Growing::finish).toList();
+  }
+
+  /** Where the written buckets have those blocks. A file that was repacked has none of them. */
+  List<TransientRow.Part> repeatedIn(List<Bucket> written) {
+    Map<Long, BlockFile> files = new HashMap<>();
+    if (!placed.isEmpty()) {
+      GroupState.filesOf(written).forEach(file -> files.put(file.id(), file));
+    }
+    List<TransientRow.Part> parts = new ArrayList<>();
+    for (Placed each : placed) {
+      BlockFile file = files.get(each.fileId);
+      if (file != null) {
+        int length = each.repeat.block().payloadLength();
+        parts.add(new TransientRow.Part(each.repeat.offset(), length, file, each.payloadOffset));
+      }
+    }
+    return parts;
   }
 
   /** If so, the caller must sync their names. */
@@ -100,8 +130,11 @@ final class BucketWriter {
       return files.isEmpty() && appender == null;
     }
 
-    void add(Block block, int share) {
+    void add(Block block, GroupChanges.@Nullable Repeat repeat, int share) {
       FileAppender open = append(block);
+      if (repeat != null) {
+        placed.add(new Placed(repeat, open.fileId(), open.lastPayloadOffset(block)));
+      }
       if (!open.isFull(fileBytes, share)) {
         return;
       }

@@ -113,20 +113,21 @@ final class StoredGroup implements Rows {
     int generation = before.generation();
     int logBytes = evictsNext ? 0 : rowLogBytes;
     evictsNext = false;
+    long watermark = Math.max(before.watermarkSeconds(), changes.watermarkSeconds());
+    BucketWriter writer = new BucketWriter(folder, fileBytes, before, changes.repeated());
+    List<Bucket> buckets = writer.write(changes.blocks(), watermark, sealsNext);
+    sealsNext = false;
     HotRows.Next next =
         hot.cleaned(
                 folder,
                 logBytes,
                 number * GOLDEN_RATIO % 1,
                 rows -> batchOf(generation, rows).commit())
-            .write(changes.permanent(), folder, logBytes, keys::mayContain);
+            .write(changes.permanent(), writer.repeatedIn(buckets), folder, logBytes, keys::mayContain);
+    folder.hold(next.rows().files().sources());
     OrderedStore.Batch batch = batchOf(generation, next.ordered());
-    long watermark = Math.max(before.watermarkSeconds(), changes.watermarkSeconds());
-    BucketWriter writer = new BucketWriter(folder, fileBytes, before);
-    List<Bucket> buckets = writer.write(changes.blocks(), watermark, sealsNext);
-    sealsNext = false;
-    List<BlockFile> had = before.hot().all();
-    List<BlockFile> has = next.rows().files().all();
+    List<BlockFile> had = before.hot().own();
+    List<BlockFile> has = next.rows().files().own();
     if (writer.createdFiles() || !BlockFile.without(has, had).isEmpty()) {
       folder.syncNames();
     }
@@ -137,6 +138,7 @@ final class StoredGroup implements Rows {
     followers.forEach(follower -> follower.afterWrite(after));
     folder.release(writer.unneeded());
     folder.release(BlockFile.without(had, has));
+    folder.release(before.hot().sources());
   }
 
   private OrderedStore.Batch batchOf(int generation, List<Change> changes) {
@@ -197,7 +199,7 @@ final class StoredGroup implements Rows {
     return seen == null
         ? 0
         : permanent.bytesOf(seen.generation())
-            + Stream.concat(seen.files().stream(), seen.hot().all().stream())
+            + Stream.concat(seen.files().stream(), seen.hot().own().stream())
                 .mapToLong(BlockFile::bytes)
                 .sum();
   }

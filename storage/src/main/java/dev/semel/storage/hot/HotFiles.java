@@ -4,7 +4,6 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
-import dev.semel.storage.ChecksummedFile;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileBytes;
@@ -13,30 +12,43 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Where a group's hot rows are at one checkpoint.
- *
- * @param transientRow ends with that row's value, whose length stands in place of its keys, and
- *     whose checksum is its digest
- */
-public record HotFiles(@Nullable BlockFile rowLog, @Nullable BlockFile transientRow) {
+/** Where a group's hot rows are at one checkpoint. */
+public record HotFiles(@Nullable BlockFile rowLog, @Nullable TransientRow transientRow) {
   public static final HotFiles NONE = new HotFiles(null, null);
 
-  /** A record of an earlier release ends before these. */
+  /** A record of an earlier release ends before these, or before the transient row's sources. */
   public static HotFiles readFrom(ByteReader in) {
-    return in.hasMore()
-        ? new HotFiles(
-            in.bool() ? BlockFile.readFrom(in) : null, in.bool() ? BlockFile.readFrom(in) : null)
-        : NONE;
+    if (!in.hasMore()) {
+      return NONE;
+    }
+    BlockFile rowLog = in.bool() ? BlockFile.readFrom(in) : null;
+    BlockFile file = in.bool() ? BlockFile.readFrom(in) : null;
+    List<BlockFile> sources = in.hasMore() ? in.list(BlockFile::readFrom) : List.of();
+    return new HotFiles(rowLog, file == null ? null : new TransientRow(file, sources));
   }
 
   public void writeTo(ByteWriter out) {
     write(rowLog, out);
-    write(transientRow, out);
+    write(transientRow == null ? null : transientRow.file(), out);
+    if (!sources().isEmpty()) {
+      out.list(sources(), BlockFile::writeTo);
+    }
+  }
+
+  /** The files that hold nothing else. */
+  public List<BlockFile> own() {
+    return Stream.of(rowLog, transientRow == null ? null : transientRow.file())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Files of blocks that the transient row needs. It has a hold of its own on each. */
+  public List<BlockFile> sources() {
+    return transientRow == null ? List.of() : transientRow.sources();
   }
 
   public List<BlockFile> all() {
-    return Stream.of(rowLog, transientRow).filter(Objects::nonNull).toList();
+    return Stream.concat(own().stream(), sources().stream()).toList();
   }
 
   /**
@@ -63,15 +75,7 @@ public record HotFiles(@Nullable BlockFile rowLog, @Nullable BlockFile transient
   }
 
   byte @Nullable [] transientValue(FileBytes files) {
-    if (transientRow == null) {
-      return null;
-    }
-    byte[] value =
-        files.read(transientRow, transientRow.length() - transientRow.keys(), transientRow.keys());
-    if (ChecksummedFile.checksum(value, 0, value.length) != transientRow.digest()) {
-      throw BlockFolder.damage(transientRow, "fails its checksum");
-    }
-    return value;
+    return transientRow == null ? null : transientRow.read(files);
   }
 
   private static void write(@Nullable BlockFile file, ByteWriter out) {

@@ -4,7 +4,6 @@ import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
-import dev.semel.storage.ChecksummedFile;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileBytes;
@@ -40,7 +39,7 @@ public final class HotRows {
   private final HotFiles files;
   private final long tagMask;
 
-  HotRows(@Nullable RowLog log, @Nullable BlockFile transientRow, long tagMask) {
+  HotRows(@Nullable RowLog log, @Nullable TransientRow transientRow, long tagMask) {
     this.log = log;
     this.tagMask = tagMask;
     files = new HotFiles(log == null ? null : log.file(), transientRow);
@@ -120,18 +119,20 @@ public final class HotRows {
   }
 
   /**
-   * Writes the hot ones among a checkpoint's changes. The caller syncs the names of new files.
+   * Writes the hot ones among a checkpoint's changes. The caller syncs the names of new files, and
+   * holds the new {@link HotFiles#sources}.
    *
+   * @param repeated parts of the transient row's new value that files hold already
    * @param mayBeOrdered false only for a key that the ordered store lacks
    */
   public Next write(
-      List<Change> changes, BlockFolder folder, int logBytes, Predicate<byte[]> mayBeOrdered) {
+      List<Change> changes, List<TransientRow.Part> repeated, BlockFolder folder, int logBytes, Predicate<byte[]> mayBeOrdered) {
     // A disk that is nearly full gets rows only in compressed form.
     int room =
         folder.freeBytes() < 8L * logBytes ? 0 : logBytes - (log == null ? 0 : log.file().length());
     ByteWriter out = new ByteWriter(Math.clamp(64L * changes.size(), 0, logBytes));
     List<Change> ordered = new ArrayList<>();
-    BlockFile transientRow = files.transientRow();
+    TransientRow transientRow = files.transientRow();
     for (Change change : changes) {
       byte[] key = change.key();
       byte[] value = change.value();
@@ -148,20 +149,12 @@ public final class HotRows {
           RowBytes.write(key, null, out);
         }
       } else if (Row.isTransient(key)) {
-        BlockFile last = transientRow;
+        BlockFile last = transientRow == null ? null : transientRow.file();
         transientRow = null;
         // A file costs a sync, which a small row is not worth.
         if (value != null && logBytes > 0 && value.length > logBytes / 512) {
-          int sum = ChecksummedFile.checksum(value, 0, value.length);
-          transientRow =
-              folder.append(
-                  last != null && room > 0 && last.length() < logBytes / 16
-                      ? last
-                      : newFile(folder),
-                  value,
-                  value.length,
-                  sum,
-                  value.length);
+          BlockFile file = last != null && room > 0 && last.length() < logBytes / 16 ? last : newFile(folder);
+          transientRow = TransientRow.write(value, repeated, file, folder);
           change = new Change(key, null, Row.PERMANENT);
         }
       }

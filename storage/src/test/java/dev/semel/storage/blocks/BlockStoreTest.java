@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockWriter;
@@ -90,6 +91,33 @@ class BlockStoreTest {
       assertThat(Model.copy(rig.store, new StoreRig(FILE_BYTES, PLENTY).store, 0))
           .isLessThan(1_000);
     }
+  }
+
+  @Test
+  void blocksThatTheTransientRowRepeatsAreWrittenOnceAndLastAsLongAsItDoes() throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
+    List<Block> blocks = blocks(0, 100);
+    ByteWriter value = new ByteWriter();
+    List<GroupChanges.Repeat> repeated = new ArrayList<>();
+    for (Block block : blocks) {
+      repeated.add(new GroupChanges.Repeat(block, value.int32(7).size()));
+      value.raw(block.bytes(), block.payloadOffset(), block.payloadLength());
+    }
+    List<Change> put = List.of(new Change(Row.transientKey(), value.toArray(), Row.PERMANENT));
+    rig.store.write(0, Model.checkpoint(100), new GroupChanges(put, blocks, 0, repeated));
+    assertThat(rig.store.bytesOnDisk() - filled(100).store.bytesOnDisk())
+        .isLessThan(value.size() / 20);
+
+    rig.store.write(0, Model.checkpoint(101), new GroupChanges(List.of(), List.of(), BUCKET));
+    rig.letSparesGo();
+    assertThat(rig.store.rows(0).get(Row.transientKey()).value()).isEqualTo(value.toArray());
+    rig.reopen();
+    assertThat(rig.store.rows(0).get(Row.transientKey()).value()).isEqualTo(value.toArray());
+
+    List<Change> delete = List.of(new Change(Row.transientKey(), null, Row.PERMANENT));
+    rig.store.write(0, Model.checkpoint(102), new GroupChanges(delete, List.of(), BUCKET));
+    rig.letSparesGo();
+    assertThat(rig.blockFiles()).isEmpty();
   }
 
   @Test

@@ -96,7 +96,7 @@ class HotRowsTest {
   private void write(List<Change> changes, int logBytes) {
     HotRows.Next next =
         rows.cleaned(folder, logBytes, 0.5, this::commit)
-            .write(changes, folder, logBytes, key -> ordered.containsKey(key[1]));
+            .write(changes, List.of(), folder, logBytes, key -> ordered.containsKey(key[1]));
     commit(next.ordered());
     next.publish().run();
     rows = next.rows();

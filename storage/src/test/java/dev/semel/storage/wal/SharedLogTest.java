@@ -61,6 +61,33 @@ class SharedLogTest {
   }
 
   @Test
+  void aLogThatEachRoundShortensKeepsItsFilesThroughTheMinutes() throws Exception {
+    LogRig rig = new LogRig(1);
+    rounds(rig, 10, 300);
+    int created = rig.disk.segmentsCreated();
+    for (int round = 0; round < 10; round++) {
+      rig.appendAndSync(300, 100);
+      rig.release(rig.log.durable());
+      rig.settle();
+      rig.nowNanos += 13_000_000_000L;
+    }
+    assertThat(rig.disk.segmentsCreated()).isEqualTo(created);
+  }
+
+  @Test
+  void addsUpWhatSyncsTakeBeyondTheUsual() throws Exception {
+    LogRig rig = new LogRig(1);
+    rig.settle();
+    for (long millis : new long[] {10, 20, 24, 125, 10}) {
+      rig.append(10);
+      rig.runOne();
+      rig.nowNanos += millis * 1_000_000;
+      rig.settle();
+    }
+    assertThat(Math.round(rig.log.lateNanos() / 1e6)).isEqualTo(100);
+  }
+
+  @Test
   void givesItsDiskBackWhenTheLoadHasGone() throws Exception {
     LogRig rig = new LogRig(1);
     rounds(rig, 3, 500);
