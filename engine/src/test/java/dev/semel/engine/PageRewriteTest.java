@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.AppKey;
+import dev.semel.format.RowKey;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.Intent;
@@ -16,21 +17,18 @@ import dev.semel.format.page.RecentEffects;
 import dev.semel.primary.port.Limits;
 import dev.semel.rows.Row;
 import dev.semel.vsr.log.Entry;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
-import dev.semel.format.RowKey;
-import dev.semel.rows.Row;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A close takes three bytes of log, whatever else the closed effect's page holds. */

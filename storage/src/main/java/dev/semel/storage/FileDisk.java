@@ -185,7 +185,8 @@ public final class FileDisk implements Disk, Closeable {
     }
     for (int at = 0, piece; at < length; at += piece) {
       // Pieces end where pages do, so that none is written twice.
-      piece = (int) Math.min(length - at, Trickle.PIECE_BYTES - (offset + at) % Trickle.PIECE_BYTES);
+      piece =
+          (int) Math.min(length - at, Trickle.PIECE_BYTES - (offset + at) % Trickle.PIECE_BYTES);
       trickle.await(piece);
       write(name, offset, ByteBuffer.wrap(bytes, at, piece));
       if (at + piece < length) {

@@ -20,15 +20,15 @@ import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
+import dev.semel.rows.GroupChanges.Repeat;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import dev.semel.rows.GroupChanges.Repeat;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -391,7 +391,8 @@ public final class Applier {
         }
         case CLOSE -> close(number, sequence(number, in), null);
         case CLOSE_WITH_ANSWER -> close(number, sequence(number, in), answerIfDescribed(in));
-        case ANSWER -> answer(number, sequence(number, in), in.varint(), ServiceAnswer.readFrom(in));
+        case ANSWER ->
+            answer(number, sequence(number, in), in.varint(), ServiceAnswer.readFrom(in));
         case UNCERTAIN -> destination(number).sequences().markUncertainAbove(in.varint());
         case DESTINATION ->
             declare(

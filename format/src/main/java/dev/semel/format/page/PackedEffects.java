@@ -6,10 +6,10 @@ import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.EffectTail;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
+import dev.semel.rows.GroupChanges.Repeat;
 import dev.semel.rows.RowHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import dev.semel.rows.GroupChanges.Repeat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,7 +100,10 @@ public final class PackedEffects {
    */
   public boolean areWorthKeeping(IntList numbers, long ended, long wereOpen) {
     BitSet kept = tailsOf(numbers);
-    boolean isBacklog = 3 * kept.cardinality() > 2 * tails.size() && 2 * ended < numbers.size() && 2 * ended <= wereOpen;
+    boolean isBacklog =
+        3 * kept.cardinality() > 2 * tails.size()
+            && 2 * ended < numbers.size()
+            && 2 * ended <= wereOpen;
     return !isBacklog && bytesOf(kept) <= MOST_KEPT_BYTES;
   }
 

@@ -3,19 +3,19 @@ package dev.semel.format.page;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.RowKey;
-import dev.semel.format.effect.StoredEffect;
-import dev.semel.rows.Row;
-import dev.semel.rows.Rows;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import dev.semel.format.effect.EffectProgress;
 import dev.semel.format.effect.EffectRow;
 import dev.semel.format.effect.ServiceAnswer;
+import dev.semel.format.effect.StoredEffect;
 import dev.semel.rows.GroupChanges.Repeat;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -90,7 +90,9 @@ public final class RecentEffects {
     ByteWriter head = new ByteWriter(5 * numbers.size() + 64);
     if (!answers.isEmpty()) {
       head.int8(HAS_ANSWERS).varint(answers.size());
-      answers.int2ObjectEntrySet().forEach(it -> it.getValue().writeTo(head.varint(it.getIntKey())));
+      answers
+          .int2ObjectEntrySet()
+          .forEach(it -> it.getValue().writeTo(head.varint(it.getIntKey())));
     }
     head.list(open, EffectPage::writeSequences);
     numbers.forEach(head::varint);
@@ -107,7 +109,10 @@ public final class RecentEffects {
       leftNumbers.addAll(numbers.get(i).subList(moved.getInt(i), count));
     }
     Int2ObjectMap<ServiceAnswer> answers = new Int2ObjectLinkedOpenHashMap<>();
-    leftNumbers.intStream().filter(answerOffsets::containsKey).forEach(it -> answers.put(it, answer(it)));
+    leftNumbers
+        .intStream()
+        .filter(answerOffsets::containsKey)
+        .forEach(it -> answers.put(it, answer(it)));
     return encode(left, leftNumbers, answers, tails, new ArrayList<>());
   }
 

@@ -153,7 +153,8 @@ public final class Checkpointer {
     hurries = isShortOfRoom || !storedCatchUp;
     boolean leads = groups.stream().anyMatch(group -> group.state() == GroupStatus.State.PRIMARY);
     writers.review(now, running ? now - begunNanos : 0, backlogBytes(), leads);
-    long bytesPerSecond = rate.review(now, log.shared().lateNanos(), backlog.bytes(), backlogBytes());
+    long bytesPerSecond =
+        rate.review(now, log.shared().lateNanos(), backlog.bytes(), backlogBytes());
     if (hurries) {
       writers.trickle().lift();
     } else {

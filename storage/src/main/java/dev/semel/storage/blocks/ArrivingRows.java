@@ -60,7 +60,8 @@ final class ArrivingRows {
   private void write(List<Change> rows) {
     hasRows = true;
     HotRows.Next next =
-        hot.write(rows, List.of(), folder, logBytes, key -> ordered.mayContain(KeyFilter.hash(key)));
+        hot.write(
+            rows, List.of(), folder, logBytes, key -> ordered.mayContain(KeyFilter.hash(key)));
     long[] hashes =
         next.ordered().stream()
             .filter(change -> change.value() != null)

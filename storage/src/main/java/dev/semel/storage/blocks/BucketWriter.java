@@ -1,18 +1,18 @@
 package dev.semel.storage.blocks;
 
 import dev.semel.rows.Block;
+import dev.semel.rows.GroupChanges;
 import dev.semel.storage.blockfile.BlockFile;
 import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.storage.blockfile.FileAppender;
 import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.OpenIndex;
-import dev.semel.rows.GroupChanges;
 import dev.semel.storage.hot.TransientRow;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ final class BucketWriter {
   private final List<Placed> placed = new ArrayList<>();
   private boolean createdFiles;
 
-  BucketWriter(BlockFolder folder, int fileBytes, GroupState before, List<GroupChanges.Repeat> repeated) {
+  BucketWriter(
+      BlockFolder folder, int fileBytes, GroupState before, List<GroupChanges.Repeat> repeated) {
     this.folder = folder;
     this.fileBytes = fileBytes;
     unplaced = new ArrayDeque<>(repeated);

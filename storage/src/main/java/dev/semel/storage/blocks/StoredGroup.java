@@ -123,7 +123,12 @@ final class StoredGroup implements Rows {
                 logBytes,
                 number * GOLDEN_RATIO % 1,
                 rows -> batchOf(generation, rows).commit())
-            .write(changes.permanent(), writer.repeatedIn(buckets), folder, logBytes, keys::mayContain);
+            .write(
+                changes.permanent(),
+                writer.repeatedIn(buckets),
+                folder,
+                logBytes,
+                keys::mayContain);
     folder.hold(next.rows().files().sources());
     OrderedStore.Batch batch = batchOf(generation, next.ordered());
     List<BlockFile> had = before.hot().own();

@@ -126,7 +126,11 @@ public final class HotRows {
    * @param mayBeOrdered false only for a key that the ordered store lacks
    */
   public Next write(
-      List<Change> changes, List<TransientRow.Part> repeated, BlockFolder folder, int logBytes, Predicate<byte[]> mayBeOrdered) {
+      List<Change> changes,
+      List<TransientRow.Part> repeated,
+      BlockFolder folder,
+      int logBytes,
+      Predicate<byte[]> mayBeOrdered) {
     // A disk that is nearly full gets rows only in compressed form.
     int room =
         folder.freeBytes() < 8L * logBytes ? 0 : logBytes - (log == null ? 0 : log.file().length());
@@ -153,7 +157,8 @@ public final class HotRows {
         transientRow = null;
         // A file costs a sync, which a small row is not worth.
         if (value != null && logBytes > 0 && value.length > logBytes / 512) {
-          BlockFile file = last != null && room > 0 && last.length() < logBytes / 16 ? last : newFile(folder);
+          BlockFile file =
+              last != null && room > 0 && last.length() < logBytes / 16 ? last : newFile(folder);
           transientRow = TransientRow.write(value, repeated, file, folder);
           change = new Change(key, null, Row.PERMANENT);
         }
