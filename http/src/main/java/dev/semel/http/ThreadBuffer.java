@@ -35,11 +35,16 @@ public final class ThreadBuffer extends FastThreadLocal<ByteBuf> {
 
           @Override
           public ByteBuf allocate(ByteBufAllocator allocator) {
-            return FOR_READS.take(allocator, BYTES);
+            return forOneRead(allocator);
           }
         };
       }
     };
+  }
+
+  /** The buffer that {@link #reads} would give. */
+  public static ByteBuf forOneRead(ByteBufAllocator allocator) {
+    return FOR_READS.take(allocator, BYTES);
   }
 
   /** An empty buffer with at least this much room, which its taker must release. */

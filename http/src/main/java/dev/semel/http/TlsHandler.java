@@ -1,6 +1,8 @@
 package dev.semel.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -50,7 +52,9 @@ public final class TlsHandler extends SslHandler {
   private @Nullable ChannelPromise lastWriteOfNetty;
   private boolean established;
   private boolean closing;
-  private byte[] unfinishedRecord = Body.EMPTY;
+
+  /** It is pooled, since a busy connection leaves half a record in nearly every read. */
+  private ByteBuf unfinishedRecord = Unpooled.EMPTY_BUFFER;
 
   public TlsHandler(SSLEngine engine, @Nullable String protocol) {
     this(engine, protocol, ImmediateExecutor.INSTANCE);
@@ -85,7 +89,7 @@ public final class TlsHandler extends SslHandler {
             && (lastWriteOfNetty == null || lastWriteOfNetty.isDone());
   }
 
-  /** The plain text takes the place of the records in their buffer. */
+  /** The plain text takes the place of the records in their buffer, if that has the room. */
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     if (!established) {
@@ -94,16 +98,21 @@ public final class TlsHandler extends SslHandler {
     }
     ByteBuf in = (ByteBuf) message;
     ByteBuffer records = takeRecords(in);
+    ByteBuf out = in.clear();
+    if (records.remaining() > in.capacity()) {
+      in.release();
+      out = context.alloc().heapBuffer(records.remaining());
+    }
     SSLEngineResult last;
     try {
-      last = decrypt(records, in.clear().ensureWritable(records.remaining()));
+      last = decrypt(records, out, context.alloc());
     } catch (SSLException e) {
       throw new DecoderException(e);
     } finally {
-      if (in.isReadable()) {
-        context.fireChannelRead(in);
+      if (out.isReadable()) {
+        context.fireChannelRead(out);
       } else {
-        in.release();
+        out.release();
       }
     }
     if (last.getStatus() == Status.CLOSED) {
@@ -114,15 +123,30 @@ public final class TlsHandler extends SslHandler {
   }
 
   private ByteBuffer takeRecords(ByteBuf in) {
-    int bytes = unfinishedRecord.length + in.readableBytes();
+    int left = unfinishedRecord.readableBytes();
+    int bytes = left + in.readableBytes();
     ByteBuffer records = bytes <= WORKSPACE_BYTES ? WORKSPACE.get() : ByteBuffer.allocate(bytes);
-    records.clear().put(0, unfinishedRecord).limit(bytes);
-    in.readBytes(records.array(), unfinishedRecord.length, in.readableBytes());
-    unfinishedRecord = Body.EMPTY;
-    return records;
+    if (left > 0) {
+      unfinishedRecord.readBytes(records.array(), 0, left);
+      dropUnfinishedRecord();
+    }
+    in.readBytes(records.array(), left, in.readableBytes());
+    return records.clear().limit(bytes);
   }
 
-  private SSLEngineResult decrypt(ByteBuffer records, ByteBuf out) throws SSLException {
+  private void dropUnfinishedRecord() {
+    unfinishedRecord.release();
+    unfinishedRecord = Unpooled.EMPTY_BUFFER;
+  }
+
+  @Override
+  public void handlerRemoved0(ChannelHandlerContext context) throws Exception {
+    dropUnfinishedRecord();
+    super.handlerRemoved0(context);
+  }
+
+  private SSLEngineResult decrypt(ByteBuffer records, ByteBuf out, ByteBufAllocator allocator)
+      throws SSLException {
     ByteBuffer plain = out.internalNioBuffer(0, records.remaining());
     SSLEngineResult result;
     do {
@@ -131,8 +155,7 @@ public final class TlsHandler extends SslHandler {
       // The text of any whole record fits, so an overflow also means that one is unfinished.
       if (result.getStatus() == Status.BUFFER_UNDERFLOW
           || result.getStatus() == Status.BUFFER_OVERFLOW) {
-        unfinishedRecord = new byte[records.remaining()];
-        records.get(unfinishedRecord);
+        unfinishedRecord = allocator.heapBuffer(records.remaining()).writeBytes(records);
       } else if (result.getStatus() != Status.CLOSED && result.bytesConsumed() == 0) {
         throw new SSLException("cannot read a record: " + result);
       }

@@ -125,6 +125,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     }
 
     private void speakHttp2() {
+      gate.onHandlersCopy();
       ChannelHandlerContext output = channel.pipeline().context(tail);
       channel
           .pipeline()

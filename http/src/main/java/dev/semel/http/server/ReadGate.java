@@ -1,6 +1,8 @@
 package dev.semel.http.server;
 
+import dev.semel.http.ThreadBuffer;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * time of TLS counts too.
  */
 final class ReadGate extends ChannelDuplexHandler {
-  /** One read. It may hold hundreds of requests, and cannot be interrupted. */
+  /**
+   * One read, unless the loop has time to spare. It may hold hundreds of requests, and cannot be
+   * interrupted.
+   */
   private static final int READ_BYTES = 16 << 10;
 
   private static final int MAX_READS_A_TURN = 64;
@@ -38,10 +43,17 @@ final class ReadGate extends ChannelDuplexHandler {
    */
   private long dearReadNanos;
 
+  private boolean handlersCopy;
+
   /** Must be made before the channel's first read. */
   ReadGate(Channel channel) {
     this.channel = channel;
     channel.config().setRecvByteBufAllocator(new ReadSizes());
+  }
+
+  /** Says that no handler keeps a buffer, so that one read may take all that has come. */
+  void onHandlersCopy() {
+    handlersCopy = true;
   }
 
   void join(ReadTurns turns) {
@@ -105,6 +117,13 @@ final class ReadGate extends ChannelDuplexHandler {
         @Override
         public int guess() {
           return turns != null && turns.isTurnOver() ? LIGHT_BYTES : READ_BYTES;
+        }
+
+        @Override
+        public ByteBuf allocate(ByteBufAllocator allocator) {
+          return handlersCopy && turns != null && !turns.isTurnOver() && !turns.hasQueue()
+              ? ThreadBuffer.forOneRead(allocator)
+              : super.allocate(allocator);
         }
       };
     }
