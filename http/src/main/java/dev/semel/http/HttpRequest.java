@@ -16,6 +16,10 @@ public record HttpRequest(String method, String target, Headers headers, byte[] 
 
   /** The target without its query. */
   public String path() {
+    return pathOf(target);
+  }
+
+  public static String pathOf(String target) {
     int mark = target.indexOf('?');
     return mark < 0 ? target : target.substring(0, mark);
   }

@@ -23,6 +23,14 @@ public final class LentText implements CharSequence {
     return this;
   }
 
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
   public void copyTo(byte[] target, int at) {
     System.arraycopy(bytes, offset, target, at, length);
   }

@@ -29,7 +29,7 @@ class InPlaceTest extends Loopback {
       (request, out) -> {
         byte[] id = ("<" + request.headers().get(ID) + ">").getBytes(US_ASCII);
         String text = request.target() + " " + new String(request.body(), US_ASCII);
-        out.respond(HttpResponse.text(200, text), ID, id, 1, id.length - 2);
+        out.respond(HttpResponse.text(200, text), ID, new LentText().pointAt(id, 1, id.length - 2));
       };
 
   @ParameterizedTest

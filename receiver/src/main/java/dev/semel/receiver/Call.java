@@ -66,11 +66,17 @@ public sealed interface Call {
         byte[] body,
         @Nullable ClockTime lease,
         long acknowledged) {
-      // The fingerprint exposes accidents, such as a restored sender. It need not resist forgery,
-      // since the sender has been authenticated.
+      return new Effect(id, view, store, fingerprintOf(body, 0, body.length), lease, acknowledged);
+    }
+
+    /**
+     * The fingerprint of a request's body. It exposes accidents, such as a restored sender, and
+     * need not resist forgery, since the sender has been authenticated.
+     */
+    public static int fingerprintOf(byte[] bytes, int offset, int length) {
       CRC32C fingerprint = new CRC32C();
-      fingerprint.update(body);
-      return new Effect(id, view, store, (int) fingerprint.getValue(), lease, acknowledged);
+      fingerprint.update(bytes, offset, length);
+      return (int) fingerprint.getValue();
     }
 
     public Effect withReservations(long count) {

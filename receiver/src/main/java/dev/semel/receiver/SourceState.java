@@ -68,6 +68,9 @@ final class SourceState {
   }
 
   @Nullable TakenEffect get(long sequence) {
+    if (sequence / BLOCK_SIZE == recentKey) {
+      return recentBlock[slot(sequence)];
+    }
     @Nullable TakenEffect[] block = sequence > highest ? null : blocks.get(sequence / BLOCK_SIZE);
     return block == null ? null : block[slot(sequence)];
   }

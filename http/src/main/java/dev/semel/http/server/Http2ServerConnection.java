@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.semel.http.FieldWriter;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.LentText;
 import dev.semel.http.h2.Http2Connection;
 import dev.semel.http.h2.ReceivedHeaders;
 import io.netty.buffer.ByteBuf;
@@ -269,12 +270,11 @@ final class Http2ServerConnection extends Http2Connection {
     }
 
     @Override
-    public void respond(
-        HttpResponse response, CharSequence name, byte[] bytes, int offset, int length) {
+    public void respond(HttpResponse response, CharSequence name, LentText value) {
       if (!loop().inEventLoop()) {
-        super.respond(response, name, bytes, offset, length);
+        super.respond(response, name, value);
       } else if (beginResponse(response)) {
-        writeHead(response).field(name, bytes, offset, length);
+        writeHead(response).field(name, value.array(), value.offset(), value.length());
         writeBody(response);
         end();
       }

@@ -19,6 +19,11 @@ public record LentRequest(
         request.method(), request.target(), request.headers(), body, 0, body.length);
   }
 
+  /** The target without its query. */
+  public String path() {
+    return HttpRequest.pathOf(target);
+  }
+
   /** A copy that stays valid. */
   public HttpRequest keep() {
     byte[] body = length == 0 ? Body.EMPTY : Arrays.copyOfRange(bytes, offset, offset + length);

@@ -23,6 +23,11 @@ public final class FencedHttp {
   /** Finds a request's header by its lower-case name. */
   public interface Headers {
     @Nullable String get(String name);
+
+    /** The same value, which need last only while the request is read, and so needs no copy. */
+    default @Nullable CharSequence find(String name) {
+      return get(name);
+    }
   }
 
   public static final String EFFECT = "semel-effect";
@@ -129,32 +134,47 @@ public final class FencedHttp {
     return parse(path, headers, body);
   }
 
-  private Call parse(String path, Headers headers, byte[] body) throws BadRequest {
+  /** Reads a request that has an {@link #EFFECT} header, and whose body is a part of an array. */
+  public Call.Effect readEffect(Headers headers, byte[] bytes, int offset, int length)
+      throws BadRequest {
+    authenticate(headers);
+    return parseEffect(headers, bytes, offset, length);
+  }
+
+  private Call.Effect parseEffect(Headers headers, byte[] bytes, int offset, int length)
+      throws BadRequest {
     long view = HeaderText.decimal(VIEW, required(headers, VIEW));
-    String effect = headers.get(EFFECT);
-    if (effect != null) {
-      String acknowledged = headers.get(ACKNOWLEDGED);
-      EffectId id = HeaderText.effect(EFFECT, effect);
-      String count = headers.get(RESERVATIONS);
-      Call.Effect call =
-          Call.Effect.of(
-              id,
-              view,
-              required(headers, STORE),
-              body,
-              lease(headers, id.source()),
-              acknowledged == null ? 0 : HeaderText.decimal(ACKNOWLEDGED, acknowledged));
-      return count == null ? call : call.withReservations(HeaderText.decimal(RESERVATIONS, count));
+    EffectId id = HeaderText.effect(EFFECT, required(headers, EFFECT));
+    CharSequence acknowledged = headers.find(ACKNOWLEDGED);
+    CharSequence count = headers.find(RESERVATIONS);
+    return new Call.Effect(
+        id,
+        view,
+        store(headers),
+        Call.Effect.fingerprintOf(bytes, offset, length),
+        lease(headers, id.source()),
+        acknowledged == null ? 0 : HeaderText.decimal(ACKNOWLEDGED, acknowledged),
+        count == null ? Call.Effect.UNCOUNTED : HeaderText.decimal(RESERVATIONS, count));
+  }
+
+  private static String store(Headers headers) throws BadRequest {
+    return required(headers, STORE).toString();
+  }
+
+  private Call parse(String path, Headers headers, byte[] body) throws BadRequest {
+    if (headers.find(EFFECT) != null) {
+      return parseEffect(headers, body, 0, body.length);
     }
+    long view = HeaderText.decimal(VIEW, required(headers, VIEW));
     if (path.endsWith(FENCE_PATH)) {
       return new Call.Fence(source(headers), view, lease(headers, source(headers)));
     }
     if (path.endsWith(TAKEN_PATH)) {
-      return ControlBodies.taken(source(headers), view, required(headers, STORE), body);
+      return ControlBodies.taken(source(headers), view, store(headers), body);
     }
     if (path.endsWith(CLOSED_PATH)) {
       return ControlBodies.closed(
-          source(headers), view, required(headers, STORE), lease(headers, source(headers)), body);
+          source(headers), view, store(headers), lease(headers, source(headers)), body);
     }
     throw BadRequest.malformed("no " + EFFECT + " header, and not a control call of version 1");
   }
@@ -214,18 +234,22 @@ public final class FencedHttp {
   }
 
   private @Nullable ClockTime lease(Headers headers, Source source) throws BadRequest {
-    String text = headers.get(LEASE);
+    CharSequence text = headers.find(LEASE);
+    if (text == null) {
+      return null;
+    }
     int slot = source.group() % lastLeases.length;
     Lease last = lastLeases[slot];
-    if (last == null || !last.text.equals(text)) {
-      last = text == null ? null : new Lease(text, HeaderText.time(LEASE, text));
+    if (last == null || !last.text.contentEquals(text)) {
+      String kept = text.toString();
+      last = new Lease(kept, HeaderText.time(LEASE, kept));
       lastLeases[slot] = last;
     }
-    return last == null ? null : last.end;
+    return last.end;
   }
 
-  private static String required(Headers headers, String name) throws BadRequest {
-    String value = headers.get(name);
+  private static CharSequence required(Headers headers, String name) throws BadRequest {
+    CharSequence value = headers.find(name);
     if (value == null) {
       throw BadRequest.malformed("the " + name + " header is missing");
     }

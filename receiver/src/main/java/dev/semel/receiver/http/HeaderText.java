@@ -10,17 +10,17 @@ final class HeaderText {
   private static final int MAX_DIGITS = 19;
 
   private final String name;
-  private final String text;
+  private final CharSequence text;
   private final String form;
   private int at;
 
-  private HeaderText(String name, String text, String form) {
+  private HeaderText(String name, CharSequence text, String form) {
     this.name = name;
     this.text = text;
     this.form = form;
   }
 
-  static long decimal(String name, String text) throws BadRequest {
+  static long decimal(String name, CharSequence text) throws BadRequest {
     HeaderText header = new HeaderText(name, text, "a decimal number");
     long number = header.number(0, Long.MAX_VALUE);
     header.expectEnd();
@@ -41,14 +41,14 @@ final class HeaderText {
     }
   }
 
-  static Source source(String name, String text) throws BadRequest {
+  static Source source(String name, CharSequence text) throws BadRequest {
     HeaderText header = new HeaderText(name, text, "<12 hex digits>-<group>-<destination>");
     Source source = header.readSource();
     header.expectEnd();
     return source;
   }
 
-  static EffectId effect(String name, String text) throws BadRequest {
+  static EffectId effect(String name, CharSequence text) throws BadRequest {
     HeaderText header =
         new HeaderText(name, text, "<12 hex digits>-<group>-<destination>-<sequence from 1>");
     Source source = header.readSource();

@@ -1,10 +1,10 @@
 package dev.semel.lab.services;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import dev.semel.http.LentText;
 import dev.semel.lab.record.Action;
 import dev.semel.lab.record.LedgerRecord;
 import java.io.IOException;
@@ -41,22 +41,25 @@ final class CallBody {
   private static final Start SOLD_OUT_ITEM = Start.of("\"sku\":\"gone");
 
   private final byte[] body;
+  private final int end;
   private int at;
   private long order;
   private int customer;
   private long cents;
   private boolean doomed;
 
-  private CallBody(byte[] body) {
+  private CallBody(byte[] body, int offset, int length) {
     this.body = body;
+    at = offset;
+    end = offset + length;
   }
 
   /** Gives {@link RequestedAction#NONE} for anything but one of Larkfield's bodies. */
-  static RequestedAction read(Action action, byte[] body) {
-    CallBody in = new CallBody(body);
+  static RequestedAction read(Action action, byte[] body, int offset, int length) {
+    CallBody in = new CallBody(body, offset, length);
     try {
       in.object(1);
-      check(in.at == body.length);
+      check(in.at == in.end);
     } catch (IOException malformed) {
       return RequestedAction.NONE;
     }
@@ -69,7 +72,7 @@ final class CallBody {
       if (skip(ORDER)) {
         order = LedgerRecord.orderNumber(text());
       } else if (skip(CUSTOMER)) {
-        customer = text().hashCode();
+        customer = hashOf(text());
       } else if (depth == 1 && skip(CENTS)) {
         cents = number();
       } else {
@@ -106,14 +109,23 @@ final class CallBody {
     return negative ? -number : number;
   }
 
-  private String text() throws IOException {
+  private CharSequence text() throws IOException {
     int start = at;
     if (skipString()) {
-      return new String(body, start + 1, at - start - 2, ISO_8859_1);
+      return new LentText().pointAt(body, start + 1, at - start - 2);
     }
     try (JsonParser escaped = JSON.createParser(body, start, at - start)) {
       return escaped.nextTextValue();
     }
+  }
+
+  /** As {@link String#hashCode}. */
+  private static int hashOf(CharSequence text) {
+    int hash = 0;
+    for (int i = 0; i < text.length(); i++) {
+      hash = 31 * hash + text.charAt(i);
+    }
+    return hash;
   }
 
   /** Says whether the string is plain ASCII, with no escape. */
@@ -134,7 +146,7 @@ final class CallBody {
 
   /** Goes eight bytes at a time, up to a quote, a backslash, or anything but printable ASCII. */
   private void skipPlainWords() {
-    for (; at + Long.BYTES <= body.length; at += Long.BYTES) {
+    for (; at + Long.BYTES <= end; at += Long.BYTES) {
       long word = (long) WORDS.get(body, at);
       // Taking one from a byte that is zero, or a space from one below it, sets its high bit.
       long special =
@@ -152,8 +164,7 @@ final class CallBody {
 
   private boolean comesNext(Start expected) {
     int rest = at + Long.BYTES;
-    if (rest + expected.rest.length() > body.length
-        || (long) WORDS.get(body, at) != expected.word) {
+    if (rest + expected.rest.length() > end || (long) WORDS.get(body, at) != expected.word) {
       return false;
     }
     for (int i = 0; i < expected.rest.length(); i++) {
@@ -178,7 +189,7 @@ final class CallBody {
 
   /** The next byte, or -1 at the end. */
   private int peek() {
-    return at < body.length ? Byte.toUnsignedInt(body[at]) : -1;
+    return at < end ? Byte.toUnsignedInt(body[at]) : -1;
   }
 
   private static void check(boolean wellFormed) throws IOException {

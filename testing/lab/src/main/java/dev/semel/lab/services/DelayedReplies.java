@@ -3,8 +3,10 @@ package dev.semel.lab.services;
 import static dev.semel.lab.services.Turns.TICK_MILLIS;
 
 import dev.semel.http.HttpResponse;
+import dev.semel.http.LentText;
 import dev.semel.http.server.Responder;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,15 @@ final class DelayedReplies {
   /** Replies beyond this many are lost instead of held. */
   private static final int MAX_HELD = 1_000_000;
 
+  /** A batch that is used again has grown already. One is taken for each that is emptied. */
+  private static final int MOST_SPARES = 16;
+
   private final EventLoop loop;
   private final Turns turns;
   private final Supplier<Conditions> conditions;
   private final @Nullable ReplyBatch[] wheel = new ReplyBatch[SLOTS];
   private final ReplyBatch.Visitor send = this::send;
+  private final ArrayDeque<ReplyBatch> spares = new ArrayDeque<>();
   private ReplyBatch held = new ReplyBatch();
 
   /** The first tick whose replies have not left. */
@@ -41,21 +47,20 @@ final class DelayedReplies {
   }
 
   /** The delay that a reply gets in place of the one that was drawn for it. */
-  int round(int delayMillis) {
+  int round(long nowMillis, int delayMillis) {
     long stepMillis = (long) conditions.get().ticksAReplyStep() * TICK_MILLIS;
-    long nowMillis = turns.millis();
     long dueMillis = (nowMillis + delayMillis + stepMillis / 2) / stepMillis * stepMillis;
     return delayMillis == 0 ? 0 : (int) Math.max(0, dueMillis - nowMillis);
   }
 
   /** Call on the loop, with the turn that makes the decision durable. */
-  void add(Responder responder, Provider.Decision decision, long turn, int delayMillis) {
+  void add(Responder responder, Provider.Decision decision, long turn, long dueMillis) {
     if (!ticking) {
       ticking = true;
       nextTick = turns.tick();
       scheduleTick();
     }
-    roomAt(Math.max(nextTick, (turns.millis() + delayMillis) / TICK_MILLIS - 1))
+    roomAt(Math.max(nextTick, dueMillis / TICK_MILLIS - 1))
         .add(responder, decision.response(), decision.effectId(), decision.awaitsDisk() ? turn : 0);
   }
 
@@ -77,6 +82,10 @@ final class DelayedReplies {
         wheel[slot] = null;
         waiting -= due.size();
         due.forEach(holding ? this::hold : send);
+        if (spares.size() < MOST_SPARES) {
+          due.clear();
+          spares.add(due);
+        }
       }
     }
     heldCount = held.size();
@@ -90,17 +99,20 @@ final class DelayedReplies {
     loop.schedule(this::tick, turns.nanosUntil(nextTick + 1), TimeUnit.NANOSECONDS);
   }
 
-  private void hold(Responder responder, HttpResponse response, String effectId, long turn) {
+  private void hold(Responder responder, HttpResponse response, LentText effectId, long turn) {
     if (held.size() < MAX_HELD) {
       held.add(responder, response, effectId, turn);
     }
   }
 
-  private void send(Responder responder, HttpResponse response, String effectId, long turn) {
-    if (turn <= turns.durable()) {
-      responder.respond(effectId.isEmpty() ? response : Responses.naming(effectId, response));
-    } else {
+  private void send(Responder responder, HttpResponse response, LentText effectId, long turn) {
+    if (turn > turns.durable()) {
       roomAt(turns.tick()).add(responder, response, effectId, turn);
+    } else if (effectId.isEmpty()) {
+      responder.respond(response);
+    } else {
+      // An ID has one spelling, so the request's own is sent back.
+      responder.respond(response, Responses.EFFECT, effectId);
     }
   }
 
@@ -111,7 +123,7 @@ final class DelayedReplies {
     int slot = (int) ((tick / step * step + step - 1) % SLOTS);
     ReplyBatch batch = wheel[slot];
     if (batch == null) {
-      batch = new ReplyBatch();
+      batch = spares.isEmpty() ? new ReplyBatch() : spares.remove();
       wheel[slot] = batch;
     }
     return batch;

@@ -1,7 +1,8 @@
 package dev.semel.lab.services;
 
-import dev.semel.http.HttpRequest;
+import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.server.LentRequest;
 import dev.semel.http.server.Responder;
 import dev.semel.lab.record.LedgerRecord;
 import dev.semel.lab.record.WallClock;
@@ -43,13 +44,13 @@ final class FencedProvider implements Provider {
   }
 
   @Override
-  public @Nullable EffectRequest read(HttpRequest request, Conditions now, Responder responder) {
-    FencedHeaders headers = new FencedHeaders(request.headers());
-    String id = headers.get(FencedHttp.EFFECT);
+  public @Nullable EffectRequest read(LentRequest request, Conditions now, Responder responder) {
+    Fields headers = new Fields(request.headers());
+    CharSequence id = headers.find(FencedHttp.EFFECT);
     if (id != null) {
       try {
         return new FencedRequest(
-            (Call.Effect) http.read(request.path(), headers, request.body()), id);
+            http.readEffect(headers, request.bytes(), request.offset(), request.length()), id);
       } catch (BadRequest e) {
         responder.respond(Responses.of(e.reply()));
       }
@@ -60,7 +61,7 @@ final class FencedProvider implements Provider {
       http.serve(
           request.path(),
           headers,
-          request.body(),
+          request.keep().body(),
           (call, reply) ->
               record(call, none, 0, () -> receiver.transact(call, () -> none.outcome(now), reply)),
           reply -> responder.respond(Responses.of(reply)));
@@ -68,11 +69,23 @@ final class FencedProvider implements Provider {
     return null;
   }
 
+  private record Fields(Headers all) implements FencedHttp.Headers {
+    @Override
+    public @Nullable String get(String name) {
+      return all.get(name);
+    }
+
+    @Override
+    public @Nullable CharSequence find(String name) {
+      return all.find(name);
+    }
+  }
+
   private final class FencedRequest implements EffectRequest {
     private final Call.Effect call;
-    private final String id;
+    private final CharSequence id;
 
-    FencedRequest(Call.Effect call, String id) {
+    FencedRequest(Call.Effect call, CharSequence id) {
       this.call = call;
       this.id = id;
     }

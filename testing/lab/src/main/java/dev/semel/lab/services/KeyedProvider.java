@@ -3,8 +3,8 @@ package dev.semel.lab.services;
 import static dev.semel.lab.record.LedgerRecord.NO_VIEW;
 
 import dev.semel.http.Headers;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.server.LentRequest;
 import dev.semel.http.server.Responder;
 import dev.semel.lab.record.LedgerRecord.Answer;
 import dev.semel.lab.record.WallClock;
@@ -13,7 +13,6 @@ import dev.semel.receiver.Journal;
 import dev.semel.receiver.Outcome;
 import io.netty.util.AsciiString;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,8 @@ final class KeyedProvider implements Provider {
   private static final int CONFLICT = 409;
   private static final int UNPROCESSABLE = 422;
 
-  private static final HttpResponse DONE = response(RequestedAction.DONE, new Headers());
+  private static final HttpResponse DONE =
+      new HttpResponse(200, Headers.of(CONTENT_TYPE, JSON).shared(), RequestedAction.DONE.body());
   private static final HttpResponse UNAUTHENTICATED = error(401, "no valid token");
   private static final HttpResponse RUNNING = error(CONFLICT, "a call with this key is running");
   private static final HttpResponse KEY_REUSED = error(400, "this key was used for another call");
@@ -57,15 +57,15 @@ final class KeyedProvider implements Provider {
   }
 
   @Override
-  public @Nullable EffectRequest read(HttpRequest request, Conditions now, Responder responder) {
-    if (authorization != null && !authorization.equals(request.headers().get("authorization"))) {
+  public @Nullable EffectRequest read(LentRequest request, Conditions now, Responder responder) {
+    if (authorization != null && !request.headers().is("authorization", authorization)) {
       responder.respond(UNAUTHENTICATED);
       return null;
     }
     CRC32C body = new CRC32C();
-    body.update(request.body());
+    body.update(request.bytes(), request.offset(), request.length());
     int fingerprint = ((int) body.getValue() ^ request.path().hashCode()) & Entry.FINGERPRINT_MASK;
-    String key = request.headers().get("idempotency-key");
+    CharSequence key = request.headers().find("idempotency-key");
     return new KeyedRequest(
         key, key == null ? request.headers().get("semel-effect") : null, fingerprint);
   }
@@ -78,11 +78,11 @@ final class KeyedProvider implements Provider {
   }
 
   private final class KeyedRequest implements EffectRequest {
-    private final @Nullable String key;
+    private final @Nullable CharSequence key;
     private final @Nullable String reference;
     private final int fingerprint;
 
-    KeyedRequest(@Nullable String key, @Nullable String reference, int fingerprint) {
+    KeyedRequest(@Nullable CharSequence key, @Nullable String reference, int fingerprint) {
       this.reference = reference;
       this.key = key;
       this.fingerprint = fingerprint;
@@ -100,7 +100,7 @@ final class KeyedProvider implements Provider {
 
     @Override
     public long number() {
-      return Objects.hashCode(key);
+      return key == null ? 0 : key.toString().hashCode();
     }
 
     @Override

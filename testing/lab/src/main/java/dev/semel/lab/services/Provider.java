@@ -1,7 +1,7 @@
 package dev.semel.lab.services;
 
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.server.LentRequest;
 import dev.semel.http.server.Responder;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +25,18 @@ interface Provider {
   /**
    * The response to a call.
    *
-   * @param effectId if not empty, the response gets this header when it leaves
+   * @param effectId if not empty, the response gets this header when it leaves. It may be lent.
    * @param acted whether this call was the one that the service acted on
    * @param awaitsDisk false only for a call that was turned away because the disk has stalled
    */
-  record Decision(HttpResponse response, String effectId, boolean acted, boolean awaitsDisk) {
+  record Decision(HttpResponse response, CharSequence effectId, boolean acted, boolean awaitsDisk) {
     Decision(HttpResponse response, boolean acted, boolean awaitsDisk) {
       this(response, "", acted, awaitsDisk);
     }
   }
 
   /** Gives null after it has answered a request that asks for no action, or is not allowed to. */
-  @Nullable EffectRequest read(HttpRequest request, Conditions now, Responder responder);
+  @Nullable EffectRequest read(LentRequest request, Conditions now, Responder responder);
 
   /** Names this service's data. It stays the same through restarts. */
   String storeIdentity();

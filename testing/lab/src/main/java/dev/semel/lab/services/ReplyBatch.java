@@ -1,6 +1,7 @@
 package dev.semel.lab.services;
 
 import dev.semel.http.HttpResponse;
+import dev.semel.http.LentText;
 import dev.semel.http.server.Responder;
 import java.util.Arrays;
 
@@ -11,7 +12,7 @@ import java.util.Arrays;
 final class ReplyBatch {
   /** Takes one reply. The arguments are those of {@link #add}. */
   interface Visitor {
-    void visit(Responder responder, HttpResponse response, String effectId, long turn);
+    void visit(Responder responder, HttpResponse response, LentText effectId, long turn);
   }
 
   private Responder[] responders = new Responder[16];
@@ -31,8 +32,7 @@ final class ReplyBatch {
    * @param turn the turn of its loop that must be durable before it leaves; 0 if it rests on
    *     nothing
    */
-  @SuppressWarnings("deprecation") // It keeps the low byte of each character, as is wanted here.
-  void add(Responder responder, HttpResponse response, String effectId, long turn) {
+  void add(Responder responder, HttpResponse response, CharSequence effectId, long turn) {
     if (size == responders.length) {
       responders = Arrays.copyOf(responders, 2 * size);
       responses = Arrays.copyOf(responses, 2 * size);
@@ -45,7 +45,13 @@ final class ReplyBatch {
       ids = Arrays.copyOf(ids, 2 * ids.length);
     }
     ids[idBytes++] = (byte) effectId.length();
-    effectId.getBytes(0, effectId.length(), ids, idBytes);
+    if (effectId instanceof LentText lent) {
+      lent.copyTo(ids, idBytes);
+    } else {
+      for (int i = 0; i < effectId.length(); i++) {
+        ids[idBytes + i] = (byte) effectId.charAt(i);
+      }
+    }
     idBytes += effectId.length();
   }
 
@@ -53,15 +59,21 @@ final class ReplyBatch {
     return size;
   }
 
-  @SuppressWarnings("deprecation") // The constructor that takes a character set is far dearer.
+  void clear() {
+    Arrays.fill(responders, 0, size, null);
+    size = 0;
+    idBytes = 0;
+  }
+
   void forEach(Visitor visitor) {
     // This fetches the responders into the cache, many at once. Sending would wait for each in
     // turn.
     for (int i = 0; i < size; i++) {
       responders[i].loop();
     }
+    LentText id = new LentText();
     for (int i = 0, at = 0; i < size; i++, at += 1 + ids[at]) {
-      visitor.visit(responders[i], responses[i], new String(ids, 0, at + 1, ids[at]), turns[i]);
+      visitor.visit(responders[i], responses[i], id.pointAt(ids, at + 1, ids[at]), turns[i]);
     }
   }
 }

@@ -18,8 +18,8 @@ final class Responses {
 
   private static final Map<String, AsciiString> CONSTANTS = new ConcurrentHashMap<>();
   private static final AsciiString RESULT = constant(FencedHttp.RESULT);
-  private static final AsciiString EFFECT = constant(FencedHttp.EFFECT);
-  private static final AsciiString ACCEPTED = constant("accepted");
+  static final AsciiString EFFECT = constant(FencedHttp.EFFECT);
+  private static final Headers ACCEPTED = Headers.of(RESULT, constant("accepted")).shared();
 
   /** Nearly every reply is this one, so those that wait share it. */
   private static final HttpResponse DONE = newAccepted(RequestedAction.DONE);
@@ -31,13 +31,8 @@ final class Responses {
     return outcome.equals(RequestedAction.DONE) ? DONE : newAccepted(outcome);
   }
 
-  /** An ID has one spelling, so the request's own is sent back. */
-  static HttpResponse naming(String effectId, HttpResponse response) {
-    return response.with(EFFECT, effectId);
-  }
-
   private static HttpResponse newAccepted(Outcome outcome) {
-    return new HttpResponse(outcome.status(), Headers.of(RESULT, ACCEPTED), outcome.body());
+    return new HttpResponse(outcome.status(), ACCEPTED, outcome.body());
   }
 
   static HttpResponse of(Reply reply) {

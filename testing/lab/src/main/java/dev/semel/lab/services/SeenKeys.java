@@ -1,10 +1,10 @@
 package dev.semel.lab.services;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.semel.base.Digests;
+import dev.semel.http.LentText;
 import dev.semel.receiver.Journal;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -23,7 +23,7 @@ final class SeenKeys {
   /** A key is remembered for at least this long. It outlasts the longest outage that is tested. */
   static final Duration LIFETIME = Duration.ofMinutes(10);
 
-  /** A table never grows, since that would stall the service. This many fit 2^22 slots. */
+  /** This many fit a table's 2^22 slots. */
   static final int KEYS_A_TABLE = 3_000_000;
 
   private static final int RECORD_BYTES = 2 * Long.BYTES;
@@ -52,11 +52,11 @@ final class SeenKeys {
   }
 
   private static final class Table {
-    final Long2LongOpenHashMap entries;
+    final KeyTable entries;
     long lastEndMillis;
 
     Table(int keys) {
-      entries = new Long2LongOpenHashMap(keys);
+      entries = new KeyTable(keys);
     }
   }
 
@@ -69,6 +69,7 @@ final class SeenKeys {
   private final Deque<Table> tables = new ArrayDeque<>();
 
   private long identity;
+  private byte[] text = {};
 
   /** When all that the journal held before its newest files will have expired, if it has such. */
   private long oldFilesExpireMillis = Long.MAX_VALUE;
@@ -90,12 +91,28 @@ final class SeenKeys {
   }
 
   /** What stands for a key here. */
-  long hash(String key) {
-    long hash = ByteBuffer.wrap(sha256.digest(key.getBytes(UTF_8))).getLong();
+  long hash(CharSequence key) {
+    int length = key.length();
+    text = length > text.length ? new byte[length] : text;
+    if (key instanceof LentText lent) {
+      lent.copyTo(text, 0);
+    } else {
+      System.arraycopy(key.toString().getBytes(ISO_8859_1), 0, text, 0, length);
+    }
+    sha256.update(text, 0, length);
+    long hash = ByteBuffer.wrap(sha256.digest()).getLong();
     return hash == IDENTITY ? 1 : hash;
   }
 
   @Nullable Entry get(long hash) {
+    // This loop has no branch that waits for memory, so the tables' cache misses overlap.
+    long occupied = 0;
+    for (Table table : tables) {
+      occupied |= table.entries.firstProbe(hash);
+    }
+    if (occupied == 0) {
+      return null;
+    }
     for (Table table : tables) {
       long word = table.entries.get(hash);
       if (word != 0) {

@@ -6,6 +6,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.PacedLoop;
 import dev.semel.http.server.HttpHandler;
+import dev.semel.http.server.LentRequest;
 import dev.semel.http.server.Responder;
 import dev.semel.lab.record.LedgerRecord.Answer;
 import dev.semel.lab.record.WallClock;
@@ -62,6 +63,11 @@ final class ServiceHandler implements HttpHandler {
 
   @Override
   public void handle(HttpRequest request, Responder responder) {
+    handleLent(LentRequest.of(request), responder);
+  }
+
+  @Override
+  public void handleLent(LentRequest request, Responder responder) {
     Conditions now = conditions;
     if (now.outage() == Outage.SILENT) {
       return;
@@ -70,7 +76,9 @@ final class ServiceHandler implements HttpHandler {
     if (effect == null) {
       return;
     }
-    RequestedAction requested = CallBody.read(service.actionAt(request.path()), request.body());
+    RequestedAction requested =
+        CallBody.read(
+            service.actionAt(request.path()), request.bytes(), request.offset(), request.length());
     LoopState loopState = loopState(responder.loop());
     HttpResponse fault = fault(effect, now, loopState.random());
     if (fault != null) {
@@ -87,13 +95,14 @@ final class ServiceHandler implements HttpHandler {
       }
       return;
     }
-    int delayMillis = loopState.replies().round(now.drawDelayMillis(loopState.random()));
+    long nowMillis = loopState.turns().millis();
+    int delayMillis = loopState.replies().round(nowMillis, now.drawDelayMillis(loopState.random()));
     Decision decision = effect.decide(requested, now, delayMillis);
     long turn = loopState.turns().current();
     if (decision.acted() && loopState.random().nextDouble() < now.lostRate()) {
       return;
     }
-    loopState.replies().add(responder, decision, turn, delayMillis);
+    loopState.replies().add(responder, decision, turn, nowMillis + delayMillis);
   }
 
   /** The response with which the conditions turn this call away, if they do. */
@@ -105,7 +114,7 @@ final class ServiceHandler implements HttpHandler {
     boolean fails =
         now.outage() == Outage.UNAVAILABLE
             || random.nextDouble() < now.errorRate()
-            || now.isStuck(effect.group(), effect.number());
+            || (now.stuckRate() > 0 && now.isStuck(effect.group(), effect.number()));
     return fails ? Responses.UNAVAILABLE : null;
   }
 

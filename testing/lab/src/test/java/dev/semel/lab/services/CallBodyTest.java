@@ -34,11 +34,11 @@ class CallBodyTest {
           json.writeValueAsBytes(
               new Body(HexFormat.of().toHexDigits(order), customer, cents, text(), items));
 
-      assertThat(CallBody.read(RESERVE_STOCK, body))
+      assertThat(CallBody.read(RESERVE_STOCK, body, 0, body.length))
           .as(new String(body, UTF_8))
           .isEqualTo(new RequestedAction(RESERVE_STOCK, order, customer.hashCode(), cents, gone));
       for (int length : new int[] {random.nextInt(body.length), body.length + 1}) {
-        assertThat(CallBody.read(RESERVE_STOCK, Arrays.copyOf(body, length)))
+        assertThat(CallBody.read(RESERVE_STOCK, Arrays.copyOf(body, body.length + 1), 0, length))
             .isEqualTo(RequestedAction.NONE);
       }
     }

@@ -30,8 +30,7 @@ class ConditionsTest {
   @Test
   void paymentDeclinesOnlyTheCardsThatTheLoadMarks() {
     assertThat(refusals(Action.CHARGE, payment)).isZero();
-    RequestedAction marked =
-        CallBody.read(Action.CHARGE, "{\"card\":\"declined_x\"}".getBytes(UTF_8));
+    RequestedAction marked = readBody(Action.CHARGE, "{\"card\":\"declined_x\"}".getBytes(UTF_8));
     assertThat(marked.outcome(payment).status()).isEqualTo(402);
   }
 
@@ -42,7 +41,7 @@ class ConditionsTest {
         {"order":"o","customer":"c","cents":9,"items":[\
         {"sku":"milk","quantity":2,"cents":3},{"sku":"gone-eggs","quantity":3,"cents":1}]}\
         """;
-    RequestedAction job = CallBody.read(Action.RESERVE_STOCK, body.getBytes(UTF_8));
+    RequestedAction job = readBody(Action.RESERVE_STOCK, body.getBytes(UTF_8));
     assertThat(job.amount()).isEqualTo(9);
     assertThat(job.outcome(Service.STOCK.referenceConditions()).status()).isEqualTo(409);
   }
@@ -53,5 +52,9 @@ class ConditionsTest {
             order ->
                 new RequestedAction(action, order, 0, 0, false).outcome(conditions).status() != 200)
         .count();
+  }
+
+  private static RequestedAction readBody(Action action, byte[] body) {
+    return CallBody.read(action, body, 0, body.length);
   }
 }

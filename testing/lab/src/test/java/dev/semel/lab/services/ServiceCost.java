@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.Tls;
 import dev.semel.http.Transport;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
@@ -14,6 +15,10 @@ import dev.semel.lab.audit.RecordSource;
 import dev.semel.lab.testbed.ServiceProcesses;
 import dev.semel.processes.JavaProcess;
 import dev.semel.server.config.FreePorts;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.security.Authority;
+import dev.semel.server.security.Credentials;
 import dev.semel.storage.Folders;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
@@ -28,15 +33,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A benchmark of the CPU that a service takes for a call. Each argument is the JVM options of one
- * service, such as a {@code -cp} of another build. All run at once, so a noisy host slows them
- * alike.
+ * A benchmark of the CPU that a service takes for a call over TLS. Each argument is the JVM options
+ * of one service, such as a {@code -cp} of another build. All run at once, so a noisy host slows
+ * them alike.
  */
 final class ServiceCost {
   private static final int GROUPS = 20;
-  private static final int CALLS_A_GROUP_AND_STEP = 8;
-  private static final int STEP_MILLIS = 2;
-  private static final int STEPS_A_REPORT = 500;
+  private static final int CALLS_A_GROUP_AND_STEP = 64;
+  private static final int STEP_MILLIS = 16;
+  private static final int STEPS_A_REPORT = 16;
   private static final int WARM_UP_MILLIS = 30_000;
   private static final int MEASURED_MILLIS = 20_000;
   private static final int TIMEOUT_MILLIS = 5000;
@@ -51,18 +56,30 @@ final class ServiceCost {
   private long steps;
   private long sequence;
 
-  private ServiceCost(String jvmOptions, Path folder) throws IOException {
+  private ServiceCost(String jvmOptions, Path folder) throws Exception {
     String listen = "127.0.0.1:" + FreePorts.next();
     String admin = "127.0.0.1:" + FreePorts.next();
+    Credentials credentials = new Credentials(folder.resolve("certificates"));
+    Address address = Address.parse(listen);
+    Authority.complete(
+        credentials, List.of(new NodeEntry(1, address, address, "", NodeEntry.State.ACTIVE)));
+    Tls own = credentials.serverTls(1);
     process =
         new JavaProcess(
             List.of(jvmOptions.split(" ")),
             ServiceProcesses.class,
-            List.of("--name=store", "--listen=" + listen, "--records=" + admin, "--data=" + folder),
+            List.of(
+                "--name=store",
+                "--listen=" + listen,
+                "--records=" + admin,
+                "--data=" + folder,
+                "--certificate=" + own.certificate(),
+                "--key=" + own.key()),
             folder.resolve("log"));
     records = new RecordSource(URI.create("http://" + admin));
     for (int group = 0; group < GROUPS; group++) {
-      connections.add(new HttpClient(loop, URI.create("http://" + listen), new ClientOptions()));
+      ClientOptions options = new ClientOptions().tls(credentials.clientTls());
+      connections.add(new HttpClient(loop, URI.create("https://" + listen), options));
     }
   }
 
@@ -111,11 +128,15 @@ final class ServiceCost {
       Thread.sleep(100);
     }
     common = Headers.of("semel-view", AsciiString.of("1"));
+    // The first lease on a connection goes into its table of headers, and later ones do not.
+    for (int group = 0; group < GROUPS; group++) {
+      post(group, "/", Headers.of("semel-lease", "first.1"), "").join();
+    }
     HttpResponse fenced = control(0, "fence", "").join();
     String[] clock = Objects.requireNonNull(fenced.headers().get("semel-clock")).split("\\.", 2);
     common
         .add("semel-store", AsciiString.of(PaymentProcess.json(fenced).path("store").textValue()))
-        .add("semel-lease", AsciiString.of(clock[0] + "." + (Long.parseLong(clock[1]) + 3_600_000)))
+        .add("semel-lease", clock[0] + "." + (Long.parseLong(clock[1]) + 3_600_000))
         .add("content-type", AsciiString.of("application/json"));
     loop.scheduleAtFixedRate(this::step, 0, STEP_MILLIS, MILLISECONDS);
   }
@@ -125,12 +146,17 @@ final class ServiceCost {
       sequence++;
       String body = "{\"order\":\"" + HexFormat.of().toHexDigits(sequence) + BODY_END;
       for (int group = 0; group < GROUPS; group++) {
-        post(group, "/ticket", Headers.of("semel-effect", source(group) + "-" + sequence), body);
+        Headers own = Headers.of("semel-effect", source(group) + "-" + sequence);
+        own.add("semel-acknowledged", Long.toString(Math.max(0, sequence - 1000)));
+        post(group, "/ticket", own, body);
       }
     }
     if (++steps % STEPS_A_REPORT == 0) {
       for (int group = 0; group < GROUPS; group++) {
-        control(group, "closed", "{\"closed\":[[1," + (sequence - 1000) + "]]}");
+        control(
+            group,
+            "closed",
+            "{\"closed\":[[1," + (sequence - 1000) + "]],\"acceptedAbove\":" + sequence + "}");
       }
     }
   }
