@@ -28,10 +28,18 @@ final class Codec {
   private Codec() {}
 
   static String target(Call call) {
-    StringBuilder target =
-        new StringBuilder(96).append(ApiNames.APPS_PATH).append(escape(call.app()));
-    target.append('/').append(escape(call.key())).append('/').append(escape(call.name()));
+    String path =
+        ApiNames.APPS_PATH
+            + escape(call.app())
+            + '/'
+            + escape(call.key())
+            + '/'
+            + escape(call.name());
     String[] parameters = call.parameters();
+    if (parameters.length == 0) {
+      return path;
+    }
+    StringBuilder target = new StringBuilder(96).append(path);
     for (int i = 0; i < parameters.length; i += 2) {
       target.append(i == 0 ? '?' : '&').append(escape(parameters[i]));
       target.append('=').append(escape(parameters[i + 1]));
@@ -52,7 +60,13 @@ final class Codec {
   }
 
   private static String escape(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    for (int i = 0; i < text.length(); i++) {
+      char each = text.charAt(i);
+      if (!(each < 0x80 && (Character.isLetterOrDigit(each) || each == '-' || each == '_'))) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+      }
+    }
+    return text;
   }
 
   /**
@@ -63,6 +77,10 @@ final class Codec {
   static Answer answer(HttpResponse response) {
     if (response.headers().contains(ApiNames.APPLIED)) {
       throw failure(response);
+    }
+    Answer usual = UsualAnswer.read(response.status(), response.body());
+    if (usual != null) {
+      return usual;
     }
     try (JsonParser parser = JSON.createParser(response.body())) {
       return answer(response, parser);

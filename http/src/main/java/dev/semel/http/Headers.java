@@ -20,6 +20,8 @@ public final class Headers {
   /** Has the bit of each name's hash, so that most searches for an absent name end at once. */
   private long nameBits;
 
+  private @Nullable Headers sharedStart;
+
   public Headers() {
     this(6);
   }
@@ -51,6 +53,9 @@ public final class Headers {
   }
 
   public Headers addAll(Headers other) {
+    if (size == 0 && other.shared) {
+      sharedStart = other;
+    }
     for (int i = 0; i < other.size; i++) {
       add(other.name(i), other.value(i));
     }
@@ -73,6 +78,7 @@ public final class Headers {
     checkUnshared();
     size = 0;
     nameBits = 0;
+    sharedStart = null;
   }
 
   private void checkUnshared() {
@@ -92,6 +98,11 @@ public final class Headers {
 
   public boolean isShared() {
     return shared;
+  }
+
+  /** The shared list with which this one began, and whose encoding serves for those fields. */
+  public @Nullable Headers sharedStart() {
+    return sharedStart;
   }
 
   /** The first value under a lower-case name. */

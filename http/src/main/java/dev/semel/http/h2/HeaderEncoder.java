@@ -163,10 +163,20 @@ final class HeaderEncoder implements FieldWriter {
 
   @Override
   public void fields(Headers headers) {
-    if (!headers.isShared()) {
-      FieldWriter.super.fields(headers);
+    if (headers.isShared()) {
+      shared(headers);
       return;
     }
+    Headers start = headers.sharedStart();
+    if (start != null) {
+      shared(start);
+    }
+    for (int i = start == null ? 0 : start.size(); i < headers.size(); i++) {
+      field(headers.name(i), headers.value(i));
+    }
+  }
+
+  private void shared(Headers headers) {
     byte[] bytes = encoded.get(headers);
     if (bytes != null) {
       reserve(bytes.length);

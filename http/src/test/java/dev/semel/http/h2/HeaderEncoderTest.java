@@ -47,9 +47,13 @@ class HeaderEncoderTest {
             shared = Headers.of(name, AsciiString.of(value), "lease", "l" + block);
           }
           if (random.nextBoolean()) {
-            encoder.fields(shared.shared());
-            for (int i = 0; i < shared.size(); i++) {
-              written.add(shared.name(i) + "=" + shared.value(i));
+            Headers list =
+                random.nextBoolean()
+                    ? shared.shared()
+                    : new Headers().addAll(shared.shared()).add(name, value);
+            encoder.fields(list);
+            for (int i = 0; i < list.size(); i++) {
+              written.add(list.name(i) + "=" + list.value(i));
             }
           }
         }
