@@ -78,8 +78,7 @@ final class AppRoutes {
     }
     // If a library or gateway adds a fresh key of its own, taking that one would run each repeat.
     for (int i = 0; i < headers.size(); i++) {
-      if (AsciiString.contentEqualsIgnoreCase(headers.name(i), name)
-          && !key.contentEquals(headers.value(i))) {
+      if (headers.name(i).equals(name.toString()) && !key.contentEquals(headers.value(i))) {
         throw Problem.MALFORMED.raise("the request has two different Idempotency-Key headers");
       }
     }

@@ -202,8 +202,12 @@ final class Gateway {
       boolean direct,
       Responder responder,
       Runnable onReplied) {
-    int otherLoop = direct ? cluster.otherLoop(group) : -1;
-    long arrivedNanos = direct ? 0 : routerOf(responder).nanos();
+    if (direct) {
+      cluster.submit(
+          group, request, new DirectAnswer(responder, cluster.otherLoop(group), onReplied));
+      return;
+    }
+    long arrivedNanos = routerOf(responder).nanos();
     cluster.submit(
         group,
         request,
@@ -211,13 +215,32 @@ final class Gateway {
             onLoopOf(
                 responder,
                 () -> {
-                  if (direct) {
-                    responder.respond(directResponse(reply, otherLoop));
-                  } else {
-                    answerOrForward(group, request, http, responder, reply, arrivedNanos);
-                  }
+                  answerOrForward(group, request, http, responder, reply, arrivedNanos);
                   onReplied.run();
                 }));
+  }
+
+  /** Nearly every request waits as one of these, which keeps neither its headers nor its body. */
+  private final class DirectAnswer implements Consumer<GroupReply> {
+    private final Responder responder;
+    private final int otherLoop;
+    private final Runnable onReplied;
+
+    DirectAnswer(Responder responder, int otherLoop, Runnable onReplied) {
+      this.responder = responder;
+      this.otherLoop = otherLoop;
+      this.onReplied = onReplied;
+    }
+
+    @Override
+    public void accept(GroupReply reply) {
+      if (responder.loop().inEventLoop()) {
+        responder.respond(directResponse(reply, otherLoop));
+        onReplied.run();
+      } else {
+        onLoopOf(responder, () -> accept(reply));
+      }
+    }
   }
 
   /** The same, for a route that makes its own response. */
