@@ -68,7 +68,7 @@ public final class ReceivedHeaders {
     HeaderField.Kind kind = named.kind();
     if (!valid) {
       fault = "a header has a line break or a NUL";
-    } else if (kind == HeaderField.Kind.PATH && path == null
+    } else if ((kind == HeaderField.Kind.PATH && path == null)
         ? value.length() > Body.MAX_HEAD_BYTES
         : bytes - pathBytes + size > Body.MAX_HEAD_BYTES) {
       tooLarge = true;
