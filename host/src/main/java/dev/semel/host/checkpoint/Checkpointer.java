@@ -7,8 +7,8 @@ import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.CheckpointWriters;
-import dev.semel.host.status.Backlog;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.host.status.UnstoredLog;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ public final class Checkpointer {
   private record Owed(Checkpoint at, long outcomes) {}
 
   private final NodeLog log;
-  private final Backlog backlog;
+  private final UnstoredLog backlog;
   private final Rotation rotation;
   private final WriteRate rate;
   private final StateStore store;
@@ -86,7 +86,7 @@ public final class Checkpointer {
 
   public Checkpointer(
       NodeLog log,
-      Backlog backlog,
+      UnstoredLog backlog,
       int groupCount,
       StateStore store,
       CheckpointWriters writers,

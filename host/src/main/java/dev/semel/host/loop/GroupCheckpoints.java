@@ -4,7 +4,7 @@ import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.runtime.StoreQueue;
-import dev.semel.host.status.Backlog;
+import dev.semel.host.status.UnstoredLog;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.log.Checkpoint;
@@ -22,7 +22,7 @@ record GroupCheckpoints(
     StoreQueue storeQueue,
     StateStore store,
     Engine engine,
-    Backlog backlog) {
+    UnstoredLog backlog) {
   /**
    * Writes the committed entries through {@code limitOp} to the store, and appends the others to
    * the log again. The result calls {@code onStored} if there is a new checkpoint, and tells it

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
  * The plain size of the entries that a node has logged and not yet written to its store. They are
  * all in memory. Any thread may read the sums; a group's other calls come from its own tasks.
  */
-public final class Backlog {
+public final class UnstoredLog {
   private final LongAdder bytes = new LongAdder();
   private final LongAdder carriedOverBytes = new LongAdder();
 
@@ -15,7 +15,7 @@ public final class Backlog {
   private final long[] uncovered;
   private final long[] uncoveredCarriedOver;
 
-  public Backlog(int groups) {
+  public UnstoredLog(int groups) {
     uncovered = new long[groups];
     uncoveredCarriedOver = new long[groups];
   }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.vsr.log.Entry;
 import org.junit.jupiter.api.Test;
 
-class BacklogTest {
-  private final Backlog backlog = new Backlog(2);
+class UnstoredLogTest {
+  private final UnstoredLog backlog = new UnstoredLog(2);
 
   @Test
   void aCheckpointTakesOffWhatItsGroupHadLoggedWhenItBegan() {
